@@ -60,7 +60,9 @@ final class CheckpointWriter {
     }
     if (activeGroup == group) {
       proposeChunks(group);
-    } else if (activeGroup == null && dueGroup == null && isDue(group)) {
+    } else if (activeGroup == null
+        && dueGroup == null
+        && (group.applier.checkpointRequested || isDue(group))) {
       dueGroup = group;
       startTimer.scheduleBy(group.context.loop.getNowNs() + START_DELAY_NS);
     }
@@ -69,6 +71,7 @@ final class CheckpointWriter {
   private void startCheckpoint() {
     RaftGroup group = Objects.requireNonNull(dueGroup);
     dueGroup = null;
+    group.applier.checkpointRequested = false;
     if (group.isLeader() && group.applier.getStateMachine().prepareCheckpoint()) {
       group.applier.writeCheckpoint(buffer.resetWriter(group.applier.getStateBytes()));
       activeGroup = group;

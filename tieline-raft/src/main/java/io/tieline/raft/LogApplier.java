@@ -28,6 +28,9 @@ final class LogApplier {
   /** A follower applies the commands of such an interval if they are too few for a checkpoint. */
   private static final long LIGHT_LOAD_INTERVAL_NS = 5_000_000_000L;
 
+  /** See {@link Replica#requestCheckpoint}. */
+  boolean checkpointRequested;
+
   private final RaftGroup group;
   private final HostContext context;
   private final GroupLog log;

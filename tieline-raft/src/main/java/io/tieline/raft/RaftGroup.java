@@ -518,6 +518,11 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public void requestCheckpoint() {
+    applier.checkpointRequested = isLeader();
+  }
+
+  @Override
   public void transferLeadership(String nodeName) {
     if (leader != null) {
       leader.transfer.start(nodeName);

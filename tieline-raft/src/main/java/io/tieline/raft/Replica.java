@@ -85,6 +85,9 @@ public interface Replica {
    */
   long getMedianWallClockMs();
 
+  /** On a leader: logs a checkpoint soon, even if none is due. */
+  default void requestCheckpoint() {}
+
   /** Returns the voters of the latest configuration in the log. */
   List<String> getVoters();
 

@@ -104,6 +104,11 @@ final class SnapshotManager {
   }
 
   boolean needsSnapshot() {
+    return isDue()
+        && (applier.findRestorePoint() != null || applier.getStateMachine().allowsLocalSnapshot());
+  }
+
+  private boolean isDue() {
     if (installing
         || bytesSinceSnapshot == 0
         || !hasRecentState()

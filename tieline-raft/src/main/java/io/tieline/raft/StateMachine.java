@@ -49,6 +49,14 @@ public interface StateMachine {
     return true;
   }
 
+  /**
+   * Returns whether the applied state may replace the log on this node's disk, now that a snapshot
+   * is due. Otherwise the replica saves the next checkpoint that it has not applied.
+   */
+  default boolean allowsLocalSnapshot() {
+    return true;
+  }
+
   /** Writes the state after the last applied command. */
   void writeSnapshot(WireWriter output);
 

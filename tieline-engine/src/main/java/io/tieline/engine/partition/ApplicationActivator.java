@@ -69,8 +69,10 @@ final class ApplicationActivator {
           if (versions.size() == voterCount) {
             pollTimer.scheduleBy(loop.getNowNs() + POLL_INTERVAL_NS);
           }
-          String target = chooseVersion(versions, voterCount);
-          chosen = target.equals(versioned.getNodeVersion()) && versioned.prepareSnapshot();
+          String target = chooseVersion(versioned.getActiveVersion(), versions, voterCount);
+          chosen =
+              target.equals(VoterVersions.describeVersion(versioned))
+                  && versioned.prepareSnapshot();
           if (chosen) {
             proposeCheckpoint();
           } else if (!target.isEmpty()) {
@@ -82,8 +84,7 @@ final class ApplicationActivator {
   }
 
   /** Returns an empty string while the answers allow no choice. */
-  private String chooseVersion(Map<String, String> versions, int voterCount) {
-    String activeVersion = versioned.getActiveVersion();
+  static String chooseVersion(String activeVersion, Map<String, String> versions, int voterCount) {
     if (!activeVersion.isEmpty() && versions.containsValue(activeVersion)) {
       return activeVersion;
     }
@@ -91,6 +92,9 @@ final class ApplicationActivator {
         .filter(version ->
             versions.size() == voterCount
                 && 2 * Collections.frequency(versions.values(), version) > voterCount)
+        // A silent voter may have the state that the active version computed.
+        .filter(version ->
+            !version.startsWith(VoterVersions.WITHDRAWN_PREFIX) || !versions.containsValue(""))
         .findFirst()
         .orElse("");
   }

@@ -38,6 +38,7 @@ final class ApplicationRunner {
 
   final FailureGuard guard = new FailureGuard(this::onFailure);
   final VersionedState versioned;
+  final CheckpointRequester checkpoints;
 
   private final PartitionHost host;
   private final EventLoop loop;
@@ -63,6 +64,9 @@ final class ApplicationRunner {
     this.leadership = leadership;
     application = host.getApplication();
     versioned = new VersionedState(state, guard, application.getVersion());
+    checkpoints =
+        new CheckpointRequester(
+            loop, versioned, () -> host.getVoterVersions().requestCheckpoint(replica));
     failureTimer = loop.createTimer(leadership::onProgress);
   }
 
@@ -70,6 +74,9 @@ final class ApplicationRunner {
   String describeProblem() {
     if (guard.hasFailed()) {
       return failureMessage;
+    }
+    if (activator != null && versioned.hasWithdrawnState()) {
+      return "waiting for a replica whose state the active application version computed; start every replica";
     }
     return activator == null
         ? ""

@@ -187,11 +187,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     if (type.hasOwnerTime()) {
       ownerTime.recordEntry(type.skipToOwnerTime(command).readVarLong());
     }
-    // Another version of the application applies every entry, so that its failures show at once.
-    return !runner.isBlocked()
+    return !isStopped()
         && (type.hasOwnerTime()
             || type == EntryType.CHANGE_STEP
-            || PartitionState.isRuleEntry(type));
+            || PartitionState.isRuleEntry(type))
+        && runner.checkpoints.deferCommand();
   }
 
   @Override
@@ -249,6 +249,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   @Override
   public boolean isStopped() {
     return runner.guard.hasFailed();
+  }
+
+  @Override
+  public boolean allowsLocalSnapshot() {
+    return runner.checkpoints.allowsLocalSnapshot();
   }
 
   @Override

@@ -151,7 +151,9 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
    */
   String findUsableVersion(int partitionId) {
     Partition partition = partitions.get(partitionId);
-    return partition == null || partition.isStopped() ? "" : application.getVersion();
+    return partition == null || partition.isStopped()
+        ? ""
+        : VoterVersions.describeVersion(partition.getRunner().versioned);
   }
 
   /** Returns the application version that the partition's log names; empty if there is none. */

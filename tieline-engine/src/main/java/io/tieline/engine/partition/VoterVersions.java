@@ -1,5 +1,6 @@
 package io.tieline.engine.partition;
 
+import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.Role;
@@ -14,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Asks the voters of a partition with which version of the application they can own it. */
 public final class VoterVersions {
   private static final String METHOD = "partition.application-version";
+  private static final String CHECKPOINT_METHOD = "partition.request-checkpoint";
+
+  /**
+   * Starts the answer of a voter that {@linkplain VersionedState#hasWithdrawnState has a withdrawn
+   * state}.
+   */
+  static final String WITHDRAWN_PREFIX = "\0";
+
   private static final long CALL_TIMEOUT_NS = 500_000_000;
 
   private final ControlClient control;
@@ -34,6 +43,33 @@ public final class VoterVersions {
             reply.onSuccess(
                 new WireWriter()
                     .writeString(stopping ? "" : host.findUsableVersion(request.readVarInt()))));
+    server.register(
+        CHECKPOINT_METHOD,
+        Role.NODE,
+        (request, reply) -> {
+          Replica replica = host.findReplica(request.readVarInt());
+          if (replica != null) {
+            replica.requestCheckpoint();
+          }
+          reply.onSuccess(new WireWriter());
+        });
+  }
+
+  static String describeVersion(VersionedState versioned) {
+    return (versioned.hasWithdrawnState() ? WITHDRAWN_PREFIX : "") + versioned.getNodeVersion();
+  }
+
+  /** Asks the leader of {@code replica} to log a checkpoint. The request may be lost. */
+  void requestCheckpoint(Replica replica) {
+    Endpoint endpoint = endpoints.apply(replica.getLeaderName());
+    if (endpoint != null) {
+      control.call(
+          endpoint,
+          CHECKPOINT_METHOD,
+          new WireWriter().writeVarLong(replica.getGroupId()),
+          CALL_TIMEOUT_NS,
+          ControlCallback.of(reply -> {}, message -> {}));
+    }
   }
 
   /** Makes this node's version no longer delay the activation of another. */

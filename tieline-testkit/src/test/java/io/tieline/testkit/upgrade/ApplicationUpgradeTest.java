@@ -22,14 +22,17 @@ import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.raft.ReplicationLimits;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -135,6 +138,48 @@ final class ApplicationUpgradeTest {
     saveAmount("b", 1);
     waitForAmount("total/all", amount + 2);
     assertThat(getGroup(collectStatus()).applicationVersion()).isEqualTo(DOUBLING.getVersion());
+  }
+
+  /** The canary is withdrawn right after a snapshot, and then gets the ownership. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void withdrawnVersionLeavesNoTrace(int snapshotCount) {
+    SimulatedNode owner = requireNonNull(cluster.findOwner(getPartitionId()));
+    SimulatedNode canary =
+        cluster.listNodes("b").stream().filter(node -> node != owner).findFirst().orElseThrow();
+    restartNodes(List.of(canary), DOUBLING);
+    Supplier<byte[]> snapshot =
+        () ->
+            canary
+                .getDisk()
+                .captureImage()
+                .getOrDefault("snapshot-" + getPartitionId(), new byte[0]);
+    for (int count = 0; count < snapshotCount; count++) {
+      for (byte[] previous = snapshot.get(); Arrays.equals(previous, snapshot.get()); ) {
+        assertThat(sequence).as("events before the canary's snapshots").isLessThan(10_000);
+        saveAmount("b", 1);
+      }
+    }
+    canary.kill();
+    canary.setApplication(ORIGINAL);
+    canary.start();
+    cluster.waitUntil("the canary is ready", 5 * SECOND_NS, canary::isReady);
+    transferOwnership(canary);
+    waitForAmount("sensor/b", sequence);
+    world.runFor(10 * SECOND_NS);
+    transferOwnership(canary);
+    assertThat(cluster.findOwner(getPartitionId())).isEqualTo(canary);
+    saveAmount("b", 1);
+    waitForAmount("sensor/b", sequence);
+  }
+
+  @Test
+  void upgradeKeepsTheEffectOfEarlierEvents() {
+    saveAmount("b", 30);
+    waitForAmount("sensor/b", 30);
+    restartNodes(cluster.listNodes(), DOUBLING);
+    long amount = client.readView("sensor/b").getField("amount");
+    KnownIssue.expectFailure("60", () -> assertThat(amount).isEqualTo(30));
   }
 
   @ParameterizedTest

@@ -56,6 +56,11 @@ public final class VersionedState {
         && (divergent || !nodeVersion.equals(activeVersion) || !graph.types.hasLoggedSchemas());
   }
 
+  /** Returns whether the node has the active version, but another one computed this state. */
+  public boolean hasWithdrawnState() {
+    return divergent && nodeVersion.equals(activeVersion);
+  }
+
   /** Returns false if a failure may have kept an actor from being added or removed. */
   public boolean hasCurrentTopology() {
     return !skippedTopology;
