@@ -107,9 +107,7 @@ final class ForcedRecovery {
       reply.onFailure("the replica of group " + group.getGroupId() + STOPPED_MESSAGE);
       return;
     }
-    GroupMetadata metadata = group.getMetadata();
-    group.saveMetadata(
-        metadata.withRecoveryId(Math.max(metadata.recoveryId() + 1, discontinuity.wallClockMs())));
+    group.startRecoveryId();
     Configuration configuration =
         new Configuration(
             position,

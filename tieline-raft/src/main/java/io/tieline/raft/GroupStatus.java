@@ -10,7 +10,7 @@ import java.util.List;
  * @param leading see {@link Replica#isLeader}
  * @param joined see {@link Replica#hasJoined}
  * @param leaderName empty if unknown
- * @param recoveryId orders the forced recoveries of one epoch; 0 before the first
+ * @param recoveryId orders the creations and forced recoveries of one epoch
  * @param waitReason why the replica does not serve, for an operator; empty if it does
  */
 public record GroupStatus(

@@ -291,6 +291,10 @@ final class RaftGroup implements Replica {
   }
 
   void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
+    if (log.getLastIndex() == 0) {
+      // A catalog that was set back may create a group whose former replicas return later.
+      startRecoveryId();
+    }
     previousLeaderContactNs = follower.getLeaderContactNs();
     applier.onElected();
     leader = new Leader(this, ballots, electedByJoinedMajority);
@@ -317,6 +321,12 @@ final class RaftGroup implements Replica {
   void beginForcedRecovery(long term) {
     recovering = true;
     enterTerm(term, incarnation);
+  }
+
+  /** Makes this replica's log replace those of all replicas that do not continue it. */
+  void startRecoveryId() {
+    saveMetadata(
+        metadata.withRecoveryId(Math.max(metadata.recoveryId() + 1, getMedianWallClockMs())));
   }
 
   /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */

@@ -378,6 +378,11 @@ public final class ReplicationHost {
         }
         return true;
       }
+      if (group.log.getLastIndex() == 0 && !group.log.getConfiguration().isEmpty()) {
+        // The first leader of a new group chooses its id.
+        group.saveMetadata(group.getMetadata().withRecoveryId(header.recoveryId()));
+        return true;
+      }
       if (header.recoveryId() < recoveryId) {
         if (joined && !(message instanceof Message.Response)) {
           group.respond(

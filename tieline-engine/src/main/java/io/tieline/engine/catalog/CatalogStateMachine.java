@@ -3,6 +3,7 @@ package io.tieline.engine.catalog;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
 import io.tieline.raft.Replica;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogStateMachine implements StateMachine {
   private static final byte FORMAT_VERSION = 3;
   private static final int MAX_PENDING_COUNT = 64;
+  private static final int MIN_RETIRED_ID_COUNT = 1024;
 
   /** Starts a command that adds a record to the archive, in place of a delta's format version. */
   private static final byte ARCHIVE_COMMAND = 0;
@@ -215,10 +217,21 @@ final class CatalogStateMachine implements StateMachine {
     if (cached != null
         && cached.version() < index
         && (site == null || site.version() < cached.version())) {
-      recoveredSite = cached.withVersion(index + 1);
+      recoveredSite = retirePartitionIds(cached).withVersion(index + 1);
     }
-    site = site == null ? null : site.withVersion(index);
+    site = site == null ? null : retirePartitionIds(site).withVersion(index);
     publishTimer.scheduleBy(loop.getNowNs());
+  }
+
+  /**
+   * Replaces the reservations by one without replicas, above the ids that the lost entries may have
+   * used. The random part separates two recoveries from the same map.
+   */
+  private SiteMap retirePartitionIds(SiteMap recovered) {
+    int retiredId =
+        recovered.getLastGroupId()
+            + loop.getRandom().nextInt(MIN_RETIRED_ID_COUNT, 2 * MIN_RETIRED_ID_COUNT);
+    return recovered.withReservedPartitions(List.of(new PartitionInfo(retiredId, List.of())));
   }
 
   @Override

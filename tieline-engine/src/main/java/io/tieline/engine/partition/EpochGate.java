@@ -10,8 +10,10 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.Discontinuity;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class EpochGate {
 
   /** The state that this leader has proposed last. */
   private @Nullable EpochState proposed;
+
+  /** The latest map that was found to list this partition. */
+  private @Nullable ClusterMap listingMap;
 
   private boolean defining;
   private boolean open = true;
@@ -76,7 +81,9 @@ final class EpochGate {
   private boolean followMap(ClusterMap map, SiteMap site) {
     SiteEpoch epoch = site.epoch();
     EpochState logged = state.getChange().getEpoch();
-    if (epoch.number() != replica.getEpoch() || (proposed != null && !proposed.equals(logged))) {
+    if (epoch.number() != replica.getEpoch()
+        || !isInMap(map, site)
+        || (proposed != null && !proposed.equals(logged))) {
       return false;
     }
     if (state.getGraph() == null) {
@@ -103,6 +110,18 @@ final class EpochGate {
       proposed = next;
     }
     return false;
+  }
+
+  /** A catalog that was set back may lack this partition, or have given its id to other nodes. */
+  private boolean isInMap(ClusterMap map, SiteMap site) {
+    if (map != listingMap
+        && Stream.concat(site.partitions().stream(), site.reservedPartitions().stream())
+            .anyMatch(group ->
+                group.id() == replica.getGroupId()
+                    && !Collections.disjoint(group.replicas(), replica.getVoters()))) {
+      listingMap = map;
+    }
+    return map == listingMap;
   }
 
   /**

@@ -87,7 +87,7 @@ public final class MapCodec {
         drainingNodes,
         topologyVersion,
         (flags & TOPOLOGY_STABLE) != 0,
-        input.readList(MapCodec::readPartition),
+        input.readList(MapCodec::readReservation),
         SiteSummary.read(input),
         (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()),
         (flags & HAS_EPOCH) != 0 ? SiteEpoch.read(input) : SiteEpoch.INITIAL);
@@ -129,12 +129,15 @@ public final class MapCodec {
   }
 
   public static PartitionInfo readPartition(WireReader input) {
-    PartitionInfo partition =
-        new PartitionInfo(input.readVarInt(), input.readList(WireReader::readString));
+    PartitionInfo partition = readReservation(input);
     if (partition.replicas().isEmpty()) {
       throw new MalformedDataException("group " + partition.id() + " has no replica");
     }
     return partition;
+  }
+
+  private static PartitionInfo readReservation(WireReader input) {
+    return new PartitionInfo(input.readVarInt(), input.readList(WireReader::readString));
   }
 
   public static WireWriter writeAddress(WireWriter output, ActorAddress address) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param topologyStable false while actors are being added, removed or moved; the site then
  *     confirms the absence of no actor
  * @param reservedPartitions groups whose creation has begun; they hold no actor, and their ids are
- *     taken
+ *     taken. One without replicas only keeps the ids up to its own from being used again
  */
 public record SiteMap(
     String name,
@@ -80,6 +80,14 @@ public record SiteMap(
   /** Returns the catalog and the data partitions. */
   public List<PartitionInfo> listGroups() {
     return Stream.concat(Stream.of(catalog), partitions.stream()).toList();
+  }
+
+  /** Returns the highest id that is listed or reserved. */
+  public int getLastGroupId() {
+    return Stream.concat(listGroups().stream(), reservedPartitions.stream())
+        .mapToInt(PartitionInfo::id)
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the position of a node in {@link #nodes}, or -1. */

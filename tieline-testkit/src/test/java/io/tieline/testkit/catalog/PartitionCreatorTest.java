@@ -5,13 +5,18 @@ import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.admin.recovery.RecoveryPlan;
+import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.engine.catalog.operation.PartitionCreator;
+import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 final class PartitionCreatorTest {
@@ -67,6 +72,59 @@ final class PartitionCreatorTest {
             .hasSize(1);
       }
     }
+  }
+
+  @Test
+  void completesAReservationThatWasDefinedAtAnEarlierTopologyVersion() {
+    GridFixture grid = new GridFixture(1, 1, 3, 24).initialize();
+    AdminClient interrupted = grid.cluster.createAdminClient(HOME);
+    new PartitionCreator(interrupted, grid.getMap()).createPartitions(grid.getHomeSite(), 1, 1);
+    grid.cluster.waitUntil(
+        "the definition",
+        5 * SECOND,
+        () ->
+            grid.cluster.listNodes().stream()
+                .anyMatch(node -> node.getNode().getPartitionHost().findActorIndex(4) != null));
+    ((SimulatedLoop) interrupted.getLoop()).crash(true);
+
+    PartitionCreator.Result result =
+        grid.cluster.waitForResult(
+            new PartitionCreator(grid.admin, grid.getMap())
+                .createPartitions(grid.getHomeSite(), 1, 2));
+    assertThat(result.partitionIds()).containsExactly(4);
+  }
+
+  @Test
+  void partitionThatARecoveredCatalogLacksDoesNotServeAndKeepsItsId() {
+    GridFixture grid = new GridFixture(1, 1, 5, 120).initialize();
+    List<SimulatedNode> majority = grid.cluster.listNodes().subList(0, 3);
+    List<SimulatedNode> minority = grid.cluster.listNodes().subList(3, 5);
+    minority.forEach(SimulatedNode::kill);
+    grid.world.runFor(SECOND);
+    int unlistedId =
+        grid.cluster
+            .waitForResult(
+                new PartitionSplitter(grid.admin, grid.getMap(), message -> {})
+                    .splitPartition(1, 2))
+            .partitions()
+            .getLast()
+            .id();
+    majority.forEach(SimulatedNode::kill);
+    minority.forEach(SimulatedNode::start);
+    grid.world.runFor(4 * SECOND);
+    RecoveryPlanner planner = new RecoveryPlanner(grid.admin);
+    SiteMap site = grid.getHomeSite();
+    for (RecoveryPlan plan :
+        grid.cluster.waitForResult(planner.createPlans(site.nodes(), site.listGroups(), 0))) {
+      grid.cluster.waitForResult(planner.forceRecovery(Objects.requireNonNull(plan.source())));
+    }
+    grid.world.runFor(3 * SECOND);
+    majority.forEach(SimulatedNode::start);
+
+    assertThat(grid.world.runUntil(() -> grid.cluster.findOwner(unlistedId) != null, 15 * SECOND))
+        .isFalse();
+    assertThat(grid.collectStatus().healthy()).isTrue();
+    assertThat(createPartitions(grid).partitionIds()).hasSize(2).doesNotContain(unlistedId);
   }
 
   private static PartitionCreator.Result createPartitions(GridFixture grid) {

@@ -75,6 +75,11 @@ final class GroupHistory {
     return copy;
   }
 
+  void clear() {
+    discardAfter(0);
+    leadersByTerm.clear();
+  }
+
   long getLastIndex() {
     return hashes.lastKey();
   }

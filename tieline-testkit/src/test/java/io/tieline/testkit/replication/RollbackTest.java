@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,5 +48,24 @@ class RollbackTest extends ThreeVoterFixture {
     cluster.commitCommands(GROUP, 1);
     cluster.waitForReplication(GROUP, VOTERS);
     assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
+  }
+
+  @Test
+  void groupThatIsCreatedAgainReplacesAReplicaOfTheFormerOne() {
+    voters.forEach(TestNode::kill);
+    c.lostHistory = history.createCopy();
+    history.clear();
+    cluster.world.runFor(SECOND);
+    cluster.createGroup(GROUP, List.of("d", "e"));
+    cluster.commitCommands(GROUP, 8);
+    voters.forEach(node -> node.lostHistory = c.lostHistory);
+    voters.forEach(TestNode::start);
+    cluster.world.runFor(3 * SECOND);
+
+    TestNode leader = cluster.getNode("d");
+    leader.getMachine(GROUP).replica.changeVoters(List.of("d", "e", "c"));
+    cluster.waitForReplication(GROUP, List.of("d", "e", "c"));
+    cluster.world.runFor(SECOND);
+    assertThat(cluster.nodes).filteredOn(node -> node.isLeader(GROUP)).containsExactly(leader);
   }
 }

@@ -3,6 +3,7 @@ package io.tieline.engine.catalog.operation;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -46,6 +47,18 @@ final class GroupLoader {
       result = result.thenCompose(ignored -> submitCommand(partition, command));
     }
     return result;
+  }
+
+  /** Like {@link #loadPartition}, but keeps a definition that an earlier run gave the partition. */
+  CompletableFuture<Boolean> loadIfUndefined(PartitionInfo partition, List<byte[]> commands) {
+    return admin
+        .findOwner(map, partition)
+        .thenCompose(owner -> admin.getStatus(owner.endpoint()))
+        .handle((status, failure) -> {
+          ReplicaStatus replica = failure == null ? status.findReplica(partition.id()) : null;
+          return replica != null && !replica.applicationVersion().isEmpty();
+        })
+        .thenCompose(defined -> loadPartition(partition, defined ? List.of() : commands));
   }
 
   private CompletableFuture<Boolean> submitCommand(PartitionInfo partition, byte[] command) {

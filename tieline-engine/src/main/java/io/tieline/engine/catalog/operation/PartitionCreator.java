@@ -64,7 +64,7 @@ public final class PartitionCreator {
 
   /**
    * Creates those of {@code partitionIds} that the site does not list, on the replicas of its first
-   * partition. No node may have a replica of them.
+   * partition. One that those nodes still have keeps its state.
    */
   public CompletableFuture<Result> recreatePartitions(SiteMap known, List<Integer> partitionIds) {
     return admin
@@ -121,7 +121,7 @@ public final class PartitionCreator {
             loader::createGroups)
         .thenCompose(ignored ->
             AdminClient.runForEach(
-                partitions, partition -> loader.loadPartition(partition, commands)))
+                partitions, partition -> loader.loadIfUndefined(partition, commands)))
         .thenCompose(
             ignored -> admin.updateSite(site, current -> listPartitions(current, partitions)))
         .thenApply(listed -> {
@@ -161,11 +161,7 @@ public final class PartitionCreator {
     List<PartitionInfo> reserved = new ArrayList<>(site.reservedPartitions());
     List<PartitionInfo> placed = new ArrayList<>(site.partitions());
     placed.addAll(listUsableReservations(site, readyNodes));
-    int lastId =
-        Stream.concat(site.listGroups().stream(), reserved.stream())
-            .mapToInt(PartitionInfo::id)
-            .max()
-            .orElseThrow();
+    int lastId = site.getLastGroupId();
     while (placed.size() < site.partitions().size() + count) {
       placed.add(
           new PartitionInfo(++lastId, policy.selectReplicas(rankCandidates(placed, candidates))));
@@ -209,7 +205,8 @@ public final class PartitionCreator {
   private static List<PartitionInfo> listUsableReservations(SiteMap site, List<String> readyNodes) {
     List<String> candidates = listCandidates(site, readyNodes);
     return site.reservedPartitions().stream()
-        .filter(reserved -> candidates.containsAll(reserved.replicas()))
+        .filter(reserved ->
+            !reserved.replicas().isEmpty() && candidates.containsAll(reserved.replicas()))
         .toList();
   }
 
