@@ -34,6 +34,8 @@ final class RestoreCommand extends ClusterSubcommand {
         "restored every event that was acknowledged before "
             + Instant.ofEpochMilli(backup.getCompleteUnixMs())
             + "; send the later ones again");
+    printProgress(
+        "armed rules send no command until you run 'tieline rules apply' on this cluster");
     return map;
   }
 }

@@ -209,7 +209,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   public PartitionCoverage createCoverage(int partitionId) {
     ClusterMap map = getMap();
     PartitionState state = findOwnedState(partitionId);
-    if (map != null && state != null) {
+    if (map != null && state != null && !withholdsState(partitionId)) {
       return PartitionCoverage.create(map, partitionId, state.getChange().getVersions());
     }
     PartitionCoverage coverage = new PartitionCoverage();

@@ -8,6 +8,7 @@ import io.tieline.runtime.Timer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends committed commands until each is acknowledged, expired or superseded. A rule has one
@@ -45,12 +46,18 @@ final class CommandDispatcher {
   private final Replica replica;
   private final ActorGraph graph;
   private final RuleBook book;
+  private final long clusterId;
   private final Supplier<WebhookSender> sender;
   private final Timer timer;
   private Map<String, Delivery> deliveries = new HashMap<>();
   private boolean closed;
 
-  CommandDispatcher(RuleContext context, RuleBook book) {
+  /** {@code predecessor} sent the commands in this process until an activation. */
+  CommandDispatcher(RuleContext context, RuleBook book, @Nullable CommandDispatcher predecessor) {
+    if (predecessor != null) {
+      deliveries = predecessor.deliveries;
+    }
+    clusterId = context.getClusterId();
     this.book = book;
     loop = context.loop();
     replica = context.replica();
@@ -74,7 +81,7 @@ final class CommandDispatcher {
     Map<String, Delivery> previous = deliveries;
     deliveries = new HashMap<>();
     for (RuleState state : book.getRules()) {
-      if (!state.rule.armed()) {
+      if (!state.rule.armed() || state.isSuspended(clusterId)) {
         continue;
       }
       sender.get().prepareWebhook(state.rule);
@@ -102,7 +109,7 @@ final class CommandDispatcher {
     // Owner time still advances if the wall clocks step back.
     boolean expired =
         replica.getMedianWallClockMs() >= command.getExpiresUnixMs()
-            || graph.getTimeMs() - command.ownerTimeMs()
+            || graph.getTimeMs() - command.getValidityStartMs(graph)
                 >= command.expiryMs() + MAX_OWNER_TIME_LAG_MS;
     if (delivery.acknowledged || expired) {
       delivery.outcomeProposed =

@@ -1,6 +1,7 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.runtime.wire.WireReader;
@@ -60,6 +61,14 @@ public record Decision(
 
   public long getExpiresUnixMs() {
     return decidedUnixMs + expiryMs;
+  }
+
+  /**
+   * Returns the owner time from which {@link #expiryMs} counts. The owner time jumps ahead when all
+   * replicas restart, so only the time since then has certainly passed.
+   */
+  long getValidityStartMs(ActorGraph graph) {
+    return Math.max(ownerTimeMs, graph.getSources().getLastOutageEndMs());
   }
 
   Decision withOutcome(Outcome newOutcome) {

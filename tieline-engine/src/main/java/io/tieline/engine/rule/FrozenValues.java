@@ -27,6 +27,9 @@ final class FrozenValues {
     long weight;
     long sourceCount;
 
+    /** The held ones that are silent. Any other may have only just joined its lost feed. */
+    long silentCount;
+
     /** The part whose feed was also lost before, until at most {@code restoredAgeMs} ago. */
     long restoredWeight;
 
@@ -53,6 +56,9 @@ final class FrozenValues {
 
   /** The time since the last outage in which a partition may have lost values that had counted. */
   long outageAgeMs = Long.MAX_VALUE / 2;
+
+  /** The time since the newest of the scanned owners started. */
+  long ownerAgeMs = Long.MAX_VALUE / 2;
 
   /** One for each part of the sources; empty for an unknown one. */
   final List<WeightHistory> histories = new ArrayList<>();
@@ -83,10 +89,10 @@ final class FrozenValues {
     return intervals.values();
   }
 
-  long countHeldLongerThan(long ageMs) {
+  long countSilentHeldLongerThan(long ageMs) {
     return getIntervals().stream()
         .filter(interval -> interval.heldAgeMs > ageMs)
-        .mapToLong(interval -> interval.sourceCount)
+        .mapToLong(interval -> interval.silentCount)
         .sum();
   }
 
@@ -102,6 +108,7 @@ final class FrozenValues {
     return output
         .writeSignedVarLong(replacedAgeMs)
         .writeVarLong(outageAgeMs)
+        .writeVarLong(ownerAgeMs)
         .writeList(histories, (writer, history) -> history.write(writer))
         .writeList(
             getIntervals(),
@@ -113,21 +120,25 @@ final class FrozenValues {
                     .writeVarLong(interval.sourceCount)
                     .writeVarLong(interval.restoredAgeMs)
                     .writeVarLong(interval.restoredWeight)
-                    .writeVarLong(interval.restoredCount));
+                    .writeVarLong(interval.restoredCount)
+                    .writeVarLong(interval.silentCount));
   }
 
   /** Adds the result that another partition encoded with {@link #write}. */
   FrozenValues addReply(WireReader input) {
     replacedAgeMs = Math.max(replacedAgeMs, (int) input.readSignedVarLong());
     outageAgeMs = Math.min(outageAgeMs, input.readVarLong());
+    ownerAgeMs = Math.min(ownerAgeMs, input.readVarLong());
     histories.addAll(input.readList(WeightHistory::read));
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      addSources(
+      Interval interval =
+          addSources(
               input.readVarInt(),
               (int) input.readSignedVarLong(),
               input.readVarLong(),
-              input.readVarLong())
-          .addRestoredSources(input.readVarInt(), input.readVarLong(), input.readVarLong());
+              input.readVarLong());
+      interval.addRestoredSources(input.readVarInt(), input.readVarLong(), input.readVarLong());
+      interval.silentCount += input.readVarLong();
     }
     return this;
   }

@@ -3,6 +3,7 @@ package io.tieline.engine.rule;
 import io.tieline.engine.rule.FrozenValues.Interval;
 import io.tieline.engine.rule.HeldDeltas.Delta;
 import io.tieline.engine.rule.HeldDeltas.PendingSources;
+import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -20,6 +21,9 @@ final class Hold {
 
   /** Adjacent samples are merged to this number when the hold is logged. */
   private static final int MAX_LOGGED_SAMPLE_COUNT = 8;
+
+  /** Set in the stored action if {@link SubtractedSources} follow. Format version 2 has none. */
+  private static final int HAS_SUBTRACTED_SOURCES = 4;
 
   /** The lowest margins of the versions between two times. */
   static final class Sample {
@@ -68,6 +72,13 @@ final class Hold {
   record ReplacedValues(long startMs, long endMs, long weight) {}
 
   final Action action;
+
+  /** Those of the last scan, by this owner or an earlier one. */
+  @Nullable SubtractedSources subtractedSources;
+
+  /** Those of the last scan by an earlier owner. */
+  private @Nullable SubtractedSources inheritedSources;
+
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private long startMs;
 
@@ -180,6 +191,11 @@ final class Hold {
       }
     }
     return failureMs;
+  }
+
+  /** Returns the held intervals of {@code values} that no earlier owner has subtracted. */
+  FrozenValues removeInheritedSources(FrozenValues values, long scanMs) {
+    return inheritedSources == null ? values : inheritedSources.removeFrom(values, scanMs);
   }
 
   /**
@@ -302,7 +318,12 @@ final class Hold {
               sample.weightMargin - sample.heldWeight,
               sample.countMargin - sample.heldCount);
     }
-    output.writeVarLong(action.ordinal()).writeSignedVarLong(baseMs - startMs);
+    output.writeVarLong(
+        action.ordinal() | (subtractedSources == null ? 0 : HAS_SUBTRACTED_SOURCES));
+    if (subtractedSources != null) {
+      subtractedSources.write(output, baseMs);
+    }
+    output.writeSignedVarLong(baseMs - startMs);
     output.writeSignedVarLong(baseMs - provenMs).writeSignedVarLong(baseMs - resumedMs);
     output
         .writeVarLong(pausedMs)
@@ -317,7 +338,17 @@ final class Hold {
   }
 
   static Hold read(WireReader input, long baseMs) {
-    Hold hold = new Hold(input.readEnum(Action.values()), baseMs - input.readSignedVarLong());
+    int header = input.readVarInt();
+    if ((header & ~HAS_SUBTRACTED_SOURCES) >= Action.values().length) {
+      throw new MalformedDataException("a hold has the invalid header " + header);
+    }
+    SubtractedSources subtracted =
+        (header & HAS_SUBTRACTED_SOURCES) == 0 ? null : SubtractedSources.read(input, baseMs);
+    Hold hold =
+        new Hold(
+            Action.values()[header & ~HAS_SUBTRACTED_SOURCES], baseMs - input.readSignedVarLong());
+    hold.subtractedSources = subtracted;
+    hold.inheritedSources = subtracted;
     hold.provenMs = baseMs - input.readSignedVarLong();
     hold.resumedMs = baseMs - input.readSignedVarLong();
     hold.pausedMs = input.readVarLong();

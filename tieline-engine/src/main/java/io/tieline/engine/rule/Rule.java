@@ -58,6 +58,10 @@ public record Rule(
 
   /** Returns the rule as viewers may see it, since {@code webhookUrl} can hold a secret. */
   Rule withoutWebhook() {
+    return withWebhook("", "");
+  }
+
+  Rule withWebhook(String url, String ca) {
     return new Rule(
         name,
         view,
@@ -66,10 +70,10 @@ public record Rule(
         restoreThreshold,
         holdMs,
         armed,
-        "",
+        url,
         expiryMs,
         maxHeldPercent,
-        "");
+        ca);
   }
 
   void write(WireWriter output) {

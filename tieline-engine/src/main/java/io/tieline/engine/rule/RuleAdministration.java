@@ -160,7 +160,9 @@ public final class RuleAdministration {
                 listObsoleteNames(partitions, entry.getKey(), expected, new PartitionCoverage())
                     .thenCompose(names ->
                         partitions.submitCommand(
-                            entry.getKey(), RuleEntries.encodeEdit(entry.getValue(), names))))
+                            entry.getKey(),
+                            RuleEntries.encodeEdit(
+                                map.getSettings().clusterId(), entry.getValue(), names))))
         .thenCompose(results ->
             AdminClient.runForEach(
                 List.copyOf(rulesByPartition.keySet()),

@@ -80,6 +80,11 @@ public final class RuleBook {
     List<Rule> listedRules = input.readList(reader -> Rule.read(reader, formatVersion));
     Set<String> removedNames =
         new HashSet<>(formatVersion > 1 ? input.readList(WireReader::readString) : rules.keySet());
+    long namedClusterId = RuleState.NO_CLUSTER;
+    if (formatVersion > 1 && input.hasRemaining()) {
+      namedClusterId = input.readLong();
+      listedRules = RuleEntries.readWebhookCas(input, listedRules);
+    }
     Set<String> names = new HashSet<>(rules.keySet());
     names.removeAll(removedNames);
     for (Rule rule : listedRules) {
@@ -104,7 +109,9 @@ public final class RuleBook {
     arrivals.keySet().removeAll(removedNames);
     for (Rule rule : listedRules) {
       RuleState state = rules.get(rule.name());
-      if (state != null && state.rule.equals(rule)) {
+      long formerClusterId = state == null ? graph.getSettings().clusterId() : state.clusterId;
+      long clusterId = namedClusterId == RuleState.NO_CLUSTER ? formerClusterId : namedClusterId;
+      if (state != null && state.rule.equals(rule) && state.clusterId == clusterId) {
         continue;
       }
       if (state != null && state.moving) {
@@ -112,7 +119,7 @@ public final class RuleBook {
       } else if (movingActors.contains(rule.view())) {
         deferredRules.add(rule);
       } else {
-        putRule(index, rule, state);
+        putRule(index, rule, state, clusterId);
       }
     }
     if (!deferredRules.isEmpty()) {
@@ -137,10 +144,14 @@ public final class RuleBook {
         "rule " + rule.name() + ": " + rule.view() + " " + MOVING_MESSAGE);
   }
 
-  private void putRule(long index, Rule rule, @Nullable RuleState state) {
+  private void putRule(long index, Rule rule, @Nullable RuleState state, long clusterId) {
     if (state != null
         && state.rule.armed() == rule.armed()
         && state.rule.view().equals(rule.view())) {
+      if (state.clusterId != clusterId) {
+        audit.endDelivery(state, Outcome.SUPERSEDED);
+        state.clusterId = clusterId;
+      }
       state.rule = rule;
       state.startRevision(index);
       return;
@@ -148,7 +159,18 @@ public final class RuleBook {
     if (state != null) {
       audit.endDelivery(state, Outcome.SUPERSEDED);
     }
-    rules.put(rule.name(), new RuleState(rule, index));
+    rules.put(rule.name(), new RuleState(rule, index, clusterId));
+  }
+
+  /**
+   * Assigns the rules of format versions 1 and 2 to the cluster in which {@code graph} was defined.
+   */
+  public void assignCluster(ActorGraph graph) {
+    for (RuleState state : rules.values()) {
+      if (state.clusterId == RuleState.NO_CLUSTER) {
+        state.clusterId = graph.getSettings().clusterId();
+      }
+    }
   }
 
   /** Returns the actor of each rule, by the rule's name. */
@@ -278,16 +300,17 @@ public final class RuleBook {
     rules.values().forEach(state -> state.moving = actors.contains(state.rule.view()));
   }
 
-  /**
-   * Returns the encoded state of each frozen rule of {@code actors}, in a stable order. {@code
-   * timeMs} is the owner time.
-   */
-  public List<byte[]> exportRules(Set<ActorAddress> actors, long timeMs) {
+  /** Returns the encoded state of each frozen rule of {@code actors}, in a stable order. */
+  public List<byte[]> exportRules(Set<ActorAddress> actors, ActorGraph graph) {
     List<byte[]> exports = new ArrayList<>();
     for (RuleState state : rules.values()) {
       if (actors.contains(state.rule.view())) {
         WireWriter output = new WireWriter().writeVarLong(audit.getLastSequence());
-        new Arrival(state, audit.findPendingCommand(state)).write(output, timeMs);
+        Decision command = audit.findPendingCommand(state);
+        new Arrival(
+                state,
+                command == null ? null : command.withOwnerTime(command.getValidityStartMs(graph)))
+            .write(output, graph.getTimeMs());
         exports.add(output.toByteArray());
       }
     }

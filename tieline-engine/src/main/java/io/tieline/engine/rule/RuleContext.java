@@ -11,4 +11,9 @@ public record RuleContext(
     Replica replica,
     PartitionOwner owner,
     Supplier<ScanService> scans,
-    Supplier<WebhookSender> sender) {}
+    Supplier<WebhookSender> sender) {
+  /** Returns the id in the map. After a restore, the graph can still have that of the backup. */
+  long getClusterId() {
+    return scans.get().getMap().getSettings().clusterId();
+  }
+}

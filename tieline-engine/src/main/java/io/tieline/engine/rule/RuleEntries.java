@@ -4,20 +4,29 @@ import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.rule.Decision.Evidence;
 import io.tieline.engine.rule.Decision.Outcome;
 import io.tieline.raft.Replica;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Encodes the log entries that {@link RuleBook} applies. */
 final class RuleEntries {
   private RuleEntries() {}
 
   /** Adds or replaces {@code rules}, after removing those named in {@code removedNames}. */
-  static byte[] encodeEdit(List<Rule> rules, List<String> removedNames) {
+  static byte[] encodeEdit(long clusterId, List<Rule> rules, List<String> removedNames) {
+    List<String> webhookCas = rules.stream().map(Rule::webhookCa).distinct().toList();
     byte[] entry =
         startEntry(EntryType.RULE_EDIT)
-            .writeList(rules, (output, rule) -> rule.write(output))
+            .writeList(
+                rules, (output, rule) -> rule.withWebhook(rule.webhookUrl(), "").write(output))
             .writeList(removedNames, WireWriter::writeString)
+            .writeLong(clusterId)
+            .writeList(webhookCas, WireWriter::writeString)
+            .writeList(
+                rules, (output, rule) -> output.writeVarLong(webhookCas.indexOf(rule.webhookCa())))
             .toByteArray();
     if (entry.length > Replica.MAX_COMMAND_BYTES) {
       throw new IllegalArgumentException(
@@ -29,6 +38,22 @@ final class RuleEntries {
               + Replica.MAX_COMMAND_BYTES);
     }
     return entry;
+  }
+
+  /** Returns {@code rules} with their CA files, each of which {@link #encodeEdit} stores once. */
+  static List<Rule> readWebhookCas(WireReader input, List<Rule> rules) {
+    List<String> webhookCas = input.readList(WireReader::readString);
+    List<Integer> indexes = input.readList(reader -> reader.readIndex(webhookCas.size()));
+    if (indexes.size() != rules.size()) {
+      throw new MalformedDataException(
+          "an edit has " + indexes.size() + " CA indexes for " + rules.size() + " rules");
+    }
+    return IntStream.range(0, rules.size())
+        .mapToObj(index ->
+            rules
+                .get(index)
+                .withWebhook(rules.get(index).webhookUrl(), webhookCas.get(indexes.get(index))))
+        .toList();
   }
 
   /** {@code nonce} is random, so that a history that was rolled back repeats no command id. */

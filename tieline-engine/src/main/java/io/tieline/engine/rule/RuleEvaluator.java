@@ -37,7 +37,8 @@ public final class RuleEvaluator implements RowTable.Listener {
     this.context = context;
     this.book = book;
     loop = context.loop();
-    dispatcher = new CommandDispatcher(context, book);
+    dispatcher =
+        new CommandDispatcher(context, book, predecessor == null ? null : predecessor.dispatcher);
     timer = loop.createTimer(this::evaluateRules);
     context.owner().getTable().addListener(this);
     for (RuleState state : book.getRules()) {

@@ -6,7 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one rule. Only {@link RuleBook} changes it. */
 final class RuleState {
+  static final long NO_CLUSTER = 0;
+
+  /** The stored flags. Format version 2 has only the first. */
+  private static final int MOVING = 1;
+
+  private static final int HAS_CLUSTER_ID = 2;
+
   Rule rule;
+
+  /** The cluster in which an operator last applied the rule. */
+  long clusterId;
 
   /** The log index of the last change of {@link #rule} or {@link #lastAction}. */
   long revision;
@@ -29,9 +39,15 @@ final class RuleState {
   /** The hold as the owner last logged it. */
   @Nullable Hold hold;
 
-  RuleState(Rule rule, long revision) {
+  RuleState(Rule rule, long revision, long clusterId) {
     this.rule = rule;
     this.revision = revision;
+    this.clusterId = clusterId;
+  }
+
+  /** Returns whether the rule was armed in another cluster, from whose backup it has come. */
+  boolean isSuspended(long runningClusterId) {
+    return rule.armed() && clusterId != runningClusterId;
   }
 
   void startRevision(long index) {
@@ -46,7 +62,8 @@ final class RuleState {
     output
         .writeLong(historyId)
         .writeVarLong(lastActionUnixMs)
-        .writeBoolean(moving)
+        .writeByte((moving ? MOVING : 0) | HAS_CLUSTER_ID)
+        .writeLong(clusterId)
         .writeBoolean(hold != null);
     if (hold != null) {
       hold.write(output, baseMs);
@@ -54,13 +71,16 @@ final class RuleState {
   }
 
   static RuleState read(WireReader input, int formatVersion, long baseMs) {
-    RuleState state = new RuleState(Rule.read(input, formatVersion), input.readVarLong());
+    RuleState state =
+        new RuleState(Rule.read(input, formatVersion), input.readVarLong(), NO_CLUSTER);
     state.lastAction = input.readEnum(Action.values());
     state.pendingSequence = input.readVarLong();
     if (formatVersion > 1) {
       state.historyId = input.readLong();
       state.lastActionUnixMs = input.readVarLong();
-      state.moving = input.readBoolean();
+      int flags = input.readIndex(2 * HAS_CLUSTER_ID);
+      state.moving = (flags & MOVING) != 0;
+      state.clusterId = (flags & HAS_CLUSTER_ID) == 0 ? NO_CLUSTER : input.readLong();
       state.hold = input.readBoolean() ? Hold.read(input, baseMs) : null;
     }
     return state;

@@ -44,7 +44,9 @@ public record RuleStatus(
     /** A topology change has exported the rule and is not yet activated. */
     VIEW_MOVING,
     /** The last scan failed, so the hold cannot be confirmed. */
-    SCAN_FAILED
+    SCAN_FAILED,
+    /** The rule is armed, and has not been applied since its cluster was restored. */
+    RESTORED_FROM_BACKUP
   }
 
   void write(WireWriter output) {

@@ -192,6 +192,9 @@ final class RuleWatch {
 
   private Reason findBlockReason() {
     Condition condition = getCondition(action);
+    if (state.isSuspended(context.getClusterId())) {
+      return Reason.RESTORED_FROM_BACKUP;
+    }
     if (freshness.status() == ViewStatus.STALE) {
       return Reason.VIEW_STALE;
     }
@@ -252,7 +255,11 @@ final class RuleWatch {
       hold.recordProof(nowMs - freshness.ageMs());
     }
     updatePhase(nowMs);
-    if (finished || action == Action.NONE || state.moving || withheld) {
+    if (finished
+        || action == Action.NONE
+        || state.moving
+        || withheld
+        || blockReason == Reason.RESTORED_FROM_BACKUP) {
       return;
     }
     if (blockReason != Reason.NONE) {

@@ -6,6 +6,7 @@ import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link SourceScan} at the owner of each partition that has sources of a rule's view. */
 public final class ScanService {
-  private static final String SCAN_METHOD = "rule.scan";
+  static final String SCAN_METHOD = "rule.scan";
 
   /** How long a {@link WeightRecorder} continues after the last request for it. */
   private static final long RECORDING_TIMEOUT_NS = 5_000_000_000L;
@@ -35,6 +36,7 @@ public final class ScanService {
   private final Map<RecorderKey, WeightRecorder> recorders = new HashMap<>();
   private final EventLoop loop;
   private final PartitionClient partitions;
+  private final ScanRouter router;
   private final IntFunction<@Nullable PartitionOwner> owners;
 
   /** {@code owners} returns this node's owner of a partition id, or null. */
@@ -45,8 +47,13 @@ public final class ScanService {
       IntFunction<@Nullable PartitionOwner> owners) {
     this.loop = loop;
     this.partitions = partitions;
+    router = new ScanRouter(server, partitions);
     this.owners = owners;
     server.register(SCAN_METHOD, Role.NODE, this::handleRequest);
+  }
+
+  ClusterMap getMap() {
+    return partitions.getMap();
   }
 
   private void handleRequest(WireReader request, ControlCallback reply) {
@@ -87,7 +94,7 @@ public final class ScanService {
             .thenCompose(complete -> {
               addHistory(
                   new RecorderKey(owner, condition.withoutSumThreshold(), path, actors), scan);
-              return scanRemoteInputs(walk, condition, scan.values, visitsSources);
+              return scanRemoteInputs(partitionId, walk, condition, scan.values, visitsSources);
             })
             .thenApply(replies -> scan.values);
       }
@@ -132,19 +139,32 @@ public final class ScanService {
   }
 
   private CompletableFuture<List<FrozenValues>> scanRemoteInputs(
-      GraphWalk walk, Condition condition, FrozenValues values, boolean visitsSources) {
+      int partitionId,
+      GraphWalk walk,
+      Condition condition,
+      FrozenValues values,
+      boolean visitsSources) {
     List<CompletableFuture<FrozenValues>> replies = new ArrayList<>();
-    walk.forEachRemoteBatch((destination, actors) -> {
-      WireWriter request =
-          condition
-              .write(new WireWriter())
-              .writeList(destination.path(), (writer, typeIndex) -> writer.writeVarLong(typeIndex))
-              .writeList(actors, MapCodec::writeAddress)
-              .writeBoolean(visitsSources);
-      replies.add(
-          partitions.callOwnerOnce(
-              destination.partitionId(), SCAN_METHOD, request, values::addReply));
-    });
+    byte[] probe = encodeArguments(condition, List.of(), List.of(), false);
+    walk.forEachRemoteBatch((destination, actors) ->
+        replies.add(
+            router
+                .sendRequest(
+                    partitionId,
+                    destination.partitionId(),
+                    encodeArguments(condition, destination.path(), actors, visitsSources),
+                    probe)
+                .thenApply(reply -> values.addReply(new WireReader(reply)))));
     return AdminClient.runForEach(replies, reply -> reply);
+  }
+
+  private static byte[] encodeArguments(
+      Condition condition, List<Integer> path, List<ActorAddress> actors, boolean visitsSources) {
+    return condition
+        .write(new WireWriter())
+        .writeList(path, (writer, typeIndex) -> writer.writeVarLong(typeIndex))
+        .writeList(actors, MapCodec::writeAddress)
+        .writeBoolean(visitsSources)
+        .toByteArray();
   }
 }

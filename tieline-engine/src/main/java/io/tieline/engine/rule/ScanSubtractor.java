@@ -26,6 +26,7 @@ final class ScanSubtractor {
     HeldChange change = scan.change();
     long scanMs = scan.startMs();
     long nowMs = scan.endMs();
+    FrozenValues heldValues = current.removeInheritedSources(values, scanMs);
     HeldDeltas.PendingSources pending = null;
     if (condition.kind() == Condition.Kind.LIVE_EXTREME) {
       long liveWeight = values.sumLiveWeights();
@@ -35,7 +36,7 @@ final class ScanSubtractor {
     } else {
       // Ages are measured at some time during the scan, and a fresh version can be delayed too.
       long maxDelayMs = nowMs - scanMs + settings.staleAfterMs();
-      pending = deltas.findPendingSources(values, scanMs, maxDelayMs);
+      pending = deltas.findPendingSources(heldValues, scanMs, maxDelayMs);
     }
     Hold.ReplacedValues replaced = null;
     if (change != null && values.replacedAgeMs >= 0) {
@@ -47,19 +48,26 @@ final class ScanSubtractor {
     RecordedWeights records =
         new RecordedWeights(condition, settings, values.histories, scanMs, nowMs);
     long failureMs =
-        current.subtractHeldSources(values, scanMs, pending, change != null, replaced, records);
+        current.subtractHeldSources(heldValues, scanMs, pending, change != null, replaced, records);
+    current.subtractedSources = SubtractedSources.create(scan, settings);
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
       failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
     }
-    if (change != null
-        && change.formerHeldCount() >= 0
-        && values.countHeldLongerThan(
-                nowMs - change.timeMs() + settings.staleAfterMs() + Hold.MAX_PAUSED_MS)
-            > change.formerHeldCount()) {
+    if (change != null && hasLostEvents(values, change, nowMs)) {
       // An owner has lost the events for which the view counted these sources as live, so
       // their weight is unknown.
       failureMs = Math.max(failureMs, change.timeMs());
     }
     return Math.max(failureMs, scanMs - values.outageAgeMs);
+  }
+
+  /**
+   * Only a new owner can lack events. At any other, the count also rises when a feed is retired.
+   */
+  private boolean hasLostEvents(FrozenValues values, HeldChange change, long nowMs) {
+    long maxAgeMs = nowMs - change.timeMs() + settings.staleAfterMs() + Hold.MAX_PAUSED_MS;
+    return change.formerHeldCount() >= 0
+        && values.ownerAgeMs <= maxAgeMs
+        && values.countSilentHeldLongerThan(maxAgeMs) > change.formerHeldCount();
   }
 }

@@ -76,6 +76,7 @@ final class SourceScan implements GraphWalk.Visitor {
   @Override
   public void startSlice() {
     nowMs = owner.getTimeMs();
+    values.ownerAgeMs = nowMs - owner.getStartTimeMs();
     if (graph.getSources().getLastOutageEndMs() >= 0) {
       values.outageAgeMs = nowMs - graph.getSources().getLastOutageEndMs();
     }
@@ -119,6 +120,7 @@ final class SourceScan implements GraphWalk.Visitor {
         periodic || sources.isNotCurrent(handle) ? nowMs - sources.getActivityMs(handle) : 0;
     int frozenAgeMs = roundAge(Math.max(eventAgeMs, cachedFeedAgeMs));
     int heldAgeMs = FrozenValues.LIVE;
+    int silentCount = held && sources.isSilent(handle) ? 1 : 0;
     if (held) {
       heldAgeMs =
           roundAge(
@@ -127,7 +129,8 @@ final class SourceScan implements GraphWalk.Visitor {
                   cachedFeedAgeMs - graph.getSettings().staleAfterMs()));
       if (heldAgeMs >= retentionMs) {
         // Long before the oldest sample, whose copy must not seem to count the source as live.
-        values.addSources(roundAge(2 * retentionMs), roundAge(2 * retentionMs), 0, 1);
+        values.addSources(roundAge(2 * retentionMs), roundAge(2 * retentionMs), 0, 1).silentCount +=
+            silentCount;
         return;
       }
       if (sources.isNotCurrent(handle)) {
@@ -141,6 +144,7 @@ final class SourceScan implements GraphWalk.Visitor {
       matchingHandles.add(handle);
     }
     FrozenValues.Interval interval = values.addSources(frozenAgeMs, heldAgeMs, weight, 1);
+    interval.silentCount += silentCount;
     if (held && feedId != FeedTable.NO_FEED) {
       long restoredAgeMs = owner.getFeedRestoredAgeMs(feedId);
       if (restoredAgeMs < frozenAgeMs + graph.getSettings().staleAfterMs()

@@ -46,7 +46,11 @@ public final class PartitionClient {
     return new PartitionClient(otherAdmin, maps, owners);
   }
 
-  AdminClient getAdmin() {
+  public ClusterMap getMap() {
+    return maps.get();
+  }
+
+  public AdminClient getAdmin() {
     return admin;
   }
 

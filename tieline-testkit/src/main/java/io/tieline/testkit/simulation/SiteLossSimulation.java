@@ -28,8 +28,6 @@ import io.tieline.testkit.simulation.workload.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -46,18 +44,6 @@ final class SiteLossSimulation implements SeedRun {
 
   /** The time after the last fault in which an operator's command must succeed. */
   private static final long COMMAND_TIMEOUT_NS = 30 * SECOND_NS;
-
-  private record MemoryStorage(Map<String, byte[]> files) implements Backup.Storage {
-    @Override
-    public void writeFile(String name, byte[] bytes) {
-      files.put(name, bytes);
-    }
-
-    @Override
-    public byte[] readFile(String name) {
-      return Objects.requireNonNull(files.get(name));
-    }
-  }
 
   private final SimulatedWorld world;
   private final RandomGenerator random;

@@ -7,6 +7,8 @@ import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class DetourRuleTest {
   @Test
@@ -19,5 +21,28 @@ final class DetourRuleTest {
     fixture.runFor(2_000);
     remoteGateway.powerW = 100;
     assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_200L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void ruleShedsWhileThePathBetweenTwoOwnersIsCut(
+      boolean cutsRuleOwnerOnly, boolean cutsSourceOwnerOnly) {
+    RuleFixture fixture = new RuleFixture();
+    fixture.startGateway(0, 30, 10, "");
+    Gateway remoteGateway = fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule(RuleFixture.REGION, 2_000);
+    List<String> first =
+        List.of(cutsRuleOwnerOnly ? fixture.findOwner(RuleFixture.REGION).getInfo().name() : "a");
+    List<String> second =
+        List.of(cutsSourceOwnerOnly ? fixture.findOwner("transformer/T3").getInfo().name() : "b");
+    fixture
+        .cluster
+        .getNetwork()
+        .block(
+            SimulatedNetwork.selectPaths(first, second)
+                .or(SimulatedNetwork.selectPaths(second, first)));
+    fixture.runFor(5_000);
+    remoteGateway.powerW = 100;
+    assertThat(fixture.waitForCommand()).isBetween(2_000L, 4_000L);
   }
 }

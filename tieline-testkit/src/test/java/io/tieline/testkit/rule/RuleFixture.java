@@ -40,11 +40,14 @@ final class RuleFixture {
 
   final String[] sites = {"a", "a", "a", "b"};
   final List<Decision> commands = new ArrayList<>();
+  final List<Long> attemptTimesMs = new ArrayList<>();
   final SimulatedCluster cluster;
   int addedMeterCount;
   int maxHeldPercent = Rule.DEFAULT_MAX_HELD_PERCENT;
   int removedMeter = -1;
   String webhookFailure = "";
+  long retryAfterMs;
+  long expiryMs = 5_000;
 
   /** Reports the same values for a range of meters periodically, while {@link #running}. */
   final class Gateway {
@@ -56,6 +59,10 @@ final class RuleFixture {
     boolean running = true;
     boolean backfill;
     boolean heartbeatsOnly;
+
+    /** Whether it keeps passing its last token, as a gateway that is behind does. */
+    boolean lagging;
+
     private final SimulatedClient client;
     private final int firstMeter;
     private final int endMeter;
@@ -104,7 +111,7 @@ final class RuleFixture {
           .getIngestRouter()
           .submit(
               new IngestRequest(0, events, feed, backfill, token, 1_000 * MS),
-              reply -> token = reply.feedToken());
+              reply -> token = lagging ? token : reply.feedToken());
     }
   }
 
@@ -131,8 +138,9 @@ final class RuleFixture {
             .getPartitionHost()
             .setWebhookSender((rule, command, callback) -> {
               commands.add(command);
+              attemptTimesMs.add(cluster.getWorld().getTimeNs() / MS);
               node.getLoop()
-                  .createTimer(() -> callback.accept(webhookFailure))
+                  .createTimer(() -> callback.completeAttempt(webhookFailure, retryAfterMs))
                   .scheduleBy(node.getLoop().getNowNs() + 5 * MS);
             }));
   }
@@ -204,7 +212,7 @@ final class RuleFixture {
             holdMs,
             true,
             "http://receiver",
-            5_000,
+            expiryMs,
             maxHeldPercent,
             "");
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));

@@ -69,6 +69,7 @@ public final class PartitionOwner implements IngestTarget {
   private final ActorGraph graph;
   private final ChangeState change;
   private final OwnerLog log;
+  private final long startTimeMs;
 
   private final FeedMonitor feeds;
   private final FeedRemovals feedRemovals;
@@ -109,6 +110,7 @@ public final class PartitionOwner implements IngestTarget {
     long staleAfterMs = graph.getSettings().staleAfterMs();
     // What the previous owner had not logged as stale was proven at most staleAfterMs before.
     long inheritedMs = Math.max(0, graph.getWallClockMs() - staleAfterMs);
+    startTimeMs = graph.getTimeMs() + elapsedMs;
     log = new OwnerLog(loop, replica, graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
@@ -122,6 +124,11 @@ public final class PartitionOwner implements IngestTarget {
     progressTimer = loop.createTimer(this::onProgress);
     checkTimer = loop.createTimer(this::checkExpiry);
     checkTimer.scheduleBy(loop.getNowNs());
+  }
+
+  /** Returns the owner time at which this owner was created. */
+  public long getStartTimeMs() {
+    return startTimeMs;
   }
 
   /** Returns the feed tokens that this owner has issued until now. */

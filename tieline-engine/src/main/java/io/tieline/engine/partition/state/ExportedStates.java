@@ -49,7 +49,7 @@ public final class ExportedStates {
                 .filter(move -> move.peerId() == destinationId)
                 .map(PartitionEdit.Move::address)
                 .collect(Collectors.toSet()),
-            graph.getTimeMs());
+            graph);
     for (int next = Math.max(0, position - departures.size()); next < ruleExports.size(); next++) {
       if (ruleOutput.getLength() >= ChangeCommands.CHUNK_BYTES) {
         return departures.size() + next;
