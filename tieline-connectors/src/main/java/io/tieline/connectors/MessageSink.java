@@ -15,8 +15,8 @@ import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.runtime.ControlCharacters;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -135,10 +135,11 @@ public final class MessageSink implements AutoCloseable {
       Supplier<String> origin,
       Consumer<PendingEvent> observer)
       throws IOException, InterruptedException {
-    byte[] text = format == EventFormat.JSON ? wrapInArray(payload) : payload;
+    long lineNumber = 1;
     try {
-      EventReader reader = format.openReader(new ByteArrayInputStream(text), layout);
+      EventReader reader = format.openMessageReader(payload, layout);
       while (reader.readEvent()) {
+        lineNumber = reader.getLineNumber();
         String error = reader.getError();
         if (error == null) {
           delivery.addReference();
@@ -155,12 +156,14 @@ public final class MessageSink implements AutoCloseable {
           observer.accept(event);
           writeEvent(event);
         } else {
-          recordRejection(origin, "line " + reader.getLineNumber() + ": " + error);
+          recordRejection(origin, "line " + lineNumber + ": " + error);
         }
       }
       reader.getIgnoredNames().forEach(this::reportIgnoredName);
     } catch (MalformedInputException exception) {
-      recordRejection(origin, String.valueOf(exception.getMessage()));
+      for (long count = Math.max(1, countRowsAfter(payload, lineNumber)); count > 0; count--) {
+        recordRejection(origin, String.valueOf(exception.getMessage()));
+      }
     }
   }
 
@@ -186,27 +189,12 @@ public final class MessageSink implements AutoCloseable {
     }
   }
 
-  /** Turns a JSON object, after an optional byte order mark, into an array of one. */
-  private static byte[] wrapInArray(byte[] payload) {
-    int start =
-        payload.length >= 3
-                && payload[0] == (byte) 0xEF
-                && payload[1] == (byte) 0xBB
-                && payload[2] == (byte) 0xBF
-            ? 3
-            : 0;
-    int index = start;
-    while (index < payload.length && Character.isWhitespace(payload[index])) {
-      index++;
-    }
-    if (index < payload.length && payload[index] == '[') {
-      return payload;
-    }
-    byte[] array = new byte[payload.length - start + 2];
-    array[0] = '[';
-    System.arraycopy(payload, start, array, 1, payload.length - start);
-    array[array.length - 1] = ']';
-    return array;
+  private static long countRowsAfter(byte[] payload, long lineNumber) {
+    return new String(payload, StandardCharsets.ISO_8859_1)
+        .lines()
+        .skip(lineNumber)
+        .filter(line -> !line.trim().isEmpty())
+        .count();
   }
 
   private void writeEvent(PendingEvent event) throws InterruptedException {

@@ -3,7 +3,7 @@ package io.tieline.connectors;
 /**
  * What a source has done since it started.
  *
- * @param rejectedCount invalid events, and messages whose rest could not be parsed
+ * @param rejectedCount events that are invalid or cannot be parsed
  * @param missingCount sequences that are missing in or after a backlog at an MQTT broker
  */
 public record SourceCounts(

@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
@@ -42,5 +43,21 @@ public enum EventFormat {
       case JSON_LINES -> new JsonLinesReader(input, layout);
       case CSV -> new CsvEventReader(input, layout);
     };
+  }
+
+  /**
+   * Starts reading a broker's message, which cannot be refused as a whole: a JSON syntax error
+   * invalidates only its element. Trailing zero bytes, as of a C string, are ignored.
+   *
+   * @throws MalformedInputException if a CSV message has no valid header
+   */
+  public EventReader openMessageReader(byte[] message, EventLayout layout) throws IOException {
+    int length = message.length;
+    while (length > 0 && message[length - 1] == 0) {
+      length--;
+    }
+    return this == CSV
+        ? openReader(new ByteArrayInputStream(message, 0, length), layout)
+        : new JsonMessageReader(message, length, this == JSON, layout);
   }
 }

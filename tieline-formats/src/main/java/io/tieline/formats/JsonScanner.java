@@ -68,6 +68,16 @@ final class JsonScanner {
     skipByteOrderMark();
   }
 
+  /** Takes the first {@code length} bytes of {@code message} as one window. */
+  JsonScanner(byte[] message, int length, boolean spansLines) {
+    input = InputStream.nullInputStream();
+    this.spansLines = spansLines;
+    text = Arrays.copyOf(message, length + Words.SLACK_BYTES);
+    text[length] = 0;
+    limit = length;
+    ended = true;
+  }
+
   /** Starts an element, to which {@link #tryRestart} returns. */
   void markElement() {
     markPosition = position;

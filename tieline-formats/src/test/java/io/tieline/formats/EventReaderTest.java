@@ -30,8 +30,15 @@ class EventReaderTest {
   private static final String VALID_EVENT = "a[-, -, 7, 1, -]";
 
   private static List<String> readEvents(EventFormat format, String text) throws IOException {
-    EventReader reader =
-        format.openReader(new ByteArrayInputStream(text.getBytes(UTF_8)), new EventLayout(SCHEMA));
+    return listEvents(
+        format.openReader(new ByteArrayInputStream(text.getBytes(UTF_8)), new EventLayout(SCHEMA)));
+  }
+
+  private static List<String> readMessage(EventFormat format, String text) throws IOException {
+    return listEvents(format.openMessageReader(text.getBytes(UTF_8), new EventLayout(SCHEMA)));
+  }
+
+  private static List<String> listEvents(EventReader reader) throws IOException {
     List<String> events = new ArrayList<>();
     while (reader.readEvent()) {
       events.add(
@@ -126,6 +133,56 @@ class EventReaderTest {
   void aMalformedArrayIsRefusedAsAWhole(String text) {
     assertThatThrownBy(() -> readEvents(EventFormat.JSON, text))
         .isInstanceOf(MalformedInputException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"id\":\"a\",\"level\":NaN}",
+        "{\"level\":-Infinity,\"note\":\"\\\"}]\",\"previous\":" + VALID + "}",
+        "{'id':'a','level':01,}",
+        "undefined"
+      })
+  void aSyntaxErrorInAMessageInvalidatesOnlyItsElement(String element) throws IOException {
+    List<String> events =
+        readMessage(EventFormat.JSON, "[" + VALID + ",\n" + element + "," + VALID + "]");
+    assertThat(events).hasSize(3).startsWith(VALID_EVENT).endsWith(VALID_EVENT);
+    assertThat(events.get(1)).startsWith("line 2: invalid JSON");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JSON", "JSON_LINES"})
+  void everyObjectOfACorruptMessageIsReadOrRejected(EventFormat format) throws IOException {
+    String alphabet = "\"\"\",,{}[]:\\ e-.0\n\0";
+    Random random = new Random(1);
+    for (int round = 0; round < 20_000; round++) {
+      StringBuilder corrupt = new StringBuilder(VALID);
+      for (int edit = random.nextInt(3); edit >= 0; edit--) {
+        corrupt.setCharAt(
+            1 + random.nextInt(corrupt.length() - 1),
+            alphabet.charAt(random.nextInt(alphabet.length())));
+      }
+      String text = "[" + String.join(",", VALID, corrupt, VALID, VALID, corrupt, VALID) + "]";
+      assertThat(readMessage(format, text))
+          .as("%s", text)
+          .hasSizeGreaterThanOrEqualTo(6)
+          .startsWith(VALID_EVENT);
+    }
+  }
+
+  @Test
+  void aTruncatedMessageOrLineIsReported() throws IOException {
+    assertThat(readMessage(EventFormat.JSON, "[" + VALID + ",").getLast()).contains("no ']'");
+    assertThat(readMessage(EventFormat.JSON_LINES, "{\"id\":\"a\n" + VALID + "\r\n"))
+        .hasSize(2)
+        .endsWith(VALID_EVENT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(EventFormat.class)
+  void aMessageMayEndWithAZeroByte(EventFormat format) throws IOException {
+    String text = format == EventFormat.CSV ? "id,timestamp_ms,level\na,7,1" : VALID;
+    assertThat(readMessage(format, "\ufeff" + text + "\0")).containsExactly(VALID_EVENT);
   }
 
   @ParameterizedTest
