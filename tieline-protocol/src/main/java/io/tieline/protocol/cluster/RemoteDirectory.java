@@ -1,6 +1,5 @@
 package io.tieline.protocol.cluster;
 
-import java.util.Arrays;
 import io.tieline.protocol.cluster.Directory.LocationListener;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
@@ -10,6 +9,7 @@ import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * A client's directory. It polls one node for newer site maps, and after a failure tries a few
  * seeds and nodes of its own site, one node of each site, and the remaining nodes, in that order.
  *
- * <p>That node may be cut off from sites that the client reaches, so each poll also asks a second node, of each site in turn.
+ * <p>That node may be cut off from sites that the client reaches, so each poll also asks a second
+ * node, of each site in turn.
  */
 public final class RemoteDirectory extends AbstractDirectory {
   private static final long POLL_INTERVAL_NS = 1_000_000_000;
@@ -35,8 +36,8 @@ public final class RemoteDirectory extends AbstractDirectory {
   private String homeSite;
   private String lastFailure = "no node has answered yet";
   private int candidateIndex;
-private int pollCount;
-private int[] nodeOffsetsBySite = {};
+  private int pollCount;
+  private int[] nodeOffsetsBySite = {};
   private long lastPollNs;
   private long lastReplyNs;
   private boolean answered = true;
@@ -107,21 +108,44 @@ private int[] nodeOffsetsBySite = {};
     pollTimer.scheduleBy(lastPollNs + (getMap() == null ? RETRY_INTERVAL_NS : POLL_INTERVAL_NS));
     Endpoint target = candidates.get(candidateIndex);
     pullMap(target, ControlCallback.of(reply -> handleReply(target, reply), this::handleFailure));
-ClusterMap map = getMap();
-if (map != null) { pollNextSite(map, target); } }
+    ClusterMap map = getMap();
+    if (map != null) {
+      pollNextSite(map, target);
+    }
+  }
 
-private void pollNextSite(ClusterMap map, Endpoint polledEndpoint) {
-nodeOffsetsBySite = Arrays.copyOf(nodeOffsetsBySite, map.getSites().size());
-int siteIndex = Math.floorMod(pollCount++, map.getSites().size());
-List<Endpoint> endpoints = map.getSites().get(siteIndex).nodes().stream().map(NodeInfo::endpoint).filter(endpoint -> !endpoint.equals(polledEndpoint)).toList();
-if (!endpoints.isEmpty()) {
-int offset = nodeOffsetsBySite[siteIndex];
-pullMap(endpoints.get(Math.floorMod(contactIndex + offset, endpoints.size())), ControlCallback.of(reply -> {
-if (MapVersions.read(reply).clusterId() == map.getSettings().clusterId()) { applyUpdate(getPolledEndpoint(), reply); } else { nodeOffsetsBySite[siteIndex] = offset + 1; }
-}, message -> nodeOffsetsBySite[siteIndex] = offset + 1)); } }
+  private void pollNextSite(ClusterMap map, Endpoint polledEndpoint) {
+    nodeOffsetsBySite = Arrays.copyOf(nodeOffsetsBySite, map.getSites().size());
+    int siteIndex = Math.floorMod(pollCount++, map.getSites().size());
+    List<Endpoint> endpoints =
+        map.getSites().get(siteIndex).nodes().stream()
+            .map(NodeInfo::endpoint)
+            .filter(endpoint -> !endpoint.equals(polledEndpoint))
+            .toList();
+    if (!endpoints.isEmpty()) {
+      int offset = nodeOffsetsBySite[siteIndex];
+      pullMap(
+          endpoints.get(Math.floorMod(contactIndex + offset, endpoints.size())),
+          ControlCallback.of(
+              reply -> {
+                if (MapVersions.read(reply).clusterId() == map.getSettings().clusterId()) {
+                  applyUpdate(getPolledEndpoint(), reply);
+                } else {
+                  nodeOffsetsBySite[siteIndex] = offset + 1;
+                }
+              },
+              message -> nodeOffsetsBySite[siteIndex] = offset + 1));
+    }
+  }
 
-private void pullMap(Endpoint target, ControlCallback callback) {
-control.call(target, MapCopy.PULL_METHOD, copy.getVersions().write(new WireWriter()), CALL_TIMEOUT_NS, callback); }
+  private void pullMap(Endpoint target, ControlCallback callback) {
+    control.call(
+        target,
+        MapCopy.PULL_METHOD,
+        copy.getVersions().write(new WireWriter()),
+        CALL_TIMEOUT_NS,
+        callback);
+  }
 
   private void handleReply(Endpoint target, WireReader reply) {
     if (MapVersions.read(reply).clusterId() == 0) {
@@ -129,10 +153,12 @@ control.call(target, MapCopy.PULL_METHOD, copy.getVersions().write(new WireWrite
       return;
     }
     answered = true;
-    lastReplyNs = loop.getNowNs(); applyUpdate(target, reply); }
+    lastReplyNs = loop.getNowNs();
+    applyUpdate(target, reply);
+  }
 
-/** {@code target} remains the polled node. */
-private void applyUpdate(Endpoint target, WireReader reply) {
+  /** {@code target} remains the polled node. */
+  private void applyUpdate(Endpoint target, WireReader reply) {
     ClusterMap updated = copy.readUpdate(reply);
     if (updated != null && !closed) {
       copy.setMap(updated);

@@ -28,7 +28,7 @@ final class BodyReader {
   /** Chunks are merged up to this size, so that their overhead does not count against a body. */
   private static final int MAX_MERGED_CHUNK_BYTES = 1024;
 
-  private static final long TIMEOUT_MS = 120_000;
+  static final long TIMEOUT_MS = 120_000;
 
   private final MemoryBudget memory =
       new MemoryBudget(

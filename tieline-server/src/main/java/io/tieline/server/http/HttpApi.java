@@ -7,6 +7,7 @@ import io.tieline.server.metrics.ServerMetrics;
 import io.tieline.server.security.NodeSecurity;
 import io.tieline.server.websocket.LinkSocketHandler;
 import io.tieline.transport.NettyLoop;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -24,6 +25,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +56,7 @@ public final class HttpApi {
   private final HttpServer server;
   private final ServerMetrics metrics;
   private final RequestGuard guard;
+  private final Set<Future<?>> pendingPosts = ConcurrentHashMap.newKeySet();
 
   /** Starts listening. */
   public HttpApi(
@@ -219,14 +223,24 @@ public final class HttpApi {
     if (!route.path().equals(INGEST_PATH)) {
       Failures.checkMethod(request, route.method());
     }
-    route.handler().apply(request).onFailure(request::fail);
+    Future<?> result = route.handler().apply(request).onFailure(request::fail);
+    if (route.path().equals(INGEST_PATH)) {
+      pendingPosts.add(result);
+      result.onComplete(ignored -> pendingPosts.remove(result));
+    }
   }
 
-  /** Stops accepting connections, and gives the requests in progress time for their replies. */
+  /**
+   * Waits for the bodies that are arriving, stops accepting connections, and gives the other
+   * requests time for their replies.
+   */
   public void stop() {
     // Closing Vert.x ends its worker pool before its timers.
     vertx.cancelTimer(tokenReloadTimerId);
     try {
+      Future.join(List.copyOf(pendingPosts))
+          .otherwiseEmpty()
+          .await(BodyReader.TIMEOUT_MS + DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS);
       server
           .shutdown(DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
           .await(2 * DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS);

@@ -113,7 +113,7 @@ final class HttpWarmUp {
                                 request,
                                 SOURCE,
                                 events,
-                                IngestHandler.createOverloadedReply(events))
+                                IngestHandler.createOverloadedReply(events, "", null))
                             .send()))
         .onFailure(request::fail);
   }

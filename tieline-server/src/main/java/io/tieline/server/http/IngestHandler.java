@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +122,12 @@ final class IngestHandler {
                               .andThen(ignored -> buffers.releaseBuffer(buffer)),
                       // The node may still read the buffer, so it is not reused.
                       timeout ->
-                          sendReply(request, submission, events, createOverloadedReply(events))));
+                          sendReply(
+                              request,
+                              submission,
+                              events,
+                              createOverloadedReply(
+                                  events, submission.feed(), submission.feedToken()))));
         });
   }
 
@@ -255,9 +261,12 @@ final class IngestHandler {
                 reply));
   }
 
-  static IngestReply createOverloadedReply(ParsedEvents events) {
+  /** A feed keeps its {@code token}. Without one it gets a token that names no partition. */
+  static IngestReply createOverloadedReply(
+      ParsedEvents events, String feed, @Nullable FeedToken token) {
     byte[] results = new byte[events.getValidEvents().getCount()];
     Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
-    return new IngestReply(results, null, "");
+    return new IngestReply(
+        results, token != null || feed.isEmpty() ? token : new FeedToken(new TreeMap<>(), 0), "");
   }
 }

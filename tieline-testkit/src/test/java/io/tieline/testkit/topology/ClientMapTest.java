@@ -2,10 +2,10 @@ package io.tieline.testkit.topology;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,8 +22,14 @@ final class ClientMapTest {
     List<String> otherNodes = List.of("a-1", "a-2", "a-3", "c-1", "c-2", "c-3");
     fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(isolatedNodes, otherNodes));
     fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(otherNodes, isolatedNodes));
-    int partitionId = fixture.cluster.getNewestMap("b").getSites().get(1).partitions().getFirst().id();
-    fixture.cluster.waitForResult(new PartitionSplitter(fixture.cluster.createAdminClient("b"), fixture.cluster.getNewestMap("b"), line -> {}).splitPartition(partitionId, 2));
+    int partitionId =
+        fixture.cluster.getNewestMap("b").getSites().get(1).partitions().getFirst().id();
+    fixture.cluster.waitForResult(
+        new PartitionSplitter(
+                fixture.cluster.createAdminClient("b"),
+                fixture.cluster.getNewestMap("b"),
+                line -> {})
+            .splitPartition(partitionId, 2));
 
     fixture.world.runFor(4 * SECOND_NS);
     assertThat(requireNonNull(client.getDirectory().getMap()).getSites().get(1).partitions())
