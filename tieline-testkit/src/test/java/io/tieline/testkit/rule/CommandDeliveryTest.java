@@ -59,13 +59,13 @@ final class CommandDeliveryTest {
 
   @Test
   void retryAfterOutlastsATopologyChange() {
-    fixture.retryAfterMs = 20_000;
+    fixture.retryAfterMs = 10_000;
     startPendingCommand(60_000);
     fixture.sites[1] = "b";
     CompletableFuture<Boolean> change = fixture.startTopologyChange();
     fixture.waitForCommand();
     assertThat(fixture.attemptTimesMs.get(1) - fixture.attemptTimesMs.getFirst())
-        .isBetween(20_000L, 20_200L);
+        .isBetween(10_000L, 10_200L);
     assertThat(change).isCompleted();
   }
 
