@@ -3,6 +3,7 @@ package io.tieline.admin;
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
+import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.IOException;
@@ -12,11 +13,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** The files of a backup in a local directory, which only their owner can read. */
 public final class BackupDirectory implements Backup.Storage {
+  /** Locked while a backup is written, and left behind by one that is killed. */
+  private static final String LOCK_NAME = "incomplete";
+
   private final Path directory;
   private final Set<String> writtenNames = new HashSet<>();
 
@@ -25,16 +30,36 @@ public final class BackupDirectory implements Backup.Storage {
   }
 
   /**
-   * Writes a backup of the running cluster into {@code directory}, which must be empty or missing.
+   * Writes a backup of the running cluster into {@code directory}, which must be empty or missing,
+   * or have only the files of a killed backup.
    */
   public static Backup writeBackup(AdminSession session, ClusterMap map, Path directory)
       throws IOException, InterruptedException {
-    if (Files.exists(directory) && !isEmptyDirectory(directory)) {
+    if (Files.exists(directory) && !isUsableDirectory(directory)) {
       throw new IllegalArgumentException(
           directory + " is not an empty directory; a backup replaces nothing");
     }
     PrivateFiles.restrictDirectory(Files.createDirectories(directory));
-    BackupDirectory storage = new BackupDirectory(directory);
+    Path lockFile = directory.resolve(LOCK_NAME);
+    try (FileChannel channel = PrivateFiles.openForWriting(lockFile)) {
+      if (channel.tryLock() == null || !isUsableDirectory(directory)) {
+        throw new IllegalArgumentException("another command is writing a backup to " + directory);
+      }
+      for (String name : listNames(directory)) {
+        if (!name.equals(LOCK_NAME)) {
+          Files.delete(directory.resolve(name));
+        }
+      }
+      try {
+        return writeFiles(session, map, new BackupDirectory(directory));
+      } finally {
+        Files.deleteIfExists(lockFile);
+      }
+    }
+  }
+
+  private static Backup writeFiles(AdminSession session, ClusterMap map, BackupDirectory storage)
+      throws IOException, InterruptedException {
     try {
       Backup backup =
           session.runOperation(admin -> new BackupWriter(admin, map, storage).writeBackup());
@@ -84,12 +109,21 @@ public final class BackupDirectory implements Backup.Storage {
     }
   }
 
-  private static boolean isEmptyDirectory(Path path) throws IOException {
+  private static boolean isUsableDirectory(Path path) throws IOException {
     if (!Files.isDirectory(path)) {
       return false;
     }
+    List<String> names = listNames(path);
+    return names.isEmpty()
+        || (names.contains(LOCK_NAME)
+            && names.stream()
+                .allMatch(name ->
+                    name.equals(LOCK_NAME) || CheckpointInfo.FILE_NAME.matcher(name).matches()));
+  }
+
+  private static List<String> listNames(Path path) throws IOException {
     try (Stream<Path> entries = Files.list(path)) {
-      return entries.findAny().isEmpty();
+      return entries.map(entry -> String.valueOf(entry.getFileName())).toList();
     }
   }
 

@@ -50,7 +50,11 @@ final class SiteLossCommandsTest {
               .toString();
       runSuccessfully("rules", "apply", rules, "--url", url);
       ingestReadings(url, 1, 3);
+      // These are the files of a killed backup.
+      Files.createFile(Files.createDirectory(Path.of(backup)).resolve("incomplete"));
+      Path leftover = Files.createFile(Path.of(backup, "checkpoint-0123456789abcdef-1"));
       runSuccessfully("cluster", "backup", "--output", backup, "--url", url);
+      assertThat(leftover).doesNotExist();
       assertThat(runCommand("cluster", "backup", "--output", backup, "--url", url).errors())
           .contains("not an empty directory");
       assertThat(runCommand("cluster", "take-over-site", "a", "--confirm", "--url", url).errors())

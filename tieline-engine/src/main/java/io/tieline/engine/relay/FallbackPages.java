@@ -16,6 +16,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * its pages during a cut.
  */
 final class FallbackPages {
-  /** Request: partition id, page index, the highest useful age. Reply: page count, rows. */
+  /**
+   * Request: partition id, page index, the highest useful age. Reply: page count, a checksum of the
+   * page's addresses, rows.
+   */
   static final String PAGE_METHOD = "fallback.page";
 
   /** How long an owner answers with a page that it has encoded before. */
@@ -53,9 +57,20 @@ final class FallbackPages {
   private final ControlClient control;
   private final NodeDirectory directory;
   private final int partitionId;
-  private final List<Page> pages = new ArrayList<>();
 
-  FallbackPages(EventLoop loop, ControlClient control, NodeDirectory directory, int partitionId) {
+  /** They are asked for a page that this node has never had, since the owner may be cut off. */
+  private final List<String> formerHolders;
+
+  private final List<Page> pages = new ArrayList<>();
+  private int ownerPageCount = 1;
+
+  FallbackPages(
+      EventLoop loop,
+      ControlClient control,
+      NodeDirectory directory,
+      int partitionId,
+      List<String> formerHolders) {
+    this.formerHolders = formerHolders;
     this.loop = loop;
     this.control = control;
     this.directory = directory;
@@ -66,12 +81,12 @@ final class FallbackPages {
   /** Returns the nodes that keep a partition's rows for this node's site; none in its home site. */
   static List<String> listHolders(NodeDirectory directory, int partitionId) {
     ClusterMap map = directory.getMap();
-    SiteMap site = directory.getOwnSite();
+    SiteMap site = map == null ? null : new NodeRoutes(directory.getSelf()).findOwnSite(map);
     PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
     if (map == null
         || site == null
         || partition == null
-        || PartitionInfo.getSiteIndex(partitionId) == site.getIndex()) {
+        || NodeRoutes.isHomeSite(site, partitionId)) {
       return List.of();
     }
     return RelayLayout.listRelays(map, partition, site).stream()
@@ -84,17 +99,21 @@ final class FallbackPages {
   }
 
   int getPageCount() {
-    return pages.size();
+    return ownerPageCount;
+  }
+
+  int getViewChecksum(int pageIndex) {
+    return pages.get(pageIndex).viewChecksum;
   }
 
   @Nullable FallbackRows findRow(ActorAddress view) {
-    for (Page page : pages) {
-      FallbackRows row = page.rows == null ? null : page.rows.findRow(view);
-      if (row != null) {
-        return row;
-      }
-    }
-    return null;
+    return Stream.concat(
+            pages.stream().map(page -> page.rows), pages.stream().map(page -> page.formerRows))
+        .filter(Objects::nonNull)
+        .map(rows -> rows.findRow(view))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   void close() {
@@ -115,6 +134,15 @@ final class FallbackPages {
     private final Timer renewalTimer = loop.createTimer(this::askOtherHolder);
     private final Timer ownerTimer = loop.createTimer(this::askReplicas);
     private @Nullable FallbackRows rows;
+
+    /**
+     * The rows before the page's views last changed, until the pages that have gained those views
+     * are renewed.
+     */
+    private @Nullable FallbackRows formerRows;
+
+    private long viewChangeNs;
+    private int viewChecksum;
 
     /** Whether the owner has answered since the page was last requested from it. */
     private boolean ownerReachable;
@@ -139,6 +167,9 @@ final class FallbackPages {
 
     private void askOtherHolder() {
       List<String> others = new ArrayList<>(listHolders(directory, partitionId));
+      if (rows == null) {
+        formerHolders.stream().filter(name -> !others.contains(name)).toList().forEach(others::add);
+      }
       others.remove(directory.getSelf().name());
       ownerTimer.scheduleBy(loop.getNowNs() + (others.isEmpty() ? 0 : HOLDER_TIMEOUT_NS));
       requestPage(others, false, () -> ownerTimer.scheduleBy(loop.getNowNs()));
@@ -171,7 +202,8 @@ final class FallbackPages {
           ControlCallback.of(
               reply -> {
                 if (!probe) {
-                  acceptPage(reply.readVarInt(), FallbackRows.read(reply, requestTimeNs));
+                  acceptPage(
+                      reply.readVarInt(), reply.readInt(), FallbackRows.read(reply, requestTimeNs));
                 } else if (requestStep == stepNumber && !closed) {
                   ownerReachable = true;
                   scheduleRenewal(alignTime(loop.getNowNs() + FIRST_HOLDER_AGE_NS));
@@ -190,11 +222,18 @@ final class FallbackPages {
       }
     }
 
-    private void acceptPage(int pageCount, FallbackRows received) {
+    private void acceptPage(int pageCount, int receivedChecksum, FallbackRows received) {
       long nowNs = loop.getNowNs();
       if (closed || (rows != null && rows.getAgeNs(nowNs) <= received.getAgeNs(nowNs))) {
         return;
       }
+      if (rows != null && receivedChecksum != viewChecksum) {
+        formerRows = rows;
+        viewChangeNs = nowNs;
+      } else if (nowNs - viewChangeNs > OVERDUE_AGE_NS) {
+        formerRows = null;
+      }
+      viewChecksum = receivedChecksum;
       rows = received;
       boolean first = listHolders(directory, partitionId).indexOf(directory.getSelf().name()) == 0;
       long encodingNs = nowNs - received.getAgeNs(nowNs);
@@ -202,7 +241,11 @@ final class FallbackPages {
           first
               ? alignTime(encodingNs + FIRST_HOLDER_AGE_NS + 2 * MAX_REUSE_AGE_NS)
               : encodingNs + SECOND_HOLDER_AGE_NS);
-      setPageCount(pageCount);
+      ownerPageCount = pageCount;
+      // A surplus page removes itself, once it has no former rows.
+      boolean surplus =
+          pageIndex >= pageCount && pageIndex == pages.size() - 1 && formerRows == null;
+      setPageCount(surplus ? pageIndex : Math.max(pageCount, pages.size()));
     }
 
     /**

@@ -25,6 +25,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,9 +48,13 @@ public final class FallbackService implements FallbackSource {
   /** How long a search of the site waits for a silent holder. */
   private static final long SEARCH_TIMEOUT_NS = 150_000_000L;
 
+  /** How long a former holder keeps its pages for its successors. */
+  private static final long HANDOVER_DURATION_NS = 10_000_000_000L;
+
   private record Match(int position, int partitionId, FallbackRows row) {}
 
-  private record OwnedPage(int partitionId, int pageIndex, int pageCount, FallbackRows rows) {}
+  private record OwnedPage(
+      int partitionId, int pageIndex, int pageCount, int viewChecksum, FallbackRows rows) {}
 
   private final EventLoop loop;
   private final NodeDirectory directory;
@@ -59,6 +64,9 @@ public final class FallbackService implements FallbackSource {
   private final ControlClient control;
 
   private final Map<Integer, FallbackPages> pagesByPartition = new TreeMap<>();
+  private final Map<Integer, List<String>> holdersByPartition = new HashMap<>();
+  private final Map<Integer, Long> handoverEndTimesNs = new TreeMap<>();
+  private final Timer handoverTimer;
   private final Set<String> siteHolders = new TreeSet<>();
   private final List<OwnedPage> recentPages = new ArrayList<>();
 
@@ -71,6 +79,7 @@ public final class FallbackService implements FallbackSource {
     server.register(FallbackPages.PAGE_METHOD, Role.NODE, this::handlePage);
     server.register(FIND_METHOD, Role.NODE, this::handleFind);
     server.register(LookupCodec.LOCATE_FALLBACK_METHOD, Role.VIEWER, this::handleLocate);
+    handoverTimer = loop.createTimer(this::updateHolders);
     directory.addMapListener(this::updateHolders);
   }
 
@@ -95,13 +104,25 @@ public final class FallbackService implements FallbackSource {
       for (PartitionInfo partition : site.partitions()) {
         List<String> holders = FallbackPages.listHolders(directory, partition.id());
         siteHolders.addAll(holders);
+        List<String> formerHolders =
+            Objects.requireNonNullElse(holdersByPartition.put(partition.id(), holders), List.of());
         if (holders.contains(directory.getSelf().name()) && !obsoleteIds.remove(partition.id())) {
           pagesByPartition.put(
-              partition.id(), new FallbackPages(loop, control, directory, partition.id()));
+              partition.id(),
+              new FallbackPages(loop, control, directory, partition.id(), formerHolders));
         }
       }
     }
-    obsoleteIds.forEach(id -> Objects.requireNonNull(pagesByPartition.remove(id)).close());
+    handoverEndTimesNs.keySet().retainAll(obsoleteIds);
+    for (int id : obsoleteIds) {
+      long endNs =
+          handoverEndTimesNs.computeIfAbsent(id, _ -> loop.getNowNs() + HANDOVER_DURATION_NS);
+      if (endNs <= loop.getNowNs()) {
+        Objects.requireNonNull(pagesByPartition.remove(id)).close();
+      } else {
+        handoverTimer.scheduleBy(endNs);
+      }
+    }
   }
 
   private void handlePage(WireReader request, ControlCallback reply) {
@@ -125,9 +146,19 @@ public final class FallbackService implements FallbackSource {
                   recent -> recent.partitionId() == partitionId && recent.pageIndex() == pageIndex)
               .findFirst()
               .orElseGet(() -> encodePage(partitionId, table, index, pageIndex));
-      reply.onSuccess(owned.rows().write(new WireWriter().writeVarLong(owned.pageCount()), nowNs));
+      reply.onSuccess(
+          owned
+              .rows()
+              .write(
+                  new WireWriter().writeVarLong(owned.pageCount()).writeInt(owned.viewChecksum()),
+                  nowNs));
     } else if (pages != null && page != null && page.getAgeNs(nowNs) <= maxAgeNs) {
-      reply.onSuccess(page.write(new WireWriter().writeVarLong(pages.getPageCount()), nowNs));
+      reply.onSuccess(
+          page.write(
+              new WireWriter()
+                  .writeVarLong(pages.getPageCount())
+                  .writeInt(pages.getViewChecksum(pageIndex)),
+              nowNs));
     } else {
       reply.onFailure("no newer page " + pageIndex + " of partition " + partitionId);
     }
@@ -146,6 +177,7 @@ public final class FallbackService implements FallbackSource {
             partitionId,
             pageIndex,
             pageCount,
+            pageViews.stream().map(ActorAddress::id).toList().hashCode(),
             FallbackRows.encodeRows(table, pageViews, loop.getNowNs())));
     return recentPages.getLast();
   }

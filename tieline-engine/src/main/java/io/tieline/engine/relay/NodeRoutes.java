@@ -29,8 +29,20 @@ final class NodeRoutes implements RoutePolicy {
     this.self = self;
   }
 
+  /**
+   * The result lists the nodes that share a location with this one, so idle ones relay for each
+   * other.
+   */
   @Nullable SiteMap findOwnSite(ClusterMap map) {
-    return map.findSite(self.site());
+    SiteMap site = map.findSite(self.site());
+    return site == null || site.epoch().idleNodes().isEmpty()
+        ? site
+        : site.withNodes(site.epoch().idleNodes(), List.of());
+  }
+
+  /** Returns whether {@code ownSite} has the partition, on its own nodes. */
+  static boolean isHomeSite(SiteMap ownSite, int partitionId) {
+    return !ownSite.isHosted() && PartitionInfo.getSiteIndex(partitionId) == ownSite.getIndex();
   }
 
   @Override
@@ -42,7 +54,7 @@ final class NodeRoutes implements RoutePolicy {
     RouteList routes = new RouteList(self.name());
     List<String> relays = RelayLayout.listRelays(map, partition, site);
     int relayIndex = relays.indexOf(self.name());
-    boolean home = map.getHomeSite(partition.id()).name().equals(site.name());
+    boolean home = isHomeSite(site, partition.id());
     if (relayIndex < 0 && !partition.replicas().contains(self.name())) {
       List<String> intermediates = listIntermediates(site, relays.getFirst());
       if (!intermediates.isEmpty()) {

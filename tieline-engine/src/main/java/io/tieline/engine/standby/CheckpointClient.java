@@ -57,6 +57,9 @@ public final class CheckpointClient {
 
   private final Map<Integer, Long> logTimesNsByGroup = new HashMap<>();
 
+  /** The voters' median wall clock minus this loop's monotonic time, at least. */
+  private final Map<Integer, Long> clockOffsetsMsByGroup = new HashMap<>();
+
   /** Only the creation of a checkpoint is retried, for the timeout of {@code admin}. */
   public CheckpointClient(AdminClient admin, Supplier<ClusterMap> maps) {
     this.admin = admin;
@@ -105,8 +108,8 @@ public final class CheckpointClient {
       int siteIndex, long copyId, long pendingSeedId, int laneCount, int remainingCount) {
     ClusterMap map = maps.get();
     SiteMap site = map.getSites().get(siteIndex);
-    // An owner's proof is at most this old.
-    long completeUnixMs = loop.getWallClockMs() - map.getSettings().staleAfterMs();
+    long startMs = Math.floorDiv(loop.getNowNs(), 1_000_000);
+    long ownClockOffsetMs = loop.getWallClockMs() - startMs;
     Map<Integer, CheckpointInfo> checkpoints = new TreeMap<>();
     Map<Integer, Endpoint> endpoints = new HashMap<>();
     return AdminClient.runInLanes(
@@ -120,6 +123,14 @@ public final class CheckpointClient {
                             createCheckpoint(partition.id(), copyId, pendingSeedId, endpoints))
                     .thenAccept(checkpoint -> checkpoints.put(partition.id(), checkpoint)))
         .thenCompose(ignored -> {
+          // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs
+          // old.
+          long completeUnixMs =
+              startMs
+                  + checkpoints.keySet().stream()
+                      .map(clockOffsetsMsByGroup::get)
+                      .reduce(ownClockOffsetMs, Math::min)
+                  - map.getSettings().staleAfterMs();
           long editVersion =
               checkpoints.values().stream().mapToLong(CheckpointInfo::editVersion).max().orElse(0);
           if (pendingSeedId != 0 || editVersion <= site.topologyVersion()) {
@@ -163,6 +174,8 @@ public final class CheckpointClient {
                 endpoints.put(partitionId, owner.endpoint());
                 CheckpointInfo checkpoint = CheckpointInfo.read(reply);
                 logTimesNsByGroup.put(partitionId, requestNs - reply.readVarLong() * 1_000_000);
+                clockOffsetsMsByGroup.put(
+                    partitionId, reply.readLong() - Math.floorDiv(loop.getNowNs(), 1_000_000));
                 return checkpoint;
               });
         });

@@ -29,7 +29,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * The checkpoints that other processes can read from this node: in memory for a short time after an
@@ -39,7 +38,7 @@ import java.util.regex.Pattern;
 final class CheckpointStore {
   /**
    * Request: a group id, a copy id, the pending move's seed id or 0. Reply: a {@link
-   * CheckpointInfo}, and the age of its owner time in milliseconds.
+   * CheckpointInfo}, the age of its owner time in milliseconds, and the voters' median wall clock.
    */
   static final String CREATE_METHOD = "checkpoint.create";
 
@@ -49,7 +48,6 @@ final class CheckpointStore {
   /** Request: a copy id, a group id, an offset, bytes. Reply: empty. */
   static final String UPLOAD_METHOD = "checkpoint.upload";
 
-  private static final Pattern FILE_NAME = Pattern.compile("checkpoint-([0-9a-f]{16})-[0-9]+");
   private static final long UNREAD_TIMEOUT_NS = 120_000_000_000L;
 
   /** Other chunks may still be requested after the last one. */
@@ -60,6 +58,8 @@ final class CheckpointStore {
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Entry(byte[] bytes, int length, long expiryNs) {}
+
+  final DiskBacklog backlog;
 
   private final EventLoop loop;
   private final Disk disk;
@@ -84,13 +84,14 @@ final class CheckpointStore {
       CatalogService catalogs,
       ReplicationHost replication) {
     this.loop = loop;
+    backlog = new DiskBacklog(loop);
     this.disk = disk;
     this.partitions = partitions;
     this.catalogs = catalogs;
     this.replication = replication;
     expiryTimer = loop.createTimer(this::removeExpiredEntries);
     for (String name : disk.getBlockingOperations().listFiles()) {
-      Matcher matcher = FILE_NAME.matcher(name);
+      Matcher matcher = CheckpointInfo.FILE_NAME.matcher(name);
       if (matcher.matches()) {
         copyIdsByFile.put(name, HexFormat.fromHexDigitsToLong(matcher.group(1)));
       }
@@ -119,12 +120,12 @@ final class CheckpointStore {
             files.syncDirectory();
           }
         },
-        () -> result.complete(true));
+        backlog.addJob(bytes.length, () -> result.complete(true)));
     return result;
   }
 
-  /** The result is empty if the file is missing. */
-  CompletableFuture<byte[]> readFile(String name) {
+  /** The result is empty if the file is missing. {@code expectedLength} is 0 if unknown. */
+  CompletableFuture<byte[]> readFile(String name, int expectedLength) {
     return pendingReads.computeIfAbsent(
         name,
         _ -> {
@@ -133,10 +134,12 @@ final class CheckpointStore {
           disk.submit(
               Disk.JobQueue.BACKGROUND,
               files -> content[0] = Objects.requireNonNullElse(files.readFile(name), new byte[0]),
-              () -> {
-                pendingReads.remove(name);
-                result.complete(content[0]);
-              });
+              backlog.addJob(
+                  expectedLength,
+                  () -> {
+                    pendingReads.remove(name);
+                    result.complete(content[0]);
+                  }));
           return result;
         });
   }
@@ -193,7 +196,12 @@ final class CheckpointStore {
                     : state.getChange().getVersions().editVersion(),
                 partitions.isChanging(partitionId))
             .write(new WireWriter())
-            .writeVarLong(partitions.estimateCheckpointAgeMs(partitionId)));
+            .writeVarLong(partitions.estimateCheckpointAgeMs(partitionId))
+            .writeLong(getMedianWallClockMs(partitionId)));
+  }
+
+  private long getMedianWallClockMs(int groupId) {
+    return Objects.requireNonNull(replication.findReplica(groupId)).getMedianWallClockMs();
   }
 
   private void createArchiveCheckpoint(
@@ -216,7 +224,11 @@ final class CheckpointStore {
               bytes.getArray(),
               bytes.getLength(),
               UNREAD_TIMEOUT_NS);
-          reply.onSuccess(checkpoint.write(new WireWriter()).writeVarLong(0));
+          reply.onSuccess(
+              checkpoint
+                  .write(new WireWriter())
+                  .writeVarLong(0)
+                  .writeLong(getMedianWallClockMs(groupId)));
         });
   }
 
@@ -229,7 +241,7 @@ final class CheckpointStore {
       sendChunk(name, offset, length, reply);
       return;
     }
-    readFile(name)
+    readFile(name, 0)
         .thenAccept(bytes -> {
           if (!entriesByName.containsKey(name)) {
             putEntry(name, bytes, bytes.length, UNREAD_TIMEOUT_NS);

@@ -56,6 +56,11 @@ public record Seed(
                     ageNs == UNKNOWN_AGE ? ageNs : ageNs + admin.getLoop().getNowNs() - startNs));
   }
 
+  /** Returns the message with which {@link #stageOn} fails if the node cannot store the seed. */
+  public static String describeStalledDisk(String nodeName) {
+    return "the disk of node " + nodeName + " is stalled";
+  }
+
   int getSiteIndex() {
     return PartitionInfo.getSiteIndex(checkpoint.groupId());
   }

@@ -160,7 +160,9 @@ final class SeedService implements EpochPolicy {
         .applyToEither(
             admin.waitForDuration(STAGE_WAIT_NS).thenApply(ignored -> false), durable -> durable)
         .whenComplete((durable, failure) -> {
-          if (failure == null) {
+          if (failure == null && !durable && store.backlog.isStalled()) {
+            reply.onFailure(Seed.describeStalledDisk(directory.getSelf().name()));
+          } else if (failure == null) {
             reply.onSuccess(new WireWriter().writeBoolean(durable));
           } else {
             reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
@@ -188,6 +190,10 @@ final class SeedService implements EpochPolicy {
                   .toList();
           if (attemptIds.size() > MAX_ATTEMPT_COUNT) {
             seeds.removeIf(other -> other.id() == attemptIds.getFirst());
+          }
+          if (directory.getMap() != null) {
+            // Another attempt may have started the epoch meanwhile.
+            timer.scheduleBy(loop.getNowNs());
           }
           return saveSeeds();
         });
@@ -280,7 +286,7 @@ final class SeedService implements EpochPolicy {
     }
     // A timer lets an exception stop the node, which a future would hide.
     store
-        .readFile(name)
+        .readFile(name, checkpoint.length())
         .thenAccept(bytes ->
             loop.createTimer(
                     () -> {

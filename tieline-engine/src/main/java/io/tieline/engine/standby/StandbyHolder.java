@@ -63,6 +63,9 @@ final class StandbyHolder {
    */
   private long completeNs;
 
+  /** The part of the lag that is estimated from the wall clock; 0 only if there is none. */
+  private long estimatedLagMs;
+
   private @Nullable SiteCopy incomingCopy;
   private long lastCaptureNs = NEVER_NS;
 
@@ -93,11 +96,8 @@ final class StandbyHolder {
     manifest = new AtomicFile(loop, disk, FILE_PREFIX + siteIndex, FILE_VERSION);
     WireReader saved = hasFile ? manifest.read() : null;
     copy = saved == null || !saved.hasRemaining() ? null : SiteCopy.read(saved);
-    completeNs =
-        loop.getNowNs()
-            - (copy == null
-                ? 0
-                : Math.max(0, loop.getWallClockMs() - copy.completeUnixMs()) * 1_000_000);
+    estimatedLagMs = copy == null ? 0 : Math.max(1, loop.getWallClockMs() - copy.completeUnixMs());
+    completeNs = loop.getNowNs() - estimatedLagMs * 1_000_000;
     resumeNs = loop.getNowNs();
     store.addRetainer(id -> hasFile(incomingCopy, id) || hasFile(copy, id));
     timer = loop.createTimer(this::checkCopy);
@@ -111,8 +111,8 @@ final class StandbyHolder {
   }
 
   StandbyReport createReport() {
-    return new StandbyReport(
-        directory.getSelf(), copy, Math.ceilDiv(loop.getNowNs() - completeNs, 1_000_000), failing);
+    long lagMs = Math.ceilDiv(loop.getNowNs() - completeNs, 1_000_000);
+    return new StandbyReport(directory.getSelf(), copy, lagMs, lagMs - estimatedLagMs, failing);
   }
 
   /** Reads every file of the copy, and forgets the copy if one is damaged. */
@@ -127,7 +127,7 @@ final class StandbyHolder {
             checkpoint -> {
               String name = checkpoint.getFileNameIn(verified.id());
               return store
-                  .readFile(name)
+                  .readFile(name, checkpoint.length())
                   .thenAccept(bytes -> {
                     if (verified.equals(copy)
                         && !checkpoint.matchesBytes(Arrays.copyOf(bytes, checkpoint.length()))) {
@@ -227,7 +227,8 @@ final class StandbyHolder {
     if (newer.isPresent()) {
       return downloadCopy(
           CheckpointClient.LocatedCopy.create(newer.get()),
-          requestNs - newer.get().lagMs() * 1_000_000);
+          requestNs - newer.get().lagMs() * 1_000_000,
+          newer.get().lagMs() - newer.get().minLagMs());
     }
     long nowNs = loop.getNowNs();
     if (!reports.stream().allMatch(StandbyReport::failing)
@@ -253,8 +254,8 @@ final class StandbyHolder {
             0,
             Math.ceilDiv(site.partitions().size(), PacedDownloader.PARTITIONS_PER_LANE))
         .thenCompose(this::addArchive)
-        .thenCompose(
-            located -> downloadCopy(located, nowNs - map.getSettings().staleAfterMs() * 1_000_000))
+        .thenCompose(located ->
+            downloadCopy(located, nowNs - map.getSettings().staleAfterMs() * 1_000_000, 0))
         .whenComplete((result, failure) -> {
           failing = failure != null;
           if (failure == null) {
@@ -291,12 +292,12 @@ final class StandbyHolder {
     return held == null || archive.isEmpty()
         ? CompletableFuture.completedFuture(archive)
         : store
-            .readFile(archive.get().getFileNameIn(held.id()))
+            .readFile(archive.get().getFileNameIn(held.id()), archive.get().length())
             .thenApply(bytes -> archive.filter(checkpoint -> checkpoint.matchesBytes(bytes)));
   }
 
   private CompletableFuture<Boolean> downloadCopy(
-      CheckpointClient.LocatedCopy located, long newCompleteNs) {
+      CheckpointClient.LocatedCopy located, long newCompleteNs, long newEstimatedLagMs) {
     SiteCopy incoming = located.copy();
     incomingCopy = incoming;
     return findIntactArchive()
@@ -306,13 +307,14 @@ final class StandbyHolder {
                     ? new CheckpointClient.LocatedCopy(
                         incoming.withArchive(Optional.empty()), located.endpoints())
                     : located))
-        .thenCompose(ignored -> replaceCopy(incoming, newCompleteNs));
+        .thenCompose(ignored -> replaceCopy(incoming, newCompleteNs, newEstimatedLagMs));
   }
 
   private CompletableFuture<Boolean> discardIfSuperseded(
       List<StandbyReport> reports, int candidateCount) {
     if (copy == null) {
       completeNs = loop.getNowNs();
+      estimatedLagMs = 0;
     }
     long successorCount =
         reports.stream().filter(report -> !createReport().hasNewerCopyThan(report)).count();
@@ -320,7 +322,7 @@ final class StandbyHolder {
             || isMoveExpected()
             || successorCount < Math.clamp(candidateCount, 1, StandbyLayout.HOLDER_COUNT)
         ? CompletableFuture.completedFuture(true)
-        : replaceCopy(null, loop.getNowNs());
+        : replaceCopy(null, loop.getNowNs(), 0);
   }
 
   private boolean isMoveExpected() {
@@ -329,15 +331,19 @@ final class StandbyHolder {
         || map.getSites().get(siteIndex).epoch().pendingMove() != null;
   }
 
-  private CompletableFuture<Boolean> replaceCopy(@Nullable SiteCopy newCopy, long newCompleteNs) {
+  private CompletableFuture<Boolean> replaceCopy(
+      @Nullable SiteCopy newCopy, long newCompleteNs, long newEstimatedLagMs) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     manifest.write(
         newCopy == null ? new WireWriter(0) : newCopy.write(new WireWriter()),
-        () -> {
-          copy = newCopy;
-          completeNs = newCompleteNs;
-          result.complete(true);
-        });
+        store.backlog.addJob(
+            0,
+            () -> {
+              copy = newCopy;
+              completeNs = newCompleteNs;
+              estimatedLagMs = newEstimatedLagMs;
+              result.complete(true);
+            }));
     return result;
   }
 }

@@ -4,6 +4,7 @@ import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -45,6 +46,8 @@ public final class StandbyService {
   /** Outlasts a change of owner. */
   private static final long RETRY_TIMEOUT_NS = 1_000_000_000;
 
+  private static final long STALL_CHECK_INTERVAL_NS = 250_000_000;
+
   private final Disk disk;
   private final NodeDirectory directory;
   private final AdminClient admin;
@@ -77,6 +80,11 @@ public final class StandbyService {
         StandbyReport.METHOD,
         Role.VIEWER,
         (request, reply) -> {
+          // The other candidates replace a node that does not report.
+          if (store.backlog.isLate()) {
+            reply.onFailure(describeSlowDisk());
+            return;
+          }
           StandbyHolder holder = holdersBySite.get(request.readVarInt());
           reply.onSuccess(
               (holder == null ? createEmptyReport() : holder.createReport())
@@ -103,15 +111,39 @@ public final class StandbyService {
                     request.readVarLong())));
   }
 
+  private String describeSlowDisk() {
+    return "the disk of node " + directory.getSelf().name() + " is slow or stalled";
+  }
+
   private StandbyReport createEmptyReport() {
-    return new StandbyReport(directory.getSelf(), null, 0, true);
+    return new StandbyReport(directory.getSelf(), null, 0, 0, true);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void handleVerify(WireReader request, ControlCallback reply) {
+
     StandbyHolder holder = holdersBySite.get(request.readVarInt());
-    (holder == null ? CompletableFuture.completedFuture(createEmptyReport()) : holder.verifyCopy())
-        .thenAccept(report -> reply.onSuccess(report.write(new WireWriter())));
+    CompletableFuture<StandbyReport> result =
+        holder == null
+            ? CompletableFuture.completedFuture(createEmptyReport())
+            : holder.verifyCopy();
+    failIfDiskStalls(result);
+    result.whenComplete((report, failure) -> {
+      if (failure == null) {
+        reply.onSuccess(report.write(new WireWriter()));
+      } else {
+        reply.onFailure(String.valueOf(failure.getMessage()));
+      }
+    });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void failIfDiskStalls(CompletableFuture<?> result) {
+    if (store.backlog.isStalled()) {
+      result.completeExceptionally(new AdminException(describeSlowDisk()));
+    } else if (!result.isDone()) {
+      admin.waitForDuration(STALL_CHECK_INTERVAL_NS).thenRun(() -> failIfDiskStalls(result));
+    }
   }
 
   /** Returns the lag of each copy that this node must keep, by the name of its site. */

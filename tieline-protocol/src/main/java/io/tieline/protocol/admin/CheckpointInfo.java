@@ -4,6 +4,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,6 +18,9 @@ import java.util.zip.CRC32C;
  */
 public record CheckpointInfo(
     int groupId, long index, int length, int checksum, long editVersion, boolean changing) {
+  /** Matches the results of {@link #getFileName}. Its group is the copy id. */
+  public static final Pattern FILE_NAME = Pattern.compile("checkpoint-([0-9a-f]{16})-[0-9]+");
+
   public static int computeChecksum(byte[] bytes, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, 0, length);

@@ -123,7 +123,9 @@ public record ClusterStatus(
                 .map(standby ->
                     new Standby(
                         standby.name(),
-                        StandbyReport.findNewest(reports).map(StandbyReport::lagMs).orElse(null))));
+                        StandbyReport.findNewest(reports)
+                            .map(report -> report.getCheckedLagMs(admin.getLoop().getWallClockMs()))
+                            .orElse(null))));
   }
 
   /** Asks a site's nodes, and once more with their own map if that is newer than {@code known}. */

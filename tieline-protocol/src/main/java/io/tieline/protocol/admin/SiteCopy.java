@@ -34,6 +34,10 @@ public record SiteCopy(long id, long epoch, long completeUnixMs, List<Checkpoint
         Stream.concat(listPartitionCheckpoints().stream(), archive.stream()).toList());
   }
 
+  long sumIndexes() {
+    return checkpoints.stream().mapToLong(CheckpointInfo::index).sum();
+  }
+
   public long countBytes() {
     return checkpoints.stream().mapToLong(CheckpointInfo::length).sum();
   }

@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param copy null if it has none
  * @param lagMs the copy includes every event that was acknowledged more than this long ago
+ * @param minLagMs the part of the lag that a monotonic clock has measured. The rest spans a
+ *     restart, and is an estimate from the wall clock
  * @param failing whether its last attempt to copy from the site's owners failed
  */
-public record StandbyReport(NodeInfo node, @Nullable SiteCopy copy, long lagMs, boolean failing) {
+public record StandbyReport(
+    NodeInfo node, @Nullable SiteCopy copy, long lagMs, long minLagMs, boolean failing) {
   /** Request: a site index. Reply: the report, without the node. */
   public static final String METHOD = "standby.report";
 
@@ -54,6 +57,7 @@ public record StandbyReport(NodeInfo node, @Nullable SiteCopy copy, long lagMs, 
                         node,
                         reply.readBoolean() ? SiteCopy.read(reply) : null,
                         reply.readVarLong(),
+                        reply.readVarLong(),
                         reply.readBoolean())));
   }
 
@@ -68,13 +72,32 @@ public record StandbyReport(NodeInfo node, @Nullable SiteCopy copy, long lagMs, 
     if (copy == null || other.copy == null) {
       return copy != null;
     }
-    return copy.epoch() == other.copy.epoch()
-        ? copy.id() != other.copy.id() && lagMs < other.lagMs
-        : copy.epoch() > other.copy.epoch();
+    if (copy.epoch() != other.copy.epoch() || copy.id() == other.copy.id()) {
+      return copy.epoch() > other.copy.epoch();
+    }
+    return isMeasurablyNewerThan(other)
+        || (!other.isMeasurablyNewerThan(this) && copy.sumIndexes() > other.copy.sumIndexes());
+  }
+
+  private boolean isMeasurablyNewerThan(StandbyReport other) {
+    return lagMs == minLagMs && lagMs < other.minLagMs;
+  }
+
+  /**
+   * Returns the lag. An estimate is raised to what the caller's wall clock {@code nowUnixMs}
+   * implies.
+   */
+  public long getCheckedLagMs(long nowUnixMs) {
+    return copy == null || lagMs == minLagMs
+        ? lagMs
+        : Math.max(lagMs, nowUnixMs - copy.completeUnixMs());
   }
 
   public WireWriter write(WireWriter output) {
     output.writeBoolean(copy != null);
-    return (copy == null ? output : copy.write(output)).writeVarLong(lagMs).writeBoolean(failing);
+    return (copy == null ? output : copy.write(output))
+        .writeVarLong(lagMs)
+        .writeVarLong(minLagMs)
+        .writeBoolean(failing);
   }
 }

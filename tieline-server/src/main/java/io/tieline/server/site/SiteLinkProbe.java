@@ -78,10 +78,15 @@ public final class SiteLinkProbe {
                 site,
                 LINKS_METHOD,
                 REPORT_TIMEOUT_NS,
-                reply ->
-                    reply.readList(
-                        input -> new Link(input.readString(), input.readSignedVarLong())));
+                reply -> reply.readList(input -> readLink(input, site)));
     return links.handle((result, failure) -> new SiteLinks(site.name(), result));
+  }
+
+  /** A hosted site has the links of its host, whose link to it is also its link to the host. */
+  private static Link readLink(WireReader input, SiteMap site) {
+    String name = input.readString();
+    return new Link(
+        name.equals(site.name()) ? site.getHostName() : name, input.readSignedVarLong());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

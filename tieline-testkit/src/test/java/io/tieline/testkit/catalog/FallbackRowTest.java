@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.ViewDefinition;
+import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
@@ -21,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** New readers of the transformers of site-b, which is cut off. */
 final class FallbackRowTest {
@@ -82,6 +87,56 @@ final class FallbackRowTest {
     fixture.cluster.getNetwork().heal();
     fixture.world.runFor(3 * SECOND);
     assertThat(readView(client.getLinkClient(), 1).getField("power_w")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700, 1_400, 2_100, 2_800})
+  void aCutJustAfterASplitLeavesARowOfEveryView(int delayMs) {
+    GridFixture grid = new GridFixture(1, 2, 3, 400).initialize();
+    for (int count = 0; count < 3; count++) {
+      grid.addNode();
+    }
+    grid.cluster.waitForResult(
+        new PartitionSplitter(grid.admin, grid.getMap(), message -> {}).splitSite(HOME));
+    grid.world.runFor(delayMs * MS);
+    grid.cluster.getNetwork().isolate(HOME);
+    grid.world.runFor(2 * SECOND);
+    checkRows(grid, HOME, grid.cluster.listNodes("site-b").getFirst());
+  }
+
+  @Test
+  void newHoldersGetTheRowsFromTheFormerOnesDuringACut() {
+    GridFixture grid = new GridFixture(1, 2, 4, 400).initialize();
+    grid.world.runFor(5 * SECOND);
+    grid.cluster.waitForResult(
+        grid.admin.updateSite(
+            grid.getMap().getSites().getLast(),
+            site ->
+                site.withGroup(
+                    new PartitionInfo(
+                        site.partitions().getFirst().id(),
+                        List.of("site-b-4", "site-b-1", "site-b-2")))));
+    grid.world.runFor(2 * SECOND);
+    grid.cluster.getNetwork().isolate("site-b");
+    grid.cluster.waitForResult(
+        new MembershipEditor(grid.admin, grid.getMap(), message -> {}).removeNode(HOME + "-1"));
+    grid.world.runFor(15 * SECOND);
+    checkRows(grid, "site-b", grid.cluster.getNode(HOME + "-2"));
+  }
+
+  private static void checkRows(GridFixture grid, String site, SimulatedNode reader) {
+    List<ViewDefinition> views =
+        grid.graph.views().stream()
+            .filter(view -> view.site().equals(site) && !view.sourceIds().isEmpty())
+            .toList();
+    assertThat(views).isNotEmpty();
+    for (ViewDefinition view : views) {
+      CompletableFuture<ViewSource.ReadResult> result = new CompletableFuture<>();
+      reader.getNode().getLinkService().read(view.address(), 0, result::complete);
+      assertThat(grid.cluster.waitForResult(result).snapshot())
+          .as("%s", view.address())
+          .isNotNull();
+    }
   }
 
   @Test

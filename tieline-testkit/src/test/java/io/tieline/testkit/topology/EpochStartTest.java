@@ -109,6 +109,20 @@ final class EpochStartTest {
   }
 
   @Test
+  void aVoteRequestDoesNotDisplaceASeedThatIsNotInstalledYet() {
+    Map<String, byte[]> image = cluster.getNode("b-1").getDisk().captureImage();
+    moveUntilCommit();
+    cluster.getNode("b-3").getDisk().stallSyncs(2_000 * MS);
+    fixture.world.runFor(1_000 * MS);
+    cluster.getNode("b-1").losePower();
+    cluster.getNode("b-1").getDisk().restoreImage(image);
+    cluster.getNode("b-1").start();
+    fixture.world.runFor(4_000 * MS);
+    topology.checkSaving(0, 3, 9);
+    topology.checkConvergence();
+  }
+
+  @Test
   void aHostWithALostDiskTakesOverItsOwnStandby() {
     SiteTakeover.Result first = takeOverSite("b", null);
     fixture.world.runFor(4_000 * MS);

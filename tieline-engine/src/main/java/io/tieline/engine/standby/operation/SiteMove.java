@@ -88,7 +88,10 @@ public final class SiteMove {
     if (getSite().getHostName().equals(destinationName)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    usableNodes = survey.listUsableNodes(ClusterSurvey.getSite(map, destinationName));
+    usableNodes =
+        seeder.omitStalledNodes(
+            survey.listUsableNodes(ClusterSurvey.getSite(map, destinationName)),
+            countRequiredNodes());
     checkDestination();
     CompletableFuture<?> result =
         notifyStandby()
@@ -172,6 +175,10 @@ public final class SiteMove {
     return map.listNodes().stream().filter(node -> node.site().equals(destinationName)).toList();
   }
 
+  private int countRequiredNodes() {
+    return Math.min(ReplicaPolicy.MIN_REPLICA_COUNT, getSite().nodes().size());
+  }
+
   private void checkDestination() {
     for (SiteMap other : map.getSites()) {
       if (other.epoch().hostSite().equals(siteName)) {
@@ -188,7 +195,7 @@ public final class SiteMove {
         throw new AdminException("another command is moving site " + other.name());
       }
     }
-    int requiredCount = Math.min(ReplicaPolicy.MIN_REPLICA_COUNT, getSite().nodes().size());
+    int requiredCount = countRequiredNodes();
     if (listDestinationNodes().size() < requiredCount) {
       throw new IllegalStateException(
           "site "

@@ -15,10 +15,13 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps that every new epoch takes: place the groups, stage their seeds, and after the commit
@@ -41,9 +44,27 @@ final class SiteSeeder {
   private static final int GROUPS_PER_NODE = 6;
 
   private final AdminClient admin;
+  private final Set<String> stalledNodes = new HashSet<>();
 
   SiteSeeder(AdminClient admin) {
     this.admin = admin;
+  }
+
+  /**
+   * Omits the nodes whose disks have failed an attempt, unless fewer than {@code requiredCount}
+   * would remain.
+   */
+  List<NodeInfo> omitStalledNodes(List<NodeInfo> nodes, int requiredCount) {
+    List<NodeInfo> others =
+        nodes.stream().filter(node -> !stalledNodes.contains(node.name())).toList();
+    return others.size() < requiredCount ? nodes : others;
+  }
+
+  private void recordStalledNodes(List<String> voters, @Nullable Throwable failure) {
+    String message = failure == null ? "" : String.valueOf(failure.getMessage());
+    voters.stream()
+        .filter(name -> message.contains(Seed.describeStalledDisk(name)))
+        .forEach(stalledNodes::add);
   }
 
   long createSeedId() {
@@ -115,7 +136,8 @@ final class SiteSeeder {
                       voters.subList(1, voters.size()),
                       voter ->
                           seed.stageOn(
-                              admin, voter, seed.id(), first, source.getAgeNs(checkpoint))));
+                              admin, voter, seed.id(), first, source.getAgeNs(checkpoint))))
+              .whenComplete((staged, failure) -> recordStalledNodes(group.replicas(), failure));
         });
   }
 

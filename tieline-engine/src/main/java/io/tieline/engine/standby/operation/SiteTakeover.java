@@ -282,8 +282,10 @@ public final class SiteTakeover {
               + move.destinationSite()
               + ", which are unreachable and may be running it");
     }
-    List<NodeInfo> usableNodes = survey.listUsableNodes(host);
-    if (usableNodes.size() < Math.min(2, host.nodes().size())) {
+    int requiredCount = Math.min(2, host.nodes().size());
+    List<NodeInfo> usableNodes =
+        seeder.omitStalledNodes(survey.listUsableNodes(host), requiredCount);
+    if (usableNodes.size() < requiredCount) {
       throw new AdminException(
           "site " + host.name() + " has " + usableNodes.size() + " ready nodes");
     }
