@@ -33,7 +33,8 @@ public final class EventErrors {
       case IMPLAUSIBLE_VALUE ->
           "a field of the event of " + subject + " is a no-data code or physically impossible";
       case EXPIRED ->
-          "the event is too old for " + subject + " to tell whether it was already saved";
+          subject + " no longer has the history to tell whether this event was already saved;"
+ + " after a counter reset, raise generation";
       case TIMESTAMP_IN_FUTURE ->
           "timestamp_ms of "
               + subject
@@ -42,7 +43,9 @@ public final class EventErrors {
               + " ms ahead of the cluster's clock, and there is no sequence";
       case SEQUENCE_CONFLICT ->
           subject
-              + " has events that contradict this sequence, generation and timestamp; after a counter reset, raise generation";
+              + " has events that contradict this sequence, generation, timestamp or values;"
+              + " after a counter reset, raise generation; with a stopped, coarse or stepped clock,"
+              + " send a sequence; send old events as backfill";
     };
   }
 }

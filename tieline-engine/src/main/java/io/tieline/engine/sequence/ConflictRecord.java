@@ -4,7 +4,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 
 /**
- * What a history remembers of the numbered events that were conflicts at or below its head. Their
+ * What a history remembers of the events that were rejected at or below its head. Their
  * resends and successors can have timestamps that fit the saved events, and must not be duplicates.
  */
 final class ConflictRecord {
@@ -36,6 +36,9 @@ final class ConflictRecord {
     maxSequence = NONE;
     minTimestampMs = Long.MAX_VALUE;
     maxTimestampMs = NONE;
+    restartHeadTimestampMs = 0;
+    restartTimestampMs = 0;
+    restartSequence = 0;
     endRestart();
   }
 
@@ -60,6 +63,11 @@ final class ConflictRecord {
       restartSequence = sequence;
     }
     restartSequence = Math.max(restartSequence, sequence);
+    extendBounds(sequence, timestampMs);
+  }
+
+  /** Adds a rejected event that is no sign of a restarted counter. */
+  void extendBounds(long sequence, long timestampMs) {
     minSequence = Math.min(minSequence, sequence);
     maxSequence = Math.max(maxSequence, sequence);
     minTimestampMs = Math.min(minTimestampMs, timestampMs);

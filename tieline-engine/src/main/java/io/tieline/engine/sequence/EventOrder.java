@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventOrder {
   /** A timestamp this near the wall clock is taken to come from a correct clock, without delay. */
-  private static final long CLOCK_TOLERANCE_MS = 6_000;
+  static final long CLOCK_TOLERANCE_MS = 6_000;
 
   /** Below a head that is at most this far ahead, a missing timestamp is always a late event. */
   static final long MAX_HEAD_LEAD_MS = 2 * CLOCK_TOLERANCE_MS;
 
   /** A current reading of a source with a correct clock is at most this far from the wall clock. */
-  private static final long MAX_CURRENT_OFFSET_MS = 60_000;
+  static final long MAX_CURRENT_OFFSET_MS = 60_000;
 
   /** Beyond this, a single timestamp in the future is no drift of the source's clock. */
   private static final long MAX_DRIFT_MS = TimeUnit.MINUTES.toMillis(10);
@@ -34,12 +34,28 @@ final class EventOrder {
   /** A step that a source's sequence usually covers within this time is no jump. */
   private static final long MAX_ORDINARY_STEP_MS = TimeUnit.MINUTES.toMillis(30);
 
+  /** A timestamp this near the source's own clock has too little delay to have been overtaken. */
+  private static final long MAX_JITTER_MS = 1_000;
+
+  private final RecentEvents recent;
   private long wallClockMs;
   private boolean backfill;
+
+  EventOrder(RecentEvents recent) {
+    this.recent = recent;
+  }
 
   void startBatch(long batchWallClockMs, boolean batchBackfill) {
     wallClockMs = batchWallClockMs;
     backfill = batchBackfill;
+  }
+
+  /**
+   * Returns whether a new event below the shown one is late whatever its timestamp. Backfill is no
+   * current reading, and its clock may have been corrected since.
+   */
+  boolean isDeclaredLate() {
+    return backfill && recent.isEnabled();
   }
 
   /**
@@ -68,6 +84,11 @@ final class EventOrder {
       // The clock has stopped or is coarse, so only the distance shows that the counter wrapped.
       return true;
     }
+    if (step > 0 && recent.continuesBacklog() && !recent.hasHiddenHead()
+        && history.getHeadSequence() - sequence <= MAX_REORDER_DISTANCE) {
+      // The backlog of a fast clock passes the timestamp of a head from after the correction.
+      return false;
+    }
     int index = history.bounds.findRange(sequence);
     Range upper = history.bounds.getRange(index);
     long maxSuccessorMs = sequence < upper.first && upper.exactEnds ? upper.minMs : upper.maxMs;
@@ -81,6 +102,9 @@ final class EventOrder {
     if (index > 0 && lower.maxMs > upper.minMs) {
       // The clock stepped back inside this gap. The readings before that step have later timestamps
       // than the head, but those continue the lower range.
+      if (newest && timestampMs > lower.maxMs && mayFollowMisplacedHead()) {
+        return true;
+      }
       return newest
           && upper.first - sequence > MAX_REORDER_DISTANCE
           && (timestampMs < lower.maxMs || isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS));
@@ -91,6 +115,14 @@ final class EventOrder {
         || followsFirstEvent
         || precedesFutureRange(history, timestampMs, upper)
         || hasUnsetClock(sequence, timestampMs, lower);
+  }
+
+  /**
+   * Returns whether the event can be current on the clock from before an apparent step back. The
+   * head is then no step, but an old event from before a counter reset.
+   */
+  private boolean mayFollowMisplacedHead() {
+    return recent.isEnabled() && (recent.hasHiddenHead() || recent.isOnSourceClock(MAX_JITTER_MS));
   }
 
   /**
@@ -172,7 +204,7 @@ final class EventOrder {
           hasUnsetClock(sequence, timestampMs, lowest)
               || mayHaveCorrectClock(active, sequence, timestampMs);
     }
-    return contradiction || precedesJumpToFuture(active, timestampMs)
+    return !isDeclaredLate() && (contradiction || precedesJumpToFuture(active, timestampMs))
         ? SequenceOutcome.CONFLICT
         : SequenceOutcome.LATE;
   }
@@ -180,6 +212,9 @@ final class EventOrder {
   private boolean followsOtherDomain(
       History active, @Nullable History history, long sequence, long timestampMs) {
     long headTimestampMs = active.getHeadTimestampMs();
+    if (sequence == timestampMs && precedesSlowHead(active, timestampMs)) {
+      return false;
+    }
     if (timestampMs >= headTimestampMs
         || (history != null && followsSingleFutureEvent(active, history, timestampMs))) {
       return true;
@@ -193,8 +228,24 @@ final class EventOrder {
         && history != null
         && history.deactivatedMs != 0
         && !backfill
-        && (headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS
+        && ((headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS && !recent.hasOneClock())
             || hasClockSteppedBack(history, sequence, timestampMs));
+  }
+
+  /**
+   * Returns whether {@code timestampMs} is too late for the slow clock of the {@code active}
+   * counter, so that a gateway stamped it, and is before the true time of the counter's head.
+   */
+  private boolean precedesSlowHead(History active, long timestampMs) {
+    if (!recent.isEnabled() || active.bounds.getRange(0).first == active.getHeadSequence()) {
+      return false;
+    }
+    long clockMs = recent.getEvidence().estimateClockMs();
+    long headAgeMs = clockMs - active.getHeadTimestampMs();
+    return clockMs != EventEvidence.UNKNOWN_CLOCK
+        && headAgeMs >= 0
+        && timestampMs - clockMs > CLOCK_TOLERANCE_MS
+        && wallClockMs - timestampMs - headAgeMs > CLOCK_TOLERANCE_MS;
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.tieline.engine.sequence;
 
 import io.tieline.engine.sequence.StepList.Membership;
-import io.tieline.engine.sequence.TimestampBounds.Range;
 
 /**
  * Classifies and records the events that are not the common one, on one loaded source at a time.
@@ -13,7 +12,9 @@ final class HistoryEditor {
   private final TailTable tails;
   private final SourceHeader source;
   private final PageList pages;
-  private final EventOrder order = new EventOrder();
+  private final RecentEvents recent;
+  private final EventOrder order;
+  private final ResendClassifier resends;
 
   /** The tail of the active history. */
   private final StepList tail = new StepList();
@@ -23,10 +24,13 @@ final class HistoryEditor {
   private boolean backfill;
   private int stamp;
 
-  HistoryEditor(TailTable tails, SourceHeader source, PageList pages) {
+  HistoryEditor(TailTable tails, SourceHeader source, PageList pages, RecentEvents recent) {
     this.tails = tails;
     this.source = source;
     this.pages = pages;
+    this.recent = recent;
+    order = new EventOrder(recent);
+    resends = new ResendClassifier(recent);
   }
 
   void startBatch(long batchWallClockMs, boolean backfill) {
@@ -34,6 +38,7 @@ final class HistoryEditor {
     this.backfill = backfill;
     stamp = GapRetention.createStamp(batchWallClockMs);
     order.startBatch(batchWallClockMs, backfill);
+    resends.startBatch(batchWallClockMs, backfill);
   }
 
   /** Changes the source's histories only if the outcome is {@code NEWEST} or {@code LATE}. */
@@ -85,24 +90,10 @@ final class HistoryEditor {
     }
     int index = source.findHistory(generation, sequence);
     if (index >= 0 && sequence <= source.getHistory(index).getHeadSequence()) {
-      History history = source.getHistory(index);
-      boolean numbered = sequence != timestampMs;
-      SequenceOutcome outcome =
-          recordBelowHead(
-              index,
-              sequence,
-              timestampMs,
-              numbered && history.conflicts.continuesRestart(history, sequence, timestampMs));
-      if (numbered && outcome == SequenceOutcome.CONFLICT) {
-        history.conflicts.addConflict(history, sequence, timestampMs);
-        source.storeHeader();
-      } else if (numbered && outcome == SequenceOutcome.LATE) {
-        history.conflicts.addLateEvent(sequence, timestampMs);
-      }
-      return outcome;
+      return recordBelowHead(index, sequence, timestampMs);
     }
     History active = source.getActiveHistory();
-    if (generation == active.generation && order.contradictsHead(active, sequence, timestampMs)) {
+    if (recent.wasRejected() || (generation == active.generation && order.contradictsHead(active, sequence, timestampMs))) {
       return SequenceOutcome.CONFLICT;
     }
     if (index == source.getActiveIndex()) {
@@ -112,13 +103,11 @@ final class HistoryEditor {
     return recordInactiveHead(index, generation, sequence, timestampMs);
   }
 
-  /**
-   * With {@code followsConflict}, the event can be a current reading of a restarted counter even if
-   * its timestamp is within the bounds of the saved events.
-   */
-  private SequenceOutcome recordBelowHead(
-      int index, long sequence, long timestampMs, boolean followsConflict) {
+  private SequenceOutcome recordBelowHead(int index, long sequence, long timestampMs) {
     History history = source.getHistory(index);
+    boolean numbered = sequence != timestampMs;
+    boolean followsConflict =
+        numbered && history.conflicts.continuesRestart(history, sequence, timestampMs);
     pages.selectHistory(index);
     boolean inPages = isInPages(index, sequence);
     boolean inTail = !inPages && index == source.getActiveIndex();
@@ -130,31 +119,33 @@ final class HistoryEditor {
     }
     Membership membership = steps.findSequence(sequence);
     if (membership == Membership.SAVED) {
-      Range range = history.bounds.getRange(history.bounds.findRange(sequence));
-      boolean mayBeUnsaved =
-          followsConflict
-              || (sequence != timestampMs
-                  && history.conflicts.mayIncludeEvent(sequence, timestampMs));
-      if (range.admitsEvent(sequence, timestampMs)
-          && (!mayBeUnsaved || range.hasExactTimestamp(sequence))) {
-        return SequenceOutcome.DUPLICATE;
+      SequenceOutcome outcome =
+          resends.classifyEvent(
+              history, index == source.getActiveIndex(), sequence, timestampMs, followsConflict);
+      if (outcome != SequenceOutcome.DUPLICATE && (numbered || recent.isEnabled())) {
+        source.storeHeader();
       }
-      return SequenceOutcome.CONFLICT;
+      return outcome;
     }
     boolean missing = membership == Membership.MISSING;
     long step = missing ? steps.getFoundStep() : 0;
-    boolean contradiction =
-        order.contradictsHistory(history, sequence, timestampMs, step)
-            || (missing
-                && order.continuesCounter(
-                    source.getActiveHistory(), history, sequence, timestampMs));
-    if (followsConflict
-        ? contradiction || !backfill
-        : contradiction && !order.isLateWithWrongTimestamp(history, sequence, timestampMs, step)) {
-      return SequenceOutcome.CONFLICT;
+    if (isContradiction(history, sequence, timestampMs, step, followsConflict)) {
+      if (numbered) {
+        history.conflicts.addConflict(history, sequence, timestampMs);
+        source.storeHeader();
+      }
+      return missing || !resends.mayBeSaved(history, sequence, timestampMs)
+          ? SequenceOutcome.CONFLICT
+          : SequenceOutcome.EXPIRED;
     }
     if (!missing) {
       return SequenceOutcome.EXPIRED;
+    }
+    if (recent.wasRejected() || recent.recordLateArrival(computeGapMs(history, sequence, timestampMs, steps))) {
+      return SequenceOutcome.CONFLICT;
+    }
+    if (numbered) {
+      history.conflicts.addLateEvent(sequence, timestampMs);
     }
     steps.insertSequence(sequence, sequence == timestampMs ? StepList.EXACT : StepList.LONG_GAP);
     history.addEvent(sequence, timestampMs);
@@ -166,6 +157,44 @@ final class HistoryEditor {
     return SequenceOutcome.LATE;
   }
 
+  /**
+   * Returns whether an event below the head, which is not known to be saved, cannot be late.
+   *
+   * @param step the length of the step in which {@code sequence} is missing, or 0 if that is not
+   *     known
+   * @param followsConflict whether the event can be a current reading of a restarted counter even
+   *     if its timestamp is within the bounds of the saved events
+   */
+  private boolean isContradiction(
+      History history, long sequence, long timestampMs, long step, boolean followsConflict) {
+    if (step > 0 && order.isDeclaredLate()) {
+      return false;
+    }
+    boolean contradiction =
+        order.contradictsHistory(history, sequence, timestampMs, step)
+            || (step > 0
+                && order.continuesCounter(
+                    source.getActiveHistory(), history, sequence, timestampMs));
+    return followsConflict
+        ? contradiction || !backfill
+        : contradiction && !order.isLateWithWrongTimestamp(history, sequence, timestampMs, step);
+  }
+
+  /** Returns the argument of {@link LateSeries#recordArrival} for an event missing in {@code steps}. */
+  private long computeGapMs(History history, long sequence, long timestampMs, StepList steps) {
+    if (history.generation < source.getActiveHistory().generation) {
+      return LateSeries.KNOWN_GAP;
+    }
+    if (recent.recordPrecedence(history.bounds.getRange(0).first)) {
+      return source.followsFormerGeneration(timestampMs) ? LateSeries.KNOWN_GAP : LateSeries.NO_GAP;
+    }
+    if (sequence == timestampMs) {
+      long usualStepMs = history.usualStepMs > 0 ? history.usualStepMs : steps.getNextStep();
+      return LateSeries.convertToGapMs(steps.getFoundStep(), usualStepMs);
+    }
+    return timestampMs > history.getHeadTimestampMs() ? LateSeries.NO_GAP : LateSeries.KNOWN_GAP;
+  }
+
   /** {@code foundIndex} is that of the event's history, or -1 if the event is its first. */
   private SequenceOutcome recordInactiveHead(
       int foundIndex, long generation, long sequence, long timestampMs) {
@@ -173,8 +202,10 @@ final class HistoryEditor {
     History found = foundIndex < 0 ? null : source.getHistory(foundIndex);
     SequenceOutcome outcome =
         order.compareWithActive(active, found, generation, sequence, timestampMs);
-    if (outcome == SequenceOutcome.CONFLICT) {
-      return outcome;
+    long gapMs = generation < active.generation ? LateSeries.KNOWN_GAP : LateSeries.NO_GAP;
+    if (outcome == SequenceOutcome.CONFLICT
+        || (outcome == SequenceOutcome.LATE && recent.recordLateArrival(gapMs))) {
+      return SequenceOutcome.CONFLICT;
     }
     int index = foundIndex < 0 ? source.addHistory(generation, sequence, timestampMs) : foundIndex;
     if (found != null) {

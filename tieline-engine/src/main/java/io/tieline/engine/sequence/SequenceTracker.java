@@ -21,7 +21,12 @@ public final class SequenceTracker {
   /** The number of row values that the tracker uses. */
   public static final int ROW_LENGTH = TailTable.ROW_LENGTH;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** The format version of a source's history. Version 3 adds its {@link RecentEvents}. */
+  private static final int HISTORY_VERSION = 2;
+
+  private static final long FIELD_HASH_MULTIPLIER = 0xD1B54A32D192ED03L;
 
   /** A snapshot loads the records of this many sources before it encodes them. */
   private static final int STAGE_SOURCE_COUNT = 64;
@@ -33,13 +38,17 @@ public final class SequenceTracker {
   private final TailTable tails = new TailTable(summaries, rings);
   private final SourceHeader source = new SourceHeader(summaries, headers, pages);
   private final PageList pageList = new PageList(pages, source);
-  private final TailEditor tailEditor = new TailEditor(summaries, rings, pageList);
-  private final HistoryEditor editor = new HistoryEditor(tails, source, pageList);
+  private final RecentEvents recent = new RecentEvents();
+  private final TailEditor tailEditor = new TailEditor(summaries, rings, pageList, recent);
+  private final HistoryEditor editor = new HistoryEditor(tails, source, pageList, recent);
   private final Version1Converter converter = new Version1Converter(tails, source, pageList);
   private final Version1Tracker version1 = new Version1Tracker();
   private final GapRetention retention;
 
-  /** Above every handle that has had a summary. */
+  /** Bypasses {@link TailEditor}, for a comparison with its outcomes. */
+  boolean alwaysDecodesHistory;
+
+  /** Above every handle that has had a summary or recent events. */
   private int handleLimit;
 
   private int expectedHandleCount;
@@ -70,6 +79,7 @@ public final class SequenceTracker {
     rings.takeMemory(replaced.rings);
     headers.setExpectedHandleCount(summaries.getCapacity());
     pages.setExpectedHandleCount(summaries.getCapacity());
+    recent.setExpectedHandleCount(summaries.getCapacity());
   }
 
   private void raiseHandleLimit(int handleCount) {
@@ -80,6 +90,7 @@ public final class SequenceTracker {
       summaries.setCapacity(capacity);
       headers.setExpectedHandleCount(capacity);
       pages.setExpectedHandleCount(capacity);
+      recent.setExpectedHandleCount(capacity);
     }
   }
 
@@ -88,9 +99,11 @@ public final class SequenceTracker {
    *
    * @param batchWallClockMs the logged wall-clock time of the batch
    * @param backfill whether the writer declared that the events are not current
+   * @param formatVersion that of the batch's log entry. No batch of a later version may precede it.
    */
-  public void startBatch(long batchWallClockMs, boolean backfill) {
-    version1Batch = false;
+  public void startBatch(long batchWallClockMs, boolean backfill, int formatVersion) {
+    version1Batch = formatVersion == 1;
+    recent.startBatch(batchWallClockMs, backfill, formatVersion);
     backfillBatch = backfill;
     wallClockMs = batchWallClockMs;
     tails.startBatch(batchWallClockMs, false);
@@ -104,12 +117,9 @@ public final class SequenceTracker {
     tailEditor.startBatch(wallClockMs, true);
   }
 
-  /**
-   * Precedes the events of a log entry of format version 1. No batch of a later version may precede
-   * it.
-   */
-  public void startVersion1Batch() {
-    version1Batch = true;
+  /** Returns {@code hash} with the {@code value} of one more field; a hash starts as 0. */
+  public static long addToHash(long hash, int field, long value) {
+    return DigestTable.mixBits(hash + value + (field + 1) * FIELD_HASH_MULTIPLIER);
   }
 
   /**
@@ -122,11 +132,19 @@ public final class SequenceTracker {
   /** Returns whether an event is the common one: the newest of its source, after a regular step. */
   public boolean isNextEvent(
       long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
-    return tailEditor.isNextEvent(row, offset, handle, generation, sequence, timestampMs);
+    return tailEditor.isNextEvent(row, offset, handle, generation, sequence, timestampMs)
+        && !recent.hasRejections(handle);
   }
 
-  /** Like {@link #recordEvent}, for an event that passed {@link #isNextEvent}. */
-  public void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {
+  /** Like {@link #recordEvent}, for an event that passed {@link #isNextEvent} and is no backfill. */
+  public void recordNextEvent(
+      long[] row, int offset, int handle, long sequence, long timestampMs, long valueHash) {
+    if (recent.isEnabled()) {
+      long generation = row[offset + TailTable.GENERATION];
+      long digest = DigestTable.createDigest(generation, sequence, timestampMs, valueHash);
+      raiseHandleLimit(handle + 1);
+      recent.addNextEvent(handle, digest, timestampMs, getHeadTimestampMs(row, offset));
+    }
     tailEditor.recordNextEvent(row, offset, handle, timestampMs);
   }
 
@@ -137,16 +155,32 @@ public final class SequenceTracker {
    * @param handle the source's small, dense number
    */
   public SequenceOutcome recordEvent(
-      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
-    if (isNextEvent(row, offset, handle, generation, sequence, timestampMs)) {
-      recordNextEvent(row, offset, handle, timestampMs);
-      return SequenceOutcome.NEWEST;
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs, EventEvidence evidence) {
+    if (!recent.isEnabled()) {
+      return recordIdentity(row, offset, handle, generation, sequence, timestampMs);
     }
-    return recordOutOfOrder(row, offset, handle, generation, sequence, timestampMs);
+    boolean newGeneration = generation > row[offset + TailTable.GENERATION];
+    long headSequence = TailTable.getHeadSequence(row, offset);
+    long headMs = getHeadTimestampMs(row, offset);
+    raiseHandleLimit(handle + 1);
+    recent.startEvent(handle, generation, sequence, timestampMs, headMs, evidence);
+    SequenceOutcome outcome = recordIdentity(row, offset, handle, generation, sequence, timestampMs);
+    if (outcome == SequenceOutcome.NEWEST) {
+      return recent.finishHead(newGeneration, headSequence, headMs);
+    }
+    recent.finishEvent(outcome);
+    return outcome;
   }
 
-  private SequenceOutcome recordOutOfOrder(
+  private SequenceOutcome recordIdentity(
       long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    if (alwaysDecodesHistory || recent.wasRejected()) {
+      return recordInHistory(row, offset, handle, generation, sequence, timestampMs);
+    }
+    if (tailEditor.isNextEvent(row, offset, handle, generation, sequence, timestampMs)) {
+      tailEditor.recordNextEvent(row, offset, handle, timestampMs);
+      return SequenceOutcome.NEWEST;
+    }
     if (version1Batch) {
       return convertOutcome(
           version1.recordEvent(row, offset, handle, generation, sequence, timestampMs));
@@ -158,8 +192,7 @@ public final class SequenceTracker {
         : recordInHistory(row, offset, handle, generation, sequence, timestampMs);
   }
 
-  /** Like {@link #recordEvent} in format version 2, but always decodes the source's history. */
-  SequenceOutcome recordInHistory(
+  private SequenceOutcome recordInHistory(
       long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     raiseHandleLimit(handle + 1);
     if (!summaries.hasFlag(handle, SummaryTable.PRESENT)
@@ -192,7 +225,7 @@ public final class SequenceTracker {
    * Handles may be invalid. For backfill, it also loads what locates the histories.
    */
   public void loadSources(long[] handles, int count) {
-    long sum = rings.sampleRings(handles, count);
+    long sum = rings.sampleRings(handles, count) + recent.sampleDigests(handles, count);
     for (int index = 0; backfillBatch && index < count; index++) {
       if (handles[index] >= 0 && handles[index] < handleLimit) {
         int handle = (int) handles[index];
@@ -204,11 +237,14 @@ public final class SequenceTracker {
 
   /** Writes what the tracker holds of one source. The caller also moves its row values. */
   public void exportSource(int handle, WireWriter output) {
+    // In version 1 each marker would announce a block of one byte, which it never has.
+    if (recent.hasSource(handle)) {
+      recent.writeSource(handle, output.writeByte(0).writeByte(VERSION));
+    }
     if (!summaries.hasFlag(handle, SummaryTable.PRESENT)) {
       version1.exportSource(handle, output);
     } else {
-      // In version 1 these bytes would announce a block of one byte, which it never has.
-      createCodec().writeSource(handle, output.writeByte(0).writeByte(VERSION));
+      createCodec().writeSource(handle, output.writeByte(0).writeByte(HISTORY_VERSION));
     }
   }
 
@@ -218,13 +254,14 @@ public final class SequenceTracker {
    */
   public void importSource(int handle, WireReader input) {
     removeSource(handle);
-    byte[] bytes = input.getArray();
-    int position = input.getPosition();
-    if (input.getRemaining() < 2 || bytes[position] != 0 || bytes[position + 1] != VERSION) {
+    if (skipMarker(input, VERSION)) {
+      raiseHandleLimit(handle + 1);
+      recent.readSource(handle, input);
+    }
+    if (!skipMarker(input, HISTORY_VERSION)) {
       version1.importSource(handle, input);
       return;
     }
-    input.skipBytes(2);
     raiseHandleLimit(handle + 1);
     createCodec().readSource(handle, input);
     source.loadHeader(handle);
@@ -236,9 +273,19 @@ public final class SequenceTracker {
     }
   }
 
+  private static boolean skipMarker(WireReader input, int version) {
+    byte[] bytes = input.getArray();
+    int position = input.getPosition();
+    boolean found =
+        input.getRemaining() >= 2 && bytes[position] == 0 && bytes[position + 1] == version;
+    input.skipBytes(found ? 2 : 0);
+    return found;
+  }
+
   /** Frees the state of a source that left the partition. */
   public void removeSource(int handle) {
     version1.removeSource(handle);
+    recent.removeSource(handle);
     headers.resizeRecord(handle, 0);
     pages.resizeRecord(handle, 0);
     rings.clearRing(handle);
@@ -264,9 +311,10 @@ public final class SequenceTracker {
 
   private void writeSources(SourceCodec codec, int startHandle, int endHandle, WireWriter output) {
     loadedSum =
-        headers.sampleRecords(startHandle, endHandle) + pages.sampleRecords(startHandle, endHandle);
+        headers.sampleRecords(startHandle, endHandle) + pages.sampleRecords(startHandle, endHandle) + recent.sampleDigests(startHandle, endHandle);
     for (int handle = startHandle; handle < endHandle; handle++) {
       codec.writeSource(handle, output);
+      recent.writeSource(handle, output);
     }
   }
 
@@ -278,13 +326,16 @@ public final class SequenceTracker {
     retention.sweepHandle = 0;
     int version =
         new WireReader(input.getArray(), input.getPosition(), input.getRemaining()).readByte();
-    if (version == VERSION) {
+    if (version == VERSION || version == HISTORY_VERSION) {
       input.skipBytes(1);
       retention.sweepHandle = input.readVarInt();
       raiseHandleLimit(input.readCount());
       SourceCodec codec = createCodec();
       for (int handle = 0; handle < handleLimit; handle++) {
         codec.readSource(handle, input);
+        if (version == VERSION) {
+          recent.readSource(handle, input);
+        }
       }
     } else if (version != Version1Tracker.VERSION) {
       throw new MalformedDataException(

@@ -145,6 +145,17 @@ final class SourceHeader {
     return -1;
   }
 
+  /** Returns whether there are generations below the active one, and all end before a time. */
+  boolean followsFormerGeneration(long timestampMs) {
+    long endMs = -1;
+    for (int index = 0; index < count; index++) {
+      if (histories[index].generation < getActiveHistory().generation) {
+        endMs = Math.max(endMs, histories[index].getHeadTimestampMs());
+      }
+    }
+    return endMs >= 0 && endMs < timestampMs;
+  }
+
   /** Adds the history of one event, and returns its index. */
   int addHistory(long generation, long sequence, long timestampMs) {
     histories[count].reset(generation, sequence, timestampMs);

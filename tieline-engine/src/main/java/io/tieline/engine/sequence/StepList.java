@@ -158,6 +158,11 @@ final class StepList {
     return foundIndex < 0 ? Long.MAX_VALUE : steps[foundIndex];
   }
 
+  /** Returns the step of the entry after the found one; without one, {@link #getFoundStep}. */
+  long getNextStep() {
+    return foundIndex + 1 < count ? steps[foundIndex + 1] : getFoundStep();
+  }
+
   /**
    * Adds the {@code sequence} that {@link #findSequence} has just reported missing. The parts of a
    * split step keep its kind; a step below the first sequence gets {@code lowestKind}.

@@ -27,13 +27,15 @@ final class TailEditor {
   private final SummaryTable summaries;
   private final StepRings rings;
   private final PageList pages;
+  private final RecentEvents recent;
   private long wallClockMs;
   private boolean allDelayed;
 
-  TailEditor(SummaryTable summaries, StepRings rings, PageList pages) {
+  TailEditor(SummaryTable summaries, StepRings rings, PageList pages, RecentEvents recent) {
     this.summaries = summaries;
     this.rings = rings;
     this.pages = pages;
+    this.recent = recent;
   }
 
   /** With {@code batchDelayed}, every event counts as delayed, and so keeps its steps exact. */
@@ -123,7 +125,7 @@ final class TailEditor {
       return null;
     }
     if (sequence == headSequence) {
-      return timestampMs == row[offset + HEAD_TIMESTAMP_MS] ? SequenceOutcome.DUPLICATE : null;
+      return timestampMs == row[offset + HEAD_TIMESTAMP_MS] ? confirmDuplicate() : null;
     }
     boolean hasRing = row[offset + CONTROL] < 0;
     if (hasRing != (sequence == timestampMs)
@@ -140,12 +142,20 @@ final class TailEditor {
     long headMs = row[offset + HEAD_TIMESTAMP_MS];
     if (sequence <= Math.max(summaries.getTailStart(handle), summaries.getRangeFirst(handle))
         || timestampMs < summaries.getRangeMinMs(handle)
-        || timestampMs > headMs) {
+        || timestampMs > headMs
+        || recent.precedesFormerFirstEvent()) {
       return null;
     }
     return hasRing
         ? recordInRing(handle, row[offset + CONTROL], headMs, timestampMs)
         : recordInGapWindow(handle, sequence);
+  }
+
+  /** Returns null unless the event's digest proves that it is the saved one. */
+  private @Nullable SequenceOutcome confirmDuplicate() {
+    return !recent.isEnabled() || recent.compareWithSaved() == DigestTable.Match.SAME
+        ? SequenceOutcome.DUPLICATE
+        : null;
   }
 
   /** Returns false if the skipped sequences do not fit in the gap window. */
@@ -172,12 +182,12 @@ final class TailEditor {
     return true;
   }
 
-  private SequenceOutcome recordInGapWindow(int handle, long sequence) {
+  private @Nullable SequenceOutcome recordInGapWindow(int handle, long sequence) {
     long window = summaries.getGapWindow(handle);
     long distance = window >>> WINDOW_BITS;
     long bitIndex = sequence - summaries.getTailStart(handle) - distance;
     if (bitIndex < 0 || bitIndex >= WINDOW_BITS || (window >>> bitIndex & 1) == 0) {
-      return SequenceOutcome.DUPLICATE;
+      return confirmDuplicate();
     }
     long bitmap = (window & WINDOW_MASK) - (1L << bitIndex);
     int shift = Long.numberOfTrailingZeros(bitmap);
@@ -206,12 +216,14 @@ final class TailEditor {
         return null;
       }
       if (distanceMs == stepMs) {
-        return SequenceOutcome.DUPLICATE;
+        return confirmDuplicate();
       }
       if (distanceMs < stepMs) {
         if (headMs - wallClockMs > EventOrder.MAX_HEAD_LEAD_MS
             || isDelayed(control, timestampMs, RingControl.getMaxRingStep(control))
             || isDelayedInSample(control, timestampMs, stepMs)
+            || (recent.isEnabled() && summaries.getUsualStepMs(handle) == 0)
+            || recent.recordLateArrival(LateSeries.convertToGapMs(stepMs, summaries.getUsualStepMs(handle)))
             || !releaseOldestStep(handle, control, headMs)) {
           return null;
         }

@@ -1,25 +1,67 @@
 package io.tieline.testkit.partition;
 
 import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
+import static io.tieline.protocol.ingest.EventResult.EXPIRED;
 import static io.tieline.protocol.ingest.EventResult.SAVED;
 import static io.tieline.protocol.ingest.EventResult.SEQUENCE_CONFLICT;
 import static io.tieline.testkit.partition.ScriptedCluster.NULL;
 import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The effect of the sequence tracker's outcomes on a partition's views. */
 class EventIdentityTest {
+  private static final long INTERVAL_MS = 2_000;
+  private static final long HOUR_MS = 3_600_000;
+  private static final long YEAR_2000_MS = 946_684_800_000L;
+
   private final ScriptedCluster cluster =
       new ScriptedCluster(List.of(List.of(createTransformer("T", 10_000, "M1"))));
   private final long startMs = cluster.loop.getWallClockMs();
 
   private Reading createReading(long generation, long sequence, long offsetMs, long powerW) {
     return new Reading("M1", generation, sequence, startMs + offsetMs, List.of(powerW, NULL, NULL));
+  }
+
+  /** Waits for one interval, and measures on a clock with {@code clockErrorMs}. */
+  private Reading measureReading(long sequence, long clockErrorMs, long powerW) {
+    cluster.runForMs(INTERVAL_MS);
+    long elapsedMs = (cluster.loop.getWallClockMs() - startMs) / INTERVAL_MS * INTERVAL_MS;
+    return createReading(0, sequence, elapsedMs + clockErrorMs, powerW);
+  }
+
+  private List<EventResult> saveReadings(boolean backfill, List<Reading> readings) {
+    cluster.getPartition(0).restartFollowerFromSnapshot();
+    List<EventResult> results = cluster.submit(0, "", backfill, readings);
+    cluster.getPartition(0).commitProposals();
+    return results;
+  }
+
+  private EventResult saveReading(Reading reading) {
+    return saveReadings(false, List.of(reading)).getFirst();
+  }
+
+  /** The power of each reading is its number. */
+  private void saveCurrentReadings(long first, long last, boolean numbered, long clockErrorMs) {
+    for (long number = first; number <= last; number++) {
+      assertThat(saveReading(measureReading(numbered ? number : NULL, clockErrorMs, number)))
+          .isEqualTo(SAVED);
+    }
+  }
+
+  @AfterEach
+  void checkReplicasAgree() {
+    assertThat(cluster.getPartition(0).writeFollowerSnapshot())
+        .isEqualTo(cluster.getPartition(0).writeLeaderSnapshot());
   }
 
   private void assertTransformer(long powerW, long readingCount) {
@@ -58,5 +100,186 @@ class EventIdentityTest {
     assertThat(cluster.save(readings)).containsOnly(SAVED);
     assertThat(cluster.save(readings)).containsOnly(DUPLICATE);
     assertTransformer(5, 4000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsOtherValuesWithTheTimestampOfAStoppedClock(boolean savedInVersion2) {
+    Reading first = createReading(0, NULL, YEAR_2000_MS - startMs, 100);
+    Reading second = createReading(0, NULL, YEAR_2000_MS - startMs, 2000);
+    cluster.getPartition(0).logsVersion2Events = savedInVersion2;
+    assertThat(saveReading(first)).isEqualTo(SAVED);
+    cluster.getPartition(0).logsVersion2Events = false;
+    EventResult rejection = savedInVersion2 ? EXPIRED : SEQUENCE_CONFLICT;
+    assertThat(cluster.save(second, first, second)).containsExactly(rejection, DUPLICATE, rejection);
+    assertTransformer(100, 1);
+  }
+
+  @Test
+  void replaysVersion2EntriesWithTheirResults() {
+    cluster.getPartition(0).logsVersion2Events = true;
+    assertThat(
+            saveReadings(true, List.of(createReading(0, 1, 0, 1), createReading(0, 3, 4, 3),
+                createReading(0, 3, 4, 4), createReading(0, 2, 5, 2))))
+        .containsExactly(SAVED, SAVED, DUPLICATE, SEQUENCE_CONFLICT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, -1", "true, 1", "true, -1"})
+  void givesAResentRequestOfACoarseClockTheSameRejections(boolean backfill, int direction) {
+    List<Reading> readings =
+        LongStream.range(0, 300)
+            .mapToObj(index -> createReading(0, NULL, direction * (index / 3) * 6000 - HOUR_MS, index))
+            .toList();
+    for (EventResult expected : List.of(SAVED, DUPLICATE)) {
+      assertThat(saveReadings(backfill, readings))
+          .isEqualTo(
+              LongStream.range(0, 300)
+                  .mapToObj(index -> index % 3 == 0 ? expected : SEQUENCE_CONFLICT)
+                  .toList());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "0, 300", "2000, 1", "2000, 2", "2000, 300"})
+  void acknowledgesNoReadingOfAResetCounterThatRepeatsItsTimestamps(long stepMs, long firstSequence) {
+    List<Reading> saved =
+        LongStream.rangeClosed(1, 3000)
+            .mapToObj(sequence -> createReading(0, sequence, 7 + stepMs * sequence - startMs + HOUR_MS, 10))
+            .toList();
+    assertThat(saveReadings(false, saved)).containsOnly(SAVED);
+    assertThat(saveReadings(false, saved)).containsOnly(DUPLICATE);
+    cluster.runForMs(INTERVAL_MS);
+    List<Reading> restarted =
+        LongStream.rangeClosed(firstSequence, 3000)
+            .mapToObj(sequence -> createReading(0, sequence, 7 + stepMs * sequence - startMs + HOUR_MS, 20))
+            .toList();
+    assertThat(saveReadings(false, restarted)).containsOnly(SEQUENCE_CONFLICT, EXPIRED);
+    assertThat(saveReadings(false, saved)).containsOnly(DUPLICATE, EXPIRED);
+    assertThat(saveReadings(false, saved.subList(2500, 3000))).containsOnly(DUPLICATE);
+    assertTransformer(10, 3000);
+  }
+
+  @Test
+  void savesTheBacklogBehindACorrectedReading() {
+    saveCurrentReadings(1, 2, true, 0);
+    List<Reading> backlog = List.of(createReading(0, 2, 4000, 99), measureReading(3, 0, 3));
+    saveCurrentReadings(4, 4, true, 0);
+    assertThat(saveReadings(false, backlog)).containsExactly(SEQUENCE_CONFLICT, SAVED);
+  }
+
+  /** The first two readings cannot be distinguished from delayed ones. */
+  @ParameterizedTest
+  @ValueSource(longs = {-15_001, -HOUR_MS})
+  void rejectsCurrentReadingsWithoutSequencesAfterTheClockSteppedBack(long stepMs) {
+    saveCurrentReadings(1, 30, false, 0);
+    saveCurrentReadings(31, 32, false, stepMs);
+    for (int index = 0; index < 5; index++) {
+      Reading reading = measureReading(NULL, stepMs, 99);
+      assertThat(saveReading(reading)).isEqualTo(SEQUENCE_CONFLICT);
+      assertThat(saveReadings(true, List.of(reading))).containsExactly(SAVED);
+      assertThat(saveReading(reading)).isEqualTo(DUPLICATE);
+    }
+  }
+
+  @Test
+  void rejectsACounterThatRestartsBelowItsFirstSequenceOnAStoppedClock() {
+    assertThat(saveReading(createReading(0, 500, 0, 500))).isEqualTo(SAVED);
+    for (long sequence = 1; sequence <= 6; sequence++) {
+      cluster.runForMs(INTERVAL_MS);
+      assertThat(saveReading(createReading(0, sequence, 0, sequence)))
+          .isEqualTo(sequence <= 2 ? SAVED : SEQUENCE_CONFLICT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savesABacklogThatFillsAGapAtItsOriginalPace(boolean numbered) {
+    saveCurrentReadings(1, 3, numbered, 0);
+    List<Reading> backlog =
+        LongStream.range(4, 12).mapToObj(number -> measureReading(numbered ? number : NULL, 0, 0)).toList();
+    saveCurrentReadings(12, 12, numbered, 0);
+    for (Reading reading : backlog) {
+      cluster.runForMs(INTERVAL_MS);
+      assertThat(saveReading(reading)).isEqualTo(SAVED);
+    }
+    assertTransformer(12, 12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10000, 4, true, false", "10000, 4, true, true", "10000, 4, false, false", "10000, 4, false, true",
+    "10000, 1, true, false", "17000, 4, true, false", "60000, 4, true, true", "60000, 4, false, false"
+  })
+  void savesTheBacklogOfAClockThatWasCorrectedInTheOutage(
+      long clockErrorMs, long firstMissing, boolean backfill, boolean descending) {
+    saveCurrentReadings(1, firstMissing - 1, true, clockErrorMs);
+    List<Reading> backlog =
+        LongStream.range(firstMissing, 12)
+            .mapToObj(sequence -> measureReading(sequence, sequence < 11 ? clockErrorMs : 0, 0))
+            .toList();
+    saveCurrentReadings(12, 12, true, 0);
+    assertThat(saveReadings(backfill, descending ? backlog.reversed() : backlog)).containsOnly(SAVED);
+    assertThat(saveReadings(backfill, backlog)).containsOnly(DUPLICATE);
+    assertTransformer(12, 12);
+  }
+
+  @Test
+  void savesBackfillOfAReplacedDeviceWhoseClockWasFast() {
+    saveCurrentReadings(1, 3, true, 10_000);
+    List<Reading> backlog =
+        LongStream.range(4, 12).mapToObj(sequence -> measureReading(sequence, 10_000, 0)).toList();
+    assertThat(saveReading(createReading(1, 1, 22_000, 12))).isEqualTo(SAVED);
+    assertThat(saveReadings(true, backlog)).containsOnly(SAVED);
+    assertTransformer(12, 12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, -3600000", "false, 0", "false, 3600000"})
+  void hidesNoCurrentReadingBehindOneFromBeforeAnUnseenReset(boolean backfill, long clockErrorMs) {
+    Reading beforeReset = measureReading(9, clockErrorMs, 99);
+    saveCurrentReadings(0, 6, true, clockErrorMs);
+    assertThat(saveReadings(backfill, List.of(beforeReset))).containsExactly(SAVED);
+    assertTransformer(backfill ? 6 : 99, 8);
+    assertThat(cluster.read("transformer/T").value())
+        .containsEntry("held_meter_count", backfill ? 0L : 1L);
+    for (long sequence = 7; sequence <= 9; sequence++) {
+      assertThat(saveReading(measureReading(sequence, clockErrorMs, 0))).isEqualTo(SEQUENCE_CONFLICT);
+    }
+    saveCurrentReadings(10, 10, true, clockErrorMs);
+    assertTransformer(10, 9);
+    assertThat(cluster.read("transformer/T").value()).containsEntry("held_meter_count", 0L);
+  }
+
+  @Test
+  void doesNotShowADelayedCounterOverReadingsWithoutSequences() {
+    saveCurrentReadings(1, 3, true, 0);
+    Reading delayed = measureReading(4, 0, 4);
+    saveCurrentReadings(5, 50, false, 0);
+    assertThat(saveReading(delayed)).isEqualTo(SAVED);
+    assertTransformer(50, 50);
+  }
+
+  @Test
+  void doesNotShowADelayedGatewayTimestampOverASlowClock() {
+    saveCurrentReadings(1, 3, true, -HOUR_MS);
+    Reading delayed = measureReading(NULL, 0, 4);
+    saveCurrentReadings(5, 10, true, -HOUR_MS);
+    assertThat(saveReading(delayed)).isEqualTo(SAVED);
+    assertTransformer(10, 10);
+    saveCurrentReadings(11, 11, false, 0);
+    assertTransformer(11, 11);
+    saveCurrentReadings(12, 12, true, -HOUR_MS);
+    assertTransformer(12, 12);
+  }
+
+  @Test
+  void doesNotSaveADelayedAttemptOfARejectedReading() {
+    saveCurrentReadings(1, 3, true, HOUR_MS);
+    Reading rejected = measureReading(NULL, 0, 4);
+    assertThat(saveReading(rejected)).isEqualTo(SEQUENCE_CONFLICT);
+    saveCurrentReadings(5, 50, true, HOUR_MS);
+    assertThat(saveReading(rejected)).isEqualTo(SEQUENCE_CONFLICT);
+    assertTransformer(50, 49);
   }
 }

@@ -1,6 +1,7 @@
 package io.tieline.testkit.partition;
 
 import io.tieline.api.Application;
+import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.link.RowTables;
 import io.tieline.raft.Replica;
@@ -23,6 +24,9 @@ final class ScriptedPartition {
 
   /** While set, the follower applies entries only in {@link #applyNextEntryAtFollower}. */
   boolean defersFollower;
+
+  /** While set, events are committed as entries of format version 2. */
+  boolean logsVersion2Events;
 
   private final int id;
   private final EventLoop loop;
@@ -130,6 +134,9 @@ final class ScriptedPartition {
     leader.replica().proposals.subList(0, count).clear();
     leader.replica().committedIndex += commands.size();
     for (byte[] command : commands) {
+      if (logsVersion2Events && command[0] == EntryType.EVENTS.ordinal()) {
+        command[0] = (byte) EntryType.EVENTS_V2.ordinal();
+      }
       log.add(command);
       applyEntry(log.size(), command);
     }

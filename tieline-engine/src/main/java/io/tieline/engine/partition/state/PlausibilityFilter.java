@@ -1,13 +1,11 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.api.MutableRow;
 import io.tieline.api.Row;
 import io.tieline.api.SourceType;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventStage;
 import io.tieline.protocol.ingest.EventValidator;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,27 +18,6 @@ import java.util.Map;
  * judges the source's events against a copy of the row, to which it applies the accepted ones.
  */
 final class PlausibilityFilter {
-  private static final class RowCopy implements MutableRow {
-    private final long[] fields;
-    private long timestampMs;
-
-    RowCopy(SourceCursor source) {
-      fields = new long[source.getSchema().fields().size()];
-      Arrays.setAll(fields, source::get);
-      timestampMs = source.getHeadTimestampMs();
-    }
-
-    @Override
-    public long get(int field) {
-      return fields[field];
-    }
-
-    @Override
-    public void set(int field, long value) {
-      fields[field] = value;
-    }
-  }
-
   private final Map<Long, RowCopy> copiesByHandle = new HashMap<>();
   private final ActorGraph graph;
   private final SourceCursor source;

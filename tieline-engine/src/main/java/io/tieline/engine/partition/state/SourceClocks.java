@@ -7,6 +7,7 @@ import static io.tieline.engine.partition.state.SourceTable.HAS_CLOCK_RECORD;
 import static io.tieline.engine.partition.state.SourceTable.NOT_CURRENT;
 
 import io.tieline.engine.partition.state.SourceClock.Rate;
+import io.tieline.engine.sequence.EventEvidence;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
@@ -181,6 +182,14 @@ final class SourceClocks {
     }
     source.setActivity(timeMs, 0);
     return storeRecord(handle);
+  }
+
+  /** See {@link EventEvidence#estimateClockMs}. A draining backlog gives no estimate. */
+  long estimateClockMs(int handle, SourceCursor source) {
+    loadClock(handle, source, source.getHeadTimestampMs());
+    return clock.baselineMs == NO_BASELINE || clock.fallMs > MAX_LAG_MS
+        ? EventEvidence.UNKNOWN_CLOCK
+        : timeMs - clock.baselineMs;
   }
 
   /** Loads the records of the handles that are not negative, if the first of them has one. */

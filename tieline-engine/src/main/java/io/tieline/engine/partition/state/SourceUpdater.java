@@ -66,11 +66,9 @@ final class SourceUpdater {
     this.version = version;
     buffers = ApplyBuffers.getInstance();
     eventFieldCount = graph.types.getEventFieldCount(typeIndex);
-    if (formatVersion == 1) {
-      sources.sequences.startVersion1Batch();
-    } else {
+    sources.sequences.startBatch(graph.getWallClockMs(), backfill, formatVersion);
+    if (formatVersion > 1) {
       clocks.startBatch(graph.getTimeMs(), graph.getWallClockMs(), backfill);
-      sources.sequences.startBatch(graph.getWallClockMs(), backfill);
     }
   }
 
@@ -205,7 +203,8 @@ final class SourceUpdater {
       }
       rows[offset + SourceTable.VERSION] = version;
       rows[offset + SourceTable.ACTIVITY] = SourceClocks.computeActivity(activity, timeMs, lagMs);
-      tracker.recordNextEvent(rows, stateOffset, handle, timestampMs);
+      long valueHash = new StagedEvent(values, index, eventFieldCount).hashValues();
+      tracker.recordNextEvent(rows, stateOffset, handle, sequence, timestampMs, valueHash);
     }
     return index;
   }
@@ -242,6 +241,7 @@ final class SourceUpdater {
     }
     StagedEvent event = new StagedEvent(buffers.stage.values, index, eventFieldCount);
     long previousTimestampMs = source.getHeadTimestampMs();
+    SourceType type = graph.types.getSourceType(typeIndex);
     SequenceOutcome outcome =
         sources.sequences.recordEvent(
             sources.rows,
@@ -249,15 +249,21 @@ final class SourceUpdater {
             handle,
             event.getGeneration(),
             event.getSequence(),
-            event.getTimestampMs());
+            event.getTimestampMs(),
+            new StagedEvidence(event, type, source, clocks.estimateClockMs(handle, source)));
     if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
       buffers.refuseEvent(index, outcome.getResult().ordinal());
       return;
     }
-    SourceType type = graph.types.getSourceType(typeIndex);
     evaluator.retractSource(source, version);
     if (outcome == SequenceOutcome.LATE) {
       type.applyLateEvent(event, source);
+      if (formatVersion > 2 && source.getHeadTimestampMs() != previousTimestampMs) {
+        // Backfill became the head without being shown, so the row no longer implies the clock.
+        long flags =
+            clocks.recordEvent(handle, source, event.getTimestampMs(), true, previousTimestampMs);
+        sources.rows[handle * sources.stride + METADATA] |= flags & SourceTable.HAS_CLOCK_RECORD;
+      }
     } else {
       long newStatus = recordNewestEvent(handle, event, previousTimestampMs);
       if ((newStatus & SourceTable.NOT_CURRENT) != 0 && !source.isHeld()) {

@@ -1,0 +1,26 @@
+# identity-1, known-75, known-76: other values were acknowledged as duplicates
+
+Found by an acceptance check, a model. A meter without sequences whose clock had stopped sent 100, 2,000 and 3,000 W. The last two got 200 as
+duplicates. So did a counter that was reset on a stopped or boot-relative clock. After a clock without a counter stepped back, its readings were saved as late and never shown.
+
+**Cause.** The owner kept sequences and bounds on timestamps, and nothing of the values. It also judged each event alone.
+
+**Fix.** `RecentEvents` keeps digests of each source's latest and first events, and `ResendClassifier` alone decides a used identity: duplicate, conflict if it
+provably differs, `expired` if a new reading would look the same. A shown reading from before the upgrade has no digest, and is compared with the row.
+`LateSeries` recognizes unshown readings that arrive at the pace of their timestamps, and rejects them from the third on.
+
+**Failed attempt.** The pace alone rejected a valid backlog that a gateway drains one reading per interval. Readings that fill a gap no longer count.
+
+**Indistinguishable histories.**
+
+| One history | The other | Outcome |
+|---|---|---|
+| Two readings from before the meter's first one are delayed | The clock stepped back | Saved, not shown |
+| A stopped clock resends reading 300 of 3,000 alone | It was reset, and 1 to 299 were lost | `expired` |
+| A running clock resends a reading that is older than its digests | It corrects that reading's values, or repeats an hour on the same grid | Duplicate, since a file that is sent twice must be one. A repeated hour is `expired` from its third reading |
+
+The last row remains a loss. Deciding it needs a digest of every reading, which is unbounded state.
+
+**Cost.** 72 B of memory and about 35 B of snapshot per meter, and up to 8 MiB per partition for each of two tables. Events have a new log entry type, and the sequence state version 3.
+
+**Tests.** `EventIdentityTest`, `ResendTest`. `identity/constant_timestamp.py` passes.

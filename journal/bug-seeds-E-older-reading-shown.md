@@ -1,0 +1,17 @@
+# seeds-E, known-10, known-12: an older reading replaced the shown one
+
+Found by the ground-truth simulation (seed 90029262), and by a model that read the code. A rollback hid a counter reset. Backfill from before the reset had the
+highest sequence and was shown, and the next current readings were saved as late. With mixed sequences and timestamps, a delayed reading could also replace a newer one.
+
+**Cause.** The head's earlier timestamp was taken for a step of the clock. The order of events was judged without the source's own clock offset.
+
+**Fix.** The tracker now gets that offset. Such backfill is counted and not shown. A reading that is current on the clock from before the apparent step is a conflict.
+A change between counters and timestamps records whether both have one clock, and a gateway's timestamp is compared with the true time of a slow head.
+
+**Indistinguishable histories.** An undeclared reading with a higher sequence and an earlier timestamp can follow a step of the clock, or precede an unseen reset. It is
+shown, as held if it is over 6 s behind. If a counter's clock and a gateway's differ by over a minute, a delayed counter still looks current.
+
+**Cost.** After such backfill the meter gets conflicts until its counter passes that sequence, or `generation` rises.
+
+**Tests.** `EventIdentityTest.hidesNoCurrentReadingBehindOneFromBeforeAnUnseenReset`, `doesNotShowADelayedCounterOverReadingsWithoutSequences`,
+`doesNotShowADelayedGatewayTimestampOverASlowClock`. There is no script.

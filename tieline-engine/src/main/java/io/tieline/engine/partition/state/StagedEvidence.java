@@ -1,0 +1,30 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.SourceType;
+import io.tieline.engine.partition.state.Flyweights.StagedEvent;
+import io.tieline.engine.sequence.EventEvidence;
+import java.util.Arrays;
+
+/** The evidence on an event of the stage, which is not yet applied to {@code source}. */
+record StagedEvidence(StagedEvent event, SourceType type, SourceCursor source, long clockMs)
+    implements EventEvidence {
+  @Override
+  public long hashValues() {
+    return event.hashValues();
+  }
+
+  /** Both applications count the event, and only the first can replace a value. */
+  @Override
+  public boolean matchesRow() {
+    RowCopy afterNewest = new RowCopy(source);
+    RowCopy afterLate = new RowCopy(source);
+    type.applyEvent(event, afterNewest);
+    type.applyLateEvent(event, afterLate);
+    return Arrays.equals(afterNewest.fields, afterLate.fields);
+  }
+
+  @Override
+  public long estimateClockMs() {
+    return clockMs;
+  }
+}

@@ -1,0 +1,143 @@
+package io.tieline.engine.sequence;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
+/**
+ * The events of one source that were acknowledged and not shown since its last shown one; a
+ * reusable work area.
+ *
+ * <p>One such event can be late or a resend, or a current reading after its clock or counter has
+ * stepped back. A series tells them apart: a backlog fills a gap, arrives faster than it was measured, or arrives beside
+ * newer events, and current readings arrive at the pace of their timestamps.
+ */
+final class LateSeries {
+  static final long NO_TIMESTAMP = -1;
+
+  /** Values of {@code gapMs}: no event is known to be missing at the sequence, or one is. */
+  static final long NO_GAP = 0;
+
+  static final long KNOWN_GAP = Long.MAX_VALUE;
+
+  /** Events that arrive within this time are one burst, and say nothing about the pace. */
+  private static final long MAX_BURST_MS = 900;
+
+  /** This many successive intervals at the pace of the timestamps are no coincidence. */
+  private static final int CURRENT_INTERVAL_COUNT = 2;
+
+  /** The counter of a backlog or resend can skip readings that were lost or invalid. */
+  private static final long MAX_SEQUENCE_STEP = 4;
+
+  private static final SequenceOutcome[] OUTCOMES = SequenceOutcome.values();
+
+  /** The timestamp of the shown event if that is not the head; otherwise {@link #NO_TIMESTAMP}. */
+  long shownTimestampMs;
+
+  /** The history's first sequence before the series went below it, or 0. */
+  long formerFirstSequence;
+
+  /** The first event of the latest burst, and its arrival time, or 0. */
+  private long burstWallClockMs;
+
+  private long burstSequence;
+  private long burstTimestampMs;
+  private int pacedIntervalCount;
+
+  /** The longest step without room for a reading, at the latest interval of the series. */
+  private long maxGapMs;
+
+  private SequenceOutcome lastOutcome = SequenceOutcome.NEWEST;
+  private long lastSequence;
+  private long lastWallClockMs;
+
+  /** Returns the {@code gapMs} of a step between timestamps. */
+  static long convertToGapMs(long stepMs, long usualStepMs) {
+    return stepMs - usualStepMs > usualStepMs / 2 ? KNOWN_GAP : stepMs;
+  }
+
+  void clear() {
+    shownTimestampMs = NO_TIMESTAMP;
+    formerFirstSequence = 0;
+    burstWallClockMs = 0;
+    burstSequence = 0;
+    burstTimestampMs = 0;
+    pacedIntervalCount = 0;
+    maxGapMs = 0;
+    lastOutcome = SequenceOutcome.NEWEST;
+    lastSequence = 0;
+    lastWallClockMs = 0;
+  }
+
+  /**
+   * Adds an event that may be current, and returns whether the series is the source's current one,
+   * and the event can belong to it. A series stays current until the source shows an event.
+   *
+   * @param gapMs the duration of the step that the event splits. An event is no evidence if that
+   *     has room for a missing reading.
+   */
+  boolean recordArrival(long sequence, long timestampMs, long gapMs, long wallClockMs) {
+    long elapsedMs = wallClockMs - burstWallClockMs;
+    if (pacedIntervalCount < CURRENT_INTERVAL_COUNT && Math.abs(elapsedMs) > MAX_BURST_MS) {
+      long advanceMs = timestampMs - burstTimestampMs;
+      boolean paced =
+          burstWallClockMs != 0
+              && sequence > burstSequence
+              && gapMs <= advanceMs + advanceMs / 2
+              && (advanceMs == 0 || Math.abs(advanceMs - elapsedMs) <= elapsedMs / 4);
+      maxGapMs = paced ? advanceMs + advanceMs / 2 : maxGapMs;
+      // A retry of the burst neither continues nor ends the series.
+      pacedIntervalCount =
+          paced ? pacedIntervalCount + 1 : sequence == burstSequence ? pacedIntervalCount : 0;
+      if (sequence != burstSequence || burstWallClockMs == 0) {
+        burstWallClockMs = wallClockMs;
+        burstSequence = sequence;
+        burstTimestampMs = timestampMs;
+      }
+    }
+    return pacedIntervalCount >= CURRENT_INTERVAL_COUNT && gapMs <= maxGapMs;
+  }
+
+  void setLastEvent(SequenceOutcome outcome, long sequence, long wallClockMs) {
+    lastOutcome = outcome;
+    lastSequence = sequence;
+    lastWallClockMs = wallClockMs;
+  }
+
+  /** Returns whether an event directly follows a late one in its counter and in its burst. */
+  boolean continuesBacklog(long sequence, long wallClockMs) {
+    return lastOutcome == SequenceOutcome.LATE && isNear(sequence) && isInBurst(wallClockMs);
+  }
+
+  /** Returns whether an event follows a duplicate, in its counter or else in its burst. */
+  boolean continuesResend(long sequence, boolean numbered, long wallClockMs) {
+    return lastOutcome == SequenceOutcome.DUPLICATE && (numbered ? isNear(sequence) : isInBurst(wallClockMs));
+  }
+
+  private boolean isNear(long sequence) {
+    return Math.abs(sequence - lastSequence) <= MAX_SEQUENCE_STEP;
+  }
+
+  private boolean isInBurst(long wallClockMs) {
+    return Math.abs(wallClockMs - lastWallClockMs) <= MAX_BURST_MS;
+  }
+
+  void encode(WireWriter output) {
+    output.writeVarLong(shownTimestampMs - NO_TIMESTAMP).writeVarLong(formerFirstSequence);
+    output.writeVarLong(burstWallClockMs).writeVarLong(burstSequence);
+    output.writeVarLong(burstTimestampMs).writeByte(pacedIntervalCount).writeVarLong(maxGapMs);
+    output.writeByte(lastOutcome.ordinal()).writeVarLong(lastSequence).writeVarLong(lastWallClockMs);
+  }
+
+  void decode(WireReader input) {
+    shownTimestampMs = input.readVarLong() + NO_TIMESTAMP;
+    formerFirstSequence = input.readVarLong();
+    burstWallClockMs = input.readVarLong();
+    burstSequence = input.readVarLong();
+    burstTimestampMs = input.readVarLong();
+    pacedIntervalCount = input.readByte();
+    maxGapMs = input.readVarLong();
+    lastOutcome = input.readEnum(OUTCOMES);
+    lastSequence = input.readVarLong();
+    lastWallClockMs = input.readVarLong();
+  }
+}

@@ -1,0 +1,289 @@
+package io.tieline.engine.sequence;
+
+import io.tieline.engine.sequence.DigestTable.Match;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a history's sequences and timestamps do not say of each source's recent events: the digests
+ * of the saved and of the rejected ones, and the {@link LateSeries}. It answers questions about the
+ * one event between {@link #startEvent} and {@link #finishEvent}.
+ */
+final class RecentEvents {
+  static final int MAX_SAVED_DIGEST_COUNT = 1023;
+
+  private static final int MAX_REJECTED_DIGEST_COUNT = 63;
+  private static final int MAX_SERIES_BYTES = 128;
+
+  /** Longer than an abandoned attempt of a rejected event can be in transit. */
+  private static final int REJECTION_RETENTION_MINUTES = 10;
+
+  /** A clock with a larger error was never set, and returns to the same values after a restart. */
+  private static final long MAX_SET_CLOCK_ERROR_MS = TimeUnit.DAYS.toMillis(365);
+
+  /** A flag of a source: its shown event is not backfill. */
+  private static final int SHOWS_UNDECLARED_EVENT = 1;
+
+  /** A flag of a source: its last change of the active history continued the same clock. */
+  private static final int HAS_ONE_CLOCK = 2;
+
+  /** A flag of a source, which spares the common event a look-up of its series. */
+  private static final int HAS_SERIES = 4;
+
+  /** The attribute of a list has the source's flags. */
+  private final DigestTable savedDigests = new DigestTable(MAX_SAVED_DIGEST_COUNT);
+
+  /** The attribute of a list is the Unix minute of its last change. */
+  private final DigestTable rejectedDigests = new DigestTable(MAX_REJECTED_DIGEST_COUNT);
+
+  private final RecordStore seriesRecords = new RecordStore();
+  private final LateSeries series = new LateSeries();
+  private final WireWriter encoded = new WireWriter();
+  private boolean enabled;
+  private long wallClockMs;
+  private boolean backfill;
+
+  private int handle;
+  private long sequence;
+  private long timestampMs;
+  private long digest;
+  private boolean repeatableTimestamp;
+  private @Nullable Match match;
+
+  @SuppressWarnings("NullAway.Init") // Set by startEvent.
+  private EventEvidence evidence;
+
+  void setExpectedHandleCount(int handleCount) {
+    savedDigests.setExpectedHandleCount(handleCount);
+    rejectedDigests.setExpectedHandleCount(handleCount);
+    seriesRecords.setExpectedHandleCount(handleCount);
+  }
+
+  void startBatch(long batchWallClockMs, boolean batchBackfill, int formatVersion) {
+    wallClockMs = batchWallClockMs;
+    backfill = batchBackfill;
+    enabled = formatVersion > 2;
+  }
+
+  /** Returns false for a batch of format version 1 or 2, which must not use or change this state. */
+  boolean isEnabled() {
+    return enabled;
+  }
+
+  /** Reads from the digests of {@code handles}, which may be invalid. */
+  long sampleDigests(long[] handles, int count) {
+    return savedDigests.sampleLists(handles, count);
+  }
+
+  long sampleDigests(int startHandle, int endHandle) {
+    long sum = 0;
+    for (int sourceHandle = startHandle; sourceHandle < endHandle; sourceHandle++) {
+      sum += savedDigests.getAttribute(sourceHandle);
+    }
+    return sum;
+  }
+
+  /** Returns whether the source's events must be checked with {@link #wasRejected}. */
+  boolean hasRejections(int sourceHandle) {
+    return rejectedDigests.hasList(sourceHandle);
+  }
+
+  /**
+   * Has the effect of {@link #startEvent} and {@link #finishEvent} for the next event in order. It
+   * must not be backfill, and its source must have no rejections.
+   */
+  void addNextEvent(int sourceHandle, long eventDigest, long eventTimestampMs, long headMs) {
+    boolean repeatable = isRepeatable(eventTimestampMs, headMs);
+    int flags = savedDigests.addDigest(sourceHandle, eventDigest, repeatable);
+    if ((flags & ~HAS_ONE_CLOCK) != SHOWS_UNDECLARED_EVENT) {
+      savedDigests.setAttribute(sourceHandle, (flags & HAS_ONE_CLOCK) | SHOWS_UNDECLARED_EVENT);
+      seriesRecords.resizeRecord(sourceHandle, 0);
+    }
+  }
+
+  private boolean isRepeatable(long eventTimestampMs, long headMs) {
+    return eventTimestampMs == headMs || wallClockMs - eventTimestampMs > MAX_SET_CLOCK_ERROR_MS;
+  }
+
+  void startEvent(
+      int sourceHandle,
+      long generation,
+      long eventSequence,
+      long eventTimestampMs,
+      long headMs,
+      EventEvidence eventEvidence) {
+    handle = sourceHandle;
+    sequence = eventSequence;
+    timestampMs = eventTimestampMs;
+    evidence = eventEvidence;
+    digest = DigestTable.createDigest(generation, sequence, timestampMs, evidence.hashValues());
+    repeatableTimestamp = isRepeatable(timestampMs, headMs);
+    match = null;
+    int length = seriesRecords.getLength(handle);
+    if (length == 0) {
+      series.clear();
+    } else {
+      series.decode(
+          new WireReader(seriesRecords.getArray(handle), seriesRecords.getOffset(handle), length));
+    }
+  }
+
+  EventEvidence getEvidence() {
+    return evidence;
+  }
+
+  /** Compares the event's timestamp and values with those of the saved event of its identity. */
+  Match compareWithSaved() {
+    if (match == null) {
+      match = savedDigests.findDigest(handle, digest);
+    }
+    return match;
+  }
+
+  /** Returns whether an attempt with the same content and backfill flag was a conflict. */
+  boolean wasRejected() {
+    return enabled && rejectedDigests.findDigest(handle, getAttemptDigest()) == Match.SAME;
+  }
+
+  private long getAttemptDigest() {
+    return backfill ? digest ^ 1 : digest;
+  }
+
+  /**
+   * Call this for an event that would be acknowledged and not shown, unless it is a proven resend.
+   * Returns whether its {@link LateSeries} shows that it is a current reading.
+   */
+  boolean recordLateArrival(long gapMs) {
+    return enabled && !backfill && series.recordArrival(sequence, timestampMs, gapMs, wallClockMs);
+  }
+
+  /**
+   * Returns whether the event is below all events that its history had before its series. {@code
+   * firstSequence} is the history's first one now.
+   */
+  boolean recordPrecedence(long firstSequence) {
+    if (enabled && !backfill && sequence < firstSequence) {
+      series.formerFirstSequence = Math.max(series.formerFirstSequence, firstSequence);
+    }
+    return precedesFormerFirstEvent();
+  }
+
+  boolean precedesFormerFirstEvent() {
+    return enabled && sequence < series.formerFirstSequence;
+  }
+
+  boolean continuesBacklog() {
+    return enabled && series.continuesBacklog(sequence, wallClockMs);
+  }
+
+  boolean continuesResend() {
+    return series.continuesResend(sequence, sequence != timestampMs, wallClockMs);
+  }
+
+  /** Returns whether the head is backfill that is older than the shown event. */
+  boolean hasHiddenHead() {
+    return series.shownTimestampMs != LateSeries.NO_TIMESTAMP;
+  }
+
+  boolean hasOneClock() {
+    return enabled && (savedDigests.getAttribute(handle) & HAS_ONE_CLOCK) != 0;
+  }
+
+  /** Returns whether the source's clock shows the event's timestamp now, within a tolerance. */
+  boolean isOnSourceClock(long toleranceMs) {
+    long clockMs = evidence.estimateClockMs();
+    return clockMs != EventEvidence.UNKNOWN_CLOCK && Math.abs(timestampMs - clockMs) <= toleranceMs;
+  }
+
+  /** Like {@link #finishEvent}, for an event that became the head. Returns its outcome. */
+  SequenceOutcome finishHead(boolean newGeneration, long formerSequence, long formerHeadMs) {
+    int flags = savedDigests.getAttribute(handle);
+    long shownMs = hasHiddenHead() ? series.shownTimestampMs : formerHeadMs;
+    if (newGeneration) {
+      savedDigests.shortenList(handle);
+    } else if (backfill && timestampMs < shownMs && (flags & SHOWS_UNDECLARED_EVENT) != 0
+        && !startsBacklog(formerSequence, formerHeadMs)) {
+      // The event may precede a counter reset that the history does not show.
+      series.shownTimestampMs = shownMs;
+      finishEvent(SequenceOutcome.LATE);
+      return SequenceOutcome.LATE;
+    }
+    if (History.isInTimeDomain(sequence) != History.isInTimeDomain(formerSequence)) {
+      flags = isOnSourceClock(EventOrder.MAX_CURRENT_OFFSET_MS) ? HAS_ONE_CLOCK : 0;
+    }
+    addSavedDigest();
+    savedDigests.setAttribute(handle, (flags & HAS_ONE_CLOCK) | (backfill ? 0 : SHOWS_UNDECLARED_EVENT));
+    seriesRecords.resizeRecord(handle, 0);
+    if (getMinute() - rejectedDigests.getAttribute(handle) > REJECTION_RETENTION_MINUTES) {
+      rejectedDigests.removeList(handle);
+    }
+    return SequenceOutcome.NEWEST;
+  }
+
+  /** Returns whether the event directly follows a shown head, after which an outage began. */
+  private boolean startsBacklog(long headSequence, long headMs) {
+    long clockMs = evidence.estimateClockMs();
+    return !hasHiddenHead()
+        && sequence == headSequence + 1
+        && (clockMs == EventEvidence.UNKNOWN_CLOCK
+            || clockMs - headMs > EventOrder.CLOCK_TOLERANCE_MS);
+  }
+
+  /** Records the {@code outcome} of an event that is not shown. */
+  void finishEvent(SequenceOutcome outcome) {
+    if (outcome == SequenceOutcome.LATE) {
+      addSavedDigest();
+      if (backfill && !hasHiddenHead()) {
+        return;
+      }
+    } else if (outcome == SequenceOutcome.CONFLICT && !wasRejected()) {
+      rejectedDigests.addDigest(handle, getAttemptDigest(), true);
+      rejectedDigests.setAttribute(handle, getMinute());
+    }
+    series.setLastEvent(outcome, sequence, wallClockMs);
+    savedDigests.setAttribute(handle, savedDigests.getAttribute(handle) | HAS_SERIES);
+    series.encode(encoded.reset());
+    seriesRecords.writeRecord(handle, encoded.getArray(), 0, encoded.getLength());
+  }
+
+  private void addSavedDigest() {
+    savedDigests.addDigest(handle, digest, repeatableTimestamp || hasRejections(handle));
+  }
+
+  private int getMinute() {
+    return (int) TimeUnit.MILLISECONDS.toMinutes(wallClockMs);
+  }
+
+  boolean hasSource(int sourceHandle) {
+    return savedDigests.hasList(sourceHandle)
+        || rejectedDigests.hasList(sourceHandle)
+        || seriesRecords.getLength(sourceHandle) > 0;
+  }
+
+  void removeSource(int sourceHandle) {
+    savedDigests.removeList(sourceHandle);
+    rejectedDigests.removeList(sourceHandle);
+    seriesRecords.resizeRecord(sourceHandle, 0);
+  }
+
+  void writeSource(int sourceHandle, WireWriter output) {
+    savedDigests.writeList(sourceHandle, output);
+    rejectedDigests.writeList(sourceHandle, output);
+    int length = seriesRecords.getLength(sourceHandle);
+    output.writeVarLong(length);
+    if (length > 0) {
+      output.writeRaw(
+          seriesRecords.getArray(sourceHandle), seriesRecords.getOffset(sourceHandle), length);
+    }
+  }
+
+  /** {@code sourceHandle} must have no state. */
+  void readSource(int sourceHandle, WireReader input) {
+    savedDigests.readList(sourceHandle, input);
+    rejectedDigests.readList(sourceHandle, input);
+    int length = input.readIndex(MAX_SERIES_BYTES);
+    seriesRecords.writeRecord(sourceHandle, input.getArray(), input.skipBytes(length), length);
+  }
+}
