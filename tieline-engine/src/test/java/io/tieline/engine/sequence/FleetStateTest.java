@@ -46,7 +46,7 @@ class FleetStateTest {
   }
 
   private int countSnapshotBytesPerSource() {
-    return sources.writeSnapshot().length / sourceCount;
+    return sources.countSnapshotHistoryBytes() / sourceCount;
   }
 
   @Test

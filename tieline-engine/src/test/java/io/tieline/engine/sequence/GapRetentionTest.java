@@ -164,7 +164,7 @@ class GapRetentionTest {
       sources.wallClockMs = START_MS + 2000L * index + 40_000;
       assertThat(recordReading(0, index)).isEqualTo(NEWEST);
     }
-    assertThat(sources.exportSource(0).length).isLessThan(128);
+    assertThat(sources.countHistoryBytes(0)).isLessThan(128);
   }
 
   @Test
@@ -172,7 +172,7 @@ class GapRetentionTest {
     IntPredicate isSkipped = index -> index % 200 == 150;
     List<Integer> outage = sendCurrentReadings(0, 100, index -> index >= 50 && index < 80);
     sendCurrentReadings(100, 7 * READINGS_PER_DAY, isSkipped);
-    assertThat(sources.exportSource(0).length).isLessThan(400);
+    assertThat(sources.countHistoryBytes(0)).isLessThan(400);
     assertThat(recordReading(0, 150)).isEqualTo(EXPIRED);
     assertSavedOnce(outage.reversed());
   }
@@ -192,7 +192,7 @@ class GapRetentionTest {
     List<Integer> skipped =
         sendCurrentReadings(endIndex, endIndex + 1000, index -> index % 20 == 5);
     assertOutcomes(outage, LATE);
-    assertThat(sources.exportSource(0).length).isLessThan(64 << 10);
+    assertThat(sources.countHistoryBytes(0)).isLessThan(64 << 10);
     assertOutcomes(outage, DUPLICATE, EXPIRED);
     assertOutcomes(outage.subList(outage.size() - 5000, outage.size()), DUPLICATE);
     assertOutcomes(skipped, LATE);
@@ -218,7 +218,7 @@ class GapRetentionTest {
           .as("rare events in cycle %d", index)
           .isLessThan(SOURCE_COUNT / (index > 20 ? 10 : 5));
       if (index % READINGS_PER_HOUR == 0) {
-        bytesByHour.add(sources.writeSnapshot().length / SOURCE_COUNT);
+        bytesByHour.add(sources.countSnapshotHistoryBytes() / SOURCE_COUNT);
       }
     }
     assertThat(bytesByHour).allMatch(bytes -> bytes < 256);

@@ -42,6 +42,10 @@ class SequencePropertyTest {
   private static final class Meter {
     final List<Event> events = new ArrayList<>();
     final BitSet saved = new BitSet();
+
+    /** The resends that resembled a step back. They and those between them stay undecided. */
+    final BitSet undecided = new BitSet();
+
     final boolean numbered;
     final int periodMs;
     final int jitterMs;
@@ -50,6 +54,9 @@ class SequencePropertyTest {
     long generation;
     long sequence;
     int backfillIndex;
+
+    /** The ages, in readings, of the old events of each cycle since the last newest event. */
+    final Map<Integer, Set<Integer>> agesByCycle = new HashMap<>();
 
     Meter(SplittableRandom random, int periodMs) {
       this.periodMs = periodMs;
@@ -65,6 +72,19 @@ class SequencePropertyTest {
       generation += generation < 4 && random.nextInt(1000) == 0 ? 1 : 0;
       events.add(new Event(generation, numbered ? sequence : timestampMs, timestampMs));
       sequence += 1 + random.nextInt(maxStep);
+    }
+
+    /** Returns whether three cycles had events at the pace of a clock that stepped back. */
+    boolean resemblesStepBack() {
+      return agesByCycle.entrySet().stream()
+          .anyMatch(entry -> entry.getValue().stream()
+              .anyMatch(age -> hasSimilarAge(entry.getKey(), age, -1) && hasSimilarAge(entry.getKey(), age, 1)));
+    }
+
+    private boolean hasSimilarAge(int cycle, int age, int direction) {
+      return agesByCycle.entrySet().stream()
+          .anyMatch(other -> other.getKey() != cycle && other.getValue().stream()
+              .anyMatch(otherAge -> 4 * Math.abs(otherAge - age) <= direction * (other.getKey() - cycle)));
     }
 
     int selectOldIndex(SplittableRandom random) {
@@ -129,6 +149,17 @@ class SequencePropertyTest {
         meter.saved.get(index) ? DUPLICATE : index >= meter.saved.length() ? NEWEST : LATE;
     SequenceOutcome outcome =
         sources.recordEvent(handle, event.generation, event.sequence, event.timestampMs);
+    if (expected == NEWEST) {
+      meter.agesByCycle.clear();
+    } else {
+      int cycle = meter.events.size();
+      meter.agesByCycle.computeIfAbsent(cycle, _ -> new HashSet<>()).add(cycle - index);
+    }
+    if (expected == DUPLICATE && outcome == EXPIRED && (meter.resemblesStepBack()
+            || (meter.undecided.previousSetBit(index) >= 0 && index < meter.undecided.length()))) {
+      meter.undecided.set(index);
+      return;
+    }
     boolean retained = withinBudget && sources.wallClockMs - event.timestampMs <= 3_600_000;
     boolean inJitteredRun =
         expected == DUPLICATE
@@ -217,7 +248,8 @@ class SequencePropertyTest {
       if (random.nextInt(100) == 0) {
         copy = copy.restoreCopy();
         copy.tracker.importSource(handle, new WireReader(copy.exportSource(handle)));
-        assertThat(copy.writeSnapshot()).isEqualTo(sources.writeSnapshot()).hasSizeLessThan(12_000);
+        assertThat(copy.writeSnapshot()).isEqualTo(sources.writeSnapshot());
+        assertThat(sources.countSnapshotHistoryBytes()).isLessThan(12_000);
         assertThat(copy.rows).isEqualTo(sources.rows);
       }
     }

@@ -46,7 +46,7 @@ class BatchSizeTest {
     List<Object> outcome = applyReadings(readings, batchSize);
     assertThat(outcome)
         .isEqualTo(applyReadings(readings, 1))
-        .contains(EventResult.DUPLICATE, EventResult.INVALID_FIELD, EventResult.IMPLAUSIBLE_VALUE);
+        .contains(EventResult.DUPLICATE, EventResult.SEQUENCE_CONFLICT, EventResult.INVALID_FIELD, EventResult.IMPLAUSIBLE_VALUE);
   }
 
   /** The values need six bytes, and some are absent, invalid, implausible, late or repeated. */
@@ -59,6 +59,9 @@ class BatchSizeTest {
       long sequence = ++sequences[sensor] + (random.nextInt(20) == 0 ? random.nextInt(5) : 2);
       long level = random.nextInt(50) == 0 ? ActorSchema.NULL : random.nextLong(-1, 200) << 36;
       readings.add(new Reading("S" + sensor, 0, sequence, sequence, List.of(level)));
+      if (readings.size() % 50 == 0) {
+        readings.add(readings.get(readings.size() / 2));
+      }
     }
     return readings;
   }

@@ -17,7 +17,7 @@ import java.util.function.ToLongFunction;
 /** The grid's values by their definitions, computed from all meters at each read. */
 final class NaiveGrid {
   static final class Meter {
-    private final Set<Long> sequences = new HashSet<>();
+    final Map<Long, Reading> readingsBySequence = new HashMap<>();
     long sequence = -1;
     long powerW;
     long voltageMv = NULL;
@@ -44,8 +44,9 @@ final class NaiveGrid {
 
   EventResult save(Reading reading, String feed, long nowMs) {
     Meter meter = getMeter(reading.id());
-    if (!meter.sequences.add(reading.sequence())) {
-      return EventResult.DUPLICATE;
+    Reading saved = meter.readingsBySequence.putIfAbsent(reading.sequence(), reading);
+    if (saved != null) {
+      return saved.equals(reading) ? EventResult.DUPLICATE : EventResult.SEQUENCE_CONFLICT;
     }
     if (reading.sequence() > meter.sequence) {
       ViewDefinition transformer = Objects.requireNonNull(transformersByMeter.get(reading.id()));
@@ -89,7 +90,7 @@ final class NaiveGrid {
             .toList();
     Map<String, Long> value = new HashMap<>();
     value.put("meter_count", (long) all.size());
-    value.put("reading_count", sum(all, meter -> meter.sequences.size()));
+    value.put("reading_count", sum(all, meter -> meter.readingsBySequence.size()));
     value.put("power_w", sum(all, meter -> meter.powerW));
     value.put("energy_wh", sum(all, meter -> meter.energyWh));
     value.put("silent_meter_count", all.stream().filter(silent).count());

@@ -127,6 +127,10 @@ class PartitionPropertyTest {
       long voltageMv = random.nextInt(5) == 0 ? NULL : random.nextInt(6);
       long energyWh = random.nextBoolean() ? NULL : random.nextInt(1_000);
       String meterId = transformer.sourceIds().get(random.nextInt(transformer.sourceIds().size()));
+      Reading saved = grid.getMeter(meterId).readingsBySequence.get(sequence);
+      if (saved != null && random.nextBoolean()) {
+        return saved;
+      }
       return new Reading(
           meterId, 0, sequence, sequence, List.of(random.nextLong(-80, 100), voltageMv, energyWh));
     }
