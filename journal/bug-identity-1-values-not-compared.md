@@ -9,14 +9,15 @@ duplicates. So did a counter that was reset on a stopped or boot-relative clock.
 provably differs, `expired` if a new reading would look the same. A shown reading from before the upgrade has no digest, and is compared with the row.
 `LateSeries` recognizes unshown readings that arrive at the pace of their timestamps, and rejects them from the third on.
 
-**Failed attempt.** The pace alone rejected a valid backlog that a gateway drains one reading per interval. Readings that fill a gap no longer count.
+**Failed attempts.** The pace alone rejected a valid backlog that a gateway drains one reading per interval. Readings that fill a gap no longer count. Answering `expired` for every
+resend of a stopped clock beyond its digests failed a retry of 65,000 readings after a failover.
 
 **Indistinguishable histories.**
 
 | One history | The other | Outcome |
 |---|---|---|
 | Two readings from before the meter's first one are delayed | The clock stepped back | Saved, not shown |
-| A stopped clock resends reading 300 of 3,000 alone | It was reset, and 1 to 299 were lost | `expired` |
+| A stopped clock resends reading 300 of 3,000 after ten silent minutes | It was reset, and 1 to 299 were lost | `expired` |
 | A running clock resends a reading that is older than its digests | It corrects that reading's values, or repeats an hour on the same grid | Duplicate, since a file that is sent twice must be one. A repeated hour is `expired` from its third reading |
 
 The last row remains a loss. Deciding it needs a digest of every reading, which is unbounded state.

@@ -33,8 +33,9 @@ public final class EventErrors {
       case IMPLAUSIBLE_VALUE ->
           "a field of the event of " + subject + " is a no-data code or physically impossible";
       case EXPIRED ->
-          subject + " no longer has the history to tell whether this event was already saved;"
- + " after a counter reset, raise generation";
+          subject
+              + " no longer has the history to tell whether this event was already saved;"
+              + " after a counter reset, raise generation";
       case TIMESTAMP_IN_FUTURE ->
           "timestamp_ms of "
               + subject

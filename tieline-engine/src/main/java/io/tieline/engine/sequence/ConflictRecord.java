@@ -4,8 +4,8 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 
 /**
- * What a history remembers of the events that were rejected at or below its head. Their
- * resends and successors can have timestamps that fit the saved events, and must not be duplicates.
+ * What a history remembers of the events that were rejected at or below its head. Their resends and
+ * successors can have timestamps that fit the saved events, and must not be duplicates.
  */
 final class ConflictRecord {
   private static final long NONE = -1;

@@ -113,6 +113,18 @@ final class DigestTable {
     return match;
   }
 
+  /** Returns whether the oldest quarter of a list has the key of {@code digest}. */
+  boolean hasPinnedKey(int handle, long digest) {
+    long header = readHeader(handle);
+    for (int index = 0; index < countPinnedDigests(extractCount(header)); index++) {
+      long pinned = readDigest(records.getArray(handle), records.getOffset(handle), header, index);
+      if ((pinned ^ digest) >>> HASH_BITS == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Appends a digest, and returns the list's attribute.
    *

@@ -84,7 +84,9 @@ final class EventOrder {
       // The clock has stopped or is coarse, so only the distance shows that the counter wrapped.
       return true;
     }
-    if (step > 0 && recent.continuesBacklog() && !recent.hasHiddenHead()
+    if (step > 0
+        && recent.continuesBacklog()
+        && !recent.hasHiddenHead()
         && history.getHeadSequence() - sequence <= MAX_REORDER_DISTANCE) {
       // The backlog of a fast clock passes the timestamp of a head from after the correction.
       return false;

@@ -93,7 +93,9 @@ final class HistoryEditor {
       return recordBelowHead(index, sequence, timestampMs);
     }
     History active = source.getActiveHistory();
-    if (recent.wasRejected() || (generation == active.generation && order.contradictsHead(active, sequence, timestampMs))) {
+    if (recent.wasRejected()
+        || (generation == active.generation
+            && order.contradictsHead(active, sequence, timestampMs))) {
       return SequenceOutcome.CONFLICT;
     }
     if (index == source.getActiveIndex()) {
@@ -141,7 +143,8 @@ final class HistoryEditor {
     if (!missing) {
       return SequenceOutcome.EXPIRED;
     }
-    if (recent.wasRejected() || recent.recordLateArrival(computeGapMs(history, sequence, timestampMs, steps))) {
+    if (recent.wasRejected()
+        || recent.recordLateArrival(computeGapMs(history, sequence, timestampMs, steps))) {
       return SequenceOutcome.CONFLICT;
     }
     if (numbered) {
@@ -180,7 +183,9 @@ final class HistoryEditor {
         : contradiction && !order.isLateWithWrongTimestamp(history, sequence, timestampMs, step);
   }
 
-  /** Returns the argument of {@link LateSeries#recordArrival} for an event missing in {@code steps}. */
+  /**
+   * Returns the argument of {@link LateSeries#recordArrival} for an event missing in {@code steps}.
+   */
   private long computeGapMs(History history, long sequence, long timestampMs, StepList steps) {
     if (history.generation < source.getActiveHistory().generation) {
       return LateSeries.KNOWN_GAP;

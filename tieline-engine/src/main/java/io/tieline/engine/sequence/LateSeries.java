@@ -8,8 +8,9 @@ import io.tieline.runtime.wire.WireWriter;
  * reusable work area.
  *
  * <p>One such event can be late or a resend, or a current reading after its clock or counter has
- * stepped back. A series tells them apart: a backlog fills a gap, arrives faster than it was measured, or arrives beside
- * newer events, and current readings arrive at the pace of their timestamps.
+ * stepped back. A series tells them apart: a backlog fills a gap, arrives faster than it was
+ * measured, or arrives beside newer events, and current readings arrive at the pace of their
+ * timestamps.
  */
 final class LateSeries {
   static final long NO_TIMESTAMP = -1;
@@ -110,7 +111,8 @@ final class LateSeries {
 
   /** Returns whether an event follows a duplicate, in its counter or else in its burst. */
   boolean continuesResend(long sequence, boolean numbered, long wallClockMs) {
-    return lastOutcome == SequenceOutcome.DUPLICATE && (numbered ? isNear(sequence) : isInBurst(wallClockMs));
+    return lastOutcome == SequenceOutcome.DUPLICATE
+        && (numbered ? isNear(sequence) : isInBurst(wallClockMs));
   }
 
   private boolean isNear(long sequence) {
@@ -125,7 +127,10 @@ final class LateSeries {
     output.writeVarLong(shownTimestampMs - NO_TIMESTAMP).writeVarLong(formerFirstSequence);
     output.writeVarLong(burstWallClockMs).writeVarLong(burstSequence);
     output.writeVarLong(burstTimestampMs).writeByte(pacedIntervalCount).writeVarLong(maxGapMs);
-    output.writeByte(lastOutcome.ordinal()).writeVarLong(lastSequence).writeVarLong(lastWallClockMs);
+    output
+        .writeByte(lastOutcome.ordinal())
+        .writeVarLong(lastSequence)
+        .writeVarLong(lastWallClockMs);
   }
 
   void decode(WireReader input) {

@@ -20,6 +20,9 @@ final class RecentEvents {
   /** Longer than an abandoned attempt of a rejected event can be in transit. */
   private static final int REJECTION_RETENTION_MINUTES = 10;
 
+  /** A retry follows its first attempt within this time. */
+  private static final int MAX_RETRY_DELAY_MINUTES = 5;
+
   /** A clock with a larger error was never set, and returns to the same values after a restart. */
   private static final long MAX_SET_CLOCK_ERROR_MS = TimeUnit.DAYS.toMillis(365);
 
@@ -32,7 +35,10 @@ final class RecentEvents {
   /** A flag of a source, which spares the common event a look-up of its series. */
   private static final int HAS_SERIES = 4;
 
-  /** The attribute of a list has the source's flags. */
+  private static final int FLAG_BITS = 3;
+  private static final int MINUTE_MASK = (1 << 18) - 1;
+
+  /** The attribute of a list has the source's flags, and above them its shown event's minute. */
   private final DigestTable savedDigests = new DigestTable(MAX_SAVED_DIGEST_COUNT);
 
   /** The attribute of a list is the Unix minute of its last change. */
@@ -44,6 +50,9 @@ final class RecentEvents {
   private boolean enabled;
   private long wallClockMs;
   private boolean backfill;
+
+  /** The attribute that a shown event of the batch gives to its source. */
+  private int headAttribute;
 
   private int handle;
   private long sequence;
@@ -65,9 +74,13 @@ final class RecentEvents {
     wallClockMs = batchWallClockMs;
     backfill = batchBackfill;
     enabled = formatVersion > 2;
+    headAttribute =
+        (getMinute() & MINUTE_MASK) << FLAG_BITS | (backfill ? 0 : SHOWS_UNDECLARED_EVENT);
   }
 
-  /** Returns false for a batch of format version 1 or 2, which must not use or change this state. */
+  /**
+   * Returns false for a batch of format version 1 or 2, which must not use or change this state.
+   */
   boolean isEnabled() {
     return enabled;
   }
@@ -97,8 +110,8 @@ final class RecentEvents {
   void addNextEvent(int sourceHandle, long eventDigest, long eventTimestampMs, long headMs) {
     boolean repeatable = isRepeatable(eventTimestampMs, headMs);
     int flags = savedDigests.addDigest(sourceHandle, eventDigest, repeatable);
-    if ((flags & ~HAS_ONE_CLOCK) != SHOWS_UNDECLARED_EVENT) {
-      savedDigests.setAttribute(sourceHandle, (flags & HAS_ONE_CLOCK) | SHOWS_UNDECLARED_EVENT);
+    if ((flags & ~HAS_ONE_CLOCK) != headAttribute) {
+      savedDigests.setAttribute(sourceHandle, (flags & HAS_ONE_CLOCK) | headAttribute);
       seriesRecords.resizeRecord(sourceHandle, 0);
     }
   }
@@ -182,6 +195,16 @@ final class RecentEvents {
     return series.continuesResend(sequence, sequence != timestampMs, wallClockMs);
   }
 
+  /**
+   * Returns whether the source has just shown an event, and the digests of a history's first events
+   * are kept. A restarted counter then has had no time to pass those unnoticed.
+   */
+  boolean excludesRestart(long generation, long firstSequence) {
+    int ageMinutes = (getMinute() - (savedDigests.getAttribute(handle) >> FLAG_BITS)) & MINUTE_MASK;
+    long firstDigest = DigestTable.createDigest(generation, firstSequence, 0, 0);
+    return ageMinutes <= MAX_RETRY_DELAY_MINUTES && savedDigests.hasPinnedKey(handle, firstDigest);
+  }
+
   /** Returns whether the head is backfill that is older than the shown event. */
   boolean hasHiddenHead() {
     return series.shownTimestampMs != LateSeries.NO_TIMESTAMP;
@@ -203,7 +226,9 @@ final class RecentEvents {
     long shownMs = hasHiddenHead() ? series.shownTimestampMs : formerHeadMs;
     if (newGeneration) {
       savedDigests.shortenList(handle);
-    } else if (backfill && timestampMs < shownMs && (flags & SHOWS_UNDECLARED_EVENT) != 0
+    } else if (backfill
+        && timestampMs < shownMs
+        && (flags & SHOWS_UNDECLARED_EVENT) != 0
         && !startsBacklog(formerSequence, formerHeadMs)) {
       // The event may precede a counter reset that the history does not show.
       series.shownTimestampMs = shownMs;
@@ -214,7 +239,7 @@ final class RecentEvents {
       flags = isOnSourceClock(EventOrder.MAX_CURRENT_OFFSET_MS) ? HAS_ONE_CLOCK : 0;
     }
     addSavedDigest();
-    savedDigests.setAttribute(handle, (flags & HAS_ONE_CLOCK) | (backfill ? 0 : SHOWS_UNDECLARED_EVENT));
+    savedDigests.setAttribute(handle, (flags & HAS_ONE_CLOCK) | headAttribute);
     seriesRecords.resizeRecord(handle, 0);
     if (getMinute() - rejectedDigests.getAttribute(handle) > REJECTION_RETENTION_MINUTES) {
       rejectedDigests.removeList(handle);

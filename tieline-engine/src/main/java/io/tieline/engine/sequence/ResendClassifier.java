@@ -86,7 +86,9 @@ final class ResendClassifier {
   private boolean isIdentifiedByTimestamp(
       History history, Range range, long sequence, long timestampMs) {
     if (hasAmbiguousTimestamp(range, sequence, timestampMs)) {
-      return recent.continuesResend() || (backfill && sequence == timestampMs);
+      return recent.continuesResend()
+          || (backfill && sequence == timestampMs)
+          || recent.excludesRestart(history.generation, history.bounds.getRange(0).first);
     }
     if (range.exactEnds || sequence == timestampMs) {
       return true;

@@ -136,7 +136,9 @@ public final class SequenceTracker {
         && !recent.hasRejections(handle);
   }
 
-  /** Like {@link #recordEvent}, for an event that passed {@link #isNextEvent} and is no backfill. */
+  /**
+   * Like {@link #recordEvent}, for an event that passed {@link #isNextEvent} and is no backfill.
+   */
   public void recordNextEvent(
       long[] row, int offset, int handle, long sequence, long timestampMs, long valueHash) {
     if (recent.isEnabled()) {
@@ -155,7 +157,13 @@ public final class SequenceTracker {
    * @param handle the source's small, dense number
    */
   public SequenceOutcome recordEvent(
-      long[] row, int offset, int handle, long generation, long sequence, long timestampMs, EventEvidence evidence) {
+      long[] row,
+      int offset,
+      int handle,
+      long generation,
+      long sequence,
+      long timestampMs,
+      EventEvidence evidence) {
     if (!recent.isEnabled()) {
       return recordIdentity(row, offset, handle, generation, sequence, timestampMs);
     }
@@ -164,7 +172,8 @@ public final class SequenceTracker {
     long headMs = getHeadTimestampMs(row, offset);
     raiseHandleLimit(handle + 1);
     recent.startEvent(handle, generation, sequence, timestampMs, headMs, evidence);
-    SequenceOutcome outcome = recordIdentity(row, offset, handle, generation, sequence, timestampMs);
+    SequenceOutcome outcome =
+        recordIdentity(row, offset, handle, generation, sequence, timestampMs);
     if (outcome == SequenceOutcome.NEWEST) {
       return recent.finishHead(newGeneration, headSequence, headMs);
     }
@@ -311,7 +320,9 @@ public final class SequenceTracker {
 
   private void writeSources(SourceCodec codec, int startHandle, int endHandle, WireWriter output) {
     loadedSum =
-        headers.sampleRecords(startHandle, endHandle) + pages.sampleRecords(startHandle, endHandle) + recent.sampleDigests(startHandle, endHandle);
+        headers.sampleRecords(startHandle, endHandle)
+            + pages.sampleRecords(startHandle, endHandle)
+            + recent.sampleDigests(startHandle, endHandle);
     for (int handle = startHandle; handle < endHandle; handle++) {
       codec.writeSource(handle, output);
       recent.writeSource(handle, output);

@@ -223,7 +223,8 @@ final class TailEditor {
             || isDelayed(control, timestampMs, RingControl.getMaxRingStep(control))
             || isDelayedInSample(control, timestampMs, stepMs)
             || (recent.isEnabled() && summaries.getUsualStepMs(handle) == 0)
-            || recent.recordLateArrival(LateSeries.convertToGapMs(stepMs, summaries.getUsualStepMs(handle)))
+            || recent.recordLateArrival(
+                LateSeries.convertToGapMs(stepMs, summaries.getUsualStepMs(handle)))
             || !releaseOldestStep(handle, control, headMs)) {
           return null;
         }

@@ -20,7 +20,8 @@ class ResendTest {
   private static final int FLEET_SIZE = 40_000;
   private static final long YEAR_2010_MS = 1_262_304_000_000L;
 
-  private TrackedSources sources = new TrackedSources(FLEET_SIZE, GapRetention.DEFAULT_SHARED_BYTES);
+  private TrackedSources sources =
+      new TrackedSources(FLEET_SIZE, GapRetention.DEFAULT_SHARED_BYTES);
 
   private List<SequenceOutcome> recordCounters(long first, long last, long epochMs, long stepMs) {
     return LongStream.rangeClosed(first, last)
@@ -74,7 +75,7 @@ class ResendTest {
     assertThat(recordCounters(1, 20, START_MS, 2000)).containsOnly(DUPLICATE);
     sources.value = 1;
     assertThat(recordCounters(14, 20, START_MS, 2000)).containsOnly(CONFLICT);
-    assertThat(sources.countRecentBytes(1)).isLessThan(36);
+    assertThat(sources.countRecentBytes(1)).isLessThan(40);
   }
 
   @Test
@@ -91,7 +92,7 @@ class ResendTest {
   void limitsTheDigestsOfAFleetOfStoppedClocks() {
     recordFleetCycles(140, 0);
     int totalBytes = IntStream.range(0, FLEET_SIZE).map(sources::countRecentBytes).sum();
-    assertThat(totalBytes).isLessThan((4 << 20) + 36 * FLEET_SIZE);
+    assertThat(totalBytes).isLessThan((4 << 20) + 40 * FLEET_SIZE);
   }
 
   @Test

@@ -77,14 +77,20 @@ class SequencePropertyTest {
     /** Returns whether three cycles had events at the pace of a clock that stepped back. */
     boolean resemblesStepBack() {
       return agesByCycle.entrySet().stream()
-          .anyMatch(entry -> entry.getValue().stream()
-              .anyMatch(age -> hasSimilarAge(entry.getKey(), age, -1) && hasSimilarAge(entry.getKey(), age, 1)));
+          .anyMatch(entry ->
+              entry.getValue().stream()
+                  .anyMatch(age ->
+                      hasSimilarAge(entry.getKey(), age, -1)
+                          && hasSimilarAge(entry.getKey(), age, 1)));
     }
 
     private boolean hasSimilarAge(int cycle, int age, int direction) {
       return agesByCycle.entrySet().stream()
-          .anyMatch(other -> other.getKey() != cycle && other.getValue().stream()
-              .anyMatch(otherAge -> 4 * Math.abs(otherAge - age) <= direction * (other.getKey() - cycle)));
+          .anyMatch(other ->
+              other.getKey() != cycle
+                  && other.getValue().stream()
+                      .anyMatch(otherAge ->
+                          4 * Math.abs(otherAge - age) <= direction * (other.getKey() - cycle)));
     }
 
     int selectOldIndex(SplittableRandom random) {
@@ -155,7 +161,9 @@ class SequencePropertyTest {
       int cycle = meter.events.size();
       meter.agesByCycle.computeIfAbsent(cycle, _ -> new HashSet<>()).add(cycle - index);
     }
-    if (expected == DUPLICATE && outcome == EXPIRED && (meter.resemblesStepBack()
+    if (expected == DUPLICATE
+        && outcome == EXPIRED
+        && (meter.resemblesStepBack()
             || (meter.undecided.previousSetBit(index) >= 0 && index < meter.undecided.length()))) {
       meter.undecided.set(index);
       return;

@@ -46,7 +46,11 @@ class BatchSizeTest {
     List<Object> outcome = applyReadings(readings, batchSize);
     assertThat(outcome)
         .isEqualTo(applyReadings(readings, 1))
-        .contains(EventResult.DUPLICATE, EventResult.SEQUENCE_CONFLICT, EventResult.INVALID_FIELD, EventResult.IMPLAUSIBLE_VALUE);
+        .contains(
+            EventResult.DUPLICATE,
+            EventResult.SEQUENCE_CONFLICT,
+            EventResult.INVALID_FIELD,
+            EventResult.IMPLAUSIBLE_VALUE);
   }
 
   /** The values need six bytes, and some are absent, invalid, implausible, late or repeated. */

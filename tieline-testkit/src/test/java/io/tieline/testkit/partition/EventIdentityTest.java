@@ -111,7 +111,8 @@ class EventIdentityTest {
     assertThat(saveReading(first)).isEqualTo(SAVED);
     cluster.getPartition(0).logsVersion2Events = false;
     EventResult rejection = savedInVersion2 ? EXPIRED : SEQUENCE_CONFLICT;
-    assertThat(cluster.save(second, first, second)).containsExactly(rejection, DUPLICATE, rejection);
+    assertThat(cluster.save(second, first, second))
+        .containsExactly(rejection, DUPLICATE, rejection);
     assertTransformer(100, 1);
   }
 
@@ -119,8 +120,13 @@ class EventIdentityTest {
   void replaysVersion2EntriesWithTheirResults() {
     cluster.getPartition(0).logsVersion2Events = true;
     assertThat(
-            saveReadings(true, List.of(createReading(0, 1, 0, 1), createReading(0, 3, 4, 3),
-                createReading(0, 3, 4, 4), createReading(0, 2, 5, 2))))
+            saveReadings(
+                true,
+                List.of(
+                    createReading(0, 1, 0, 1),
+                    createReading(0, 3, 4, 3),
+                    createReading(0, 3, 4, 4),
+                    createReading(0, 2, 5, 2))))
         .containsExactly(SAVED, SAVED, DUPLICATE, SEQUENCE_CONFLICT);
   }
 
@@ -129,7 +135,8 @@ class EventIdentityTest {
   void givesAResentRequestOfACoarseClockTheSameRejections(boolean backfill, int direction) {
     List<Reading> readings =
         LongStream.range(0, 300)
-            .mapToObj(index -> createReading(0, NULL, direction * (index / 3) * 6000 - HOUR_MS, index))
+            .mapToObj(
+                index -> createReading(0, NULL, direction * (index / 3) * 6000 - HOUR_MS, index))
             .toList();
     for (EventResult expected : List.of(SAVED, DUPLICATE)) {
       assertThat(saveReadings(backfill, readings))
@@ -142,17 +149,21 @@ class EventIdentityTest {
 
   @ParameterizedTest
   @CsvSource({"0, 1", "0, 2", "0, 300", "2000, 1", "2000, 2", "2000, 300"})
-  void acknowledgesNoReadingOfAResetCounterThatRepeatsItsTimestamps(long stepMs, long firstSequence) {
+  void acknowledgesNoReadingOfAResetCounterThatRepeatsItsTimestamps(
+      long stepMs, long firstSequence) {
     List<Reading> saved =
         LongStream.rangeClosed(1, 3000)
-            .mapToObj(sequence -> createReading(0, sequence, 7 + stepMs * sequence - startMs + HOUR_MS, 10))
+            .mapToObj(sequence ->
+                createReading(0, sequence, 7 + stepMs * sequence - startMs + HOUR_MS, 10))
             .toList();
     assertThat(saveReadings(false, saved)).containsOnly(SAVED);
     assertThat(saveReadings(false, saved)).containsOnly(DUPLICATE);
-    cluster.runForMs(INTERVAL_MS);
+    assertThat(saveReadings(false, saved.subList(1000, 1100))).containsOnly(DUPLICATE);
+    cluster.runForMs(firstSequence * INTERVAL_MS);
     List<Reading> restarted =
         LongStream.rangeClosed(firstSequence, 3000)
-            .mapToObj(sequence -> createReading(0, sequence, 7 + stepMs * sequence - startMs + HOUR_MS, 20))
+            .mapToObj(sequence ->
+                createReading(0, sequence, 7 + stepMs * sequence - startMs + HOUR_MS, 20))
             .toList();
     assertThat(saveReadings(false, restarted)).containsOnly(SEQUENCE_CONFLICT, EXPIRED);
     assertThat(saveReadings(false, saved)).containsOnly(DUPLICATE, EXPIRED);
@@ -197,7 +208,9 @@ class EventIdentityTest {
   void savesABacklogThatFillsAGapAtItsOriginalPace(boolean numbered) {
     saveCurrentReadings(1, 3, numbered, 0);
     List<Reading> backlog =
-        LongStream.range(4, 12).mapToObj(number -> measureReading(numbered ? number : NULL, 0, 0)).toList();
+        LongStream.range(4, 12)
+            .mapToObj(number -> measureReading(numbered ? number : NULL, 0, 0))
+            .toList();
     saveCurrentReadings(12, 12, numbered, 0);
     for (Reading reading : backlog) {
       cluster.runForMs(INTERVAL_MS);
@@ -208,8 +221,10 @@ class EventIdentityTest {
 
   @ParameterizedTest
   @CsvSource({
-    "10000, 4, true, false", "10000, 4, true, true", "10000, 4, false, false", "10000, 4, false, true",
-    "10000, 1, true, false", "17000, 4, true, false", "60000, 4, true, true", "60000, 4, false, false"
+    "10000, 4, true, false", "10000, 4, true, true", "10000, 4, false, false",
+        "10000, 4, false, true",
+    "10000, 1, true, false", "17000, 4, true, false", "60000, 4, true, true",
+        "60000, 4, false, false"
   })
   void savesTheBacklogOfAClockThatWasCorrectedInTheOutage(
       long clockErrorMs, long firstMissing, boolean backfill, boolean descending) {
@@ -219,7 +234,8 @@ class EventIdentityTest {
             .mapToObj(sequence -> measureReading(sequence, sequence < 11 ? clockErrorMs : 0, 0))
             .toList();
     saveCurrentReadings(12, 12, true, 0);
-    assertThat(saveReadings(backfill, descending ? backlog.reversed() : backlog)).containsOnly(SAVED);
+    assertThat(saveReadings(backfill, descending ? backlog.reversed() : backlog))
+        .containsOnly(SAVED);
     assertThat(saveReadings(backfill, backlog)).containsOnly(DUPLICATE);
     assertTransformer(12, 12);
   }
@@ -244,7 +260,8 @@ class EventIdentityTest {
     assertThat(cluster.read("transformer/T").value())
         .containsEntry("held_meter_count", backfill ? 0L : 1L);
     for (long sequence = 7; sequence <= 9; sequence++) {
-      assertThat(saveReading(measureReading(sequence, clockErrorMs, 0))).isEqualTo(SEQUENCE_CONFLICT);
+      assertThat(saveReading(measureReading(sequence, clockErrorMs, 0)))
+          .isEqualTo(SEQUENCE_CONFLICT);
     }
     saveCurrentReadings(10, 10, true, clockErrorMs);
     assertTransformer(10, 9);

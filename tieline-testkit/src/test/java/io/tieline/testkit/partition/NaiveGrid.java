@@ -6,11 +6,9 @@ import io.tieline.api.ViewDefinition;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
