@@ -1,4 +1,5 @@
 package io.tieline.testkit.catalog;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.MS;
@@ -127,7 +128,16 @@ final class PartitionCreatorTest {
     assertThat(createPartitions(grid).partitionIds()).hasSize(2).doesNotContain(unlistedId);
   }
 
-  private static PartitionCreator.Result createPartitions(GridFixture grid) {
+  @Test
+void avoidsANodeThatOnlyTheCommandReaches() {
+  GridFixture grid = new GridFixture(1, 1, 4, 24).initialize();
+  grid.cluster.getNetwork().block(SimulatedNetwork.selectBoundary(List.of("site-a-4")).and((from, to) -> from != grid.admin.getLoop() && to != grid.admin.getLoop()));
+  grid.world.runFor(SECOND);
+
+  assertThat(createPartitions(grid).partitionIds()).hasSize(2);
+}
+
+private static PartitionCreator.Result createPartitions(GridFixture grid) {
     return grid.cluster.waitForResult(
         new PartitionCreator(grid.admin, grid.getMap()).createPartitions(grid.getHomeSite(), 2, 1));
   }

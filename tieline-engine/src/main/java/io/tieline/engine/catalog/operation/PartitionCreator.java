@@ -1,10 +1,12 @@
 package io.tieline.engine.catalog.operation;
+import io.tieline.protocol.admin.NodeStatus;
+import java.util.function.Predicate;
 
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.partition.TopologyCommands;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
-import io.tieline.protocol.admin.ClusterStatus;
+
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -43,23 +45,20 @@ public final class PartitionCreator {
    */
   public CompletableFuture<Result> createPartitions(
       SiteMap known, int count, long topologyVersion) {
-    return admin
-        .readSite(known)
-        .thenCompose(site -> ClusterStatus.collectSite(admin, site))
-        .thenCompose(status -> {
-          List<String> readyNodes =
-              status.nodes().stream()
-                  .filter(node -> node.problem().isEmpty())
-                  .map(ClusterStatus.Node::name)
-                  .toList();
-          return admin
+return admin.readSite(known).thenCompose(site -> listReadyNodes(site, status -> true)).thenCompose(readyNodes -> createOnNodes(known, readyNodes, count, topologyVersion));
+}
+
+private CompletableFuture<List<String>> listReadyNodes(SiteMap site, Predicate<NodeStatus> filter) {
+return AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint()))
+ .thenApply(statuses -> statuses.stream().filter(status -> status.readinessProblem().isEmpty() && filter.test(status)).map(status -> status.node().name()).toList());
+}
+
+private CompletableFuture<Result> createOnNodes(SiteMap known, List<String> readyNodes, int count, long topologyVersion) { return admin
               .updateSite(known, site -> reservePartitions(site, readyNodes, count))
               .thenCompose(site ->
                   completeReservations(
                       site,
-                      listUsableReservations(site, readyNodes).subList(0, count),
-                      topologyVersion));
-        });
+                      listUsableReservations(site, readyNodes).subList(0, count), topologyVersion));
   }
 
   /**
@@ -102,11 +101,18 @@ public final class PartitionCreator {
                 .readSite(site)
                 .thenCompose(current ->
                     current.epoch().number() == site.epoch().number()
-                        ? activatePartitions(site, partitions, topologyVersion)
+                        ? (attempt == 0 ? activatePartitions(site, partitions, topologyVersion) : retryActivation(site, partitions, topologyVersion))
                         : createPartitions(current, partitions.size(), topologyVersion)));
   }
 
-  private CompletableFuture<Result> activatePartitions(
+  /** Chooses other replicas if one has stopped, or is cut off and so has not received its reservation. */
+private CompletableFuture<Result> retryActivation(SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
+return listReadyNodes(site, status -> !status.mapVersions().lacks(site)).thenCompose(readyNodes ->
+  listUsableReservations(site, readyNodes).containsAll(partitions) || listCandidates(site, readyNodes).size() < ReplicaPolicy.MIN_REPLICA_COUNT
+   ? activatePartitions(site, partitions, topologyVersion) : createOnNodes(site, readyNodes, partitions.size(), topologyVersion));
+}
+
+private CompletableFuture<Result> activatePartitions(
       SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
     GroupLoader loader =
         new GroupLoader(admin.withRetryTimeout(STEP_TIMEOUT_NS), map.withSite(site), site);
