@@ -27,8 +27,7 @@ abstract class AbstractConnection implements Connection {
 
   @Override
   public final void send(WireWriter frame) {
-    checkFrameLength(frame.getLength());
-    if (!closed) {
+    if (admitFrame(frame.getLength())) {
       enqueueFrame(frame);
     }
   }
@@ -41,12 +40,16 @@ abstract class AbstractConnection implements Connection {
     }
   }
 
-  static void checkFrameLength(int length) {
-    if (length > MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
-          "frame has " + length + " bytes; the limit is " + MAX_FRAME_BYTES);
-    }
+  /** Returns whether a frame may be sent. One above the limit closes the connection; the listener learns that later. */
+final boolean admitFrame(int length) {
+  if (!closed && length > MAX_FRAME_BYTES) {
+    String reason = "frame has " + length + " bytes; the limit is " + MAX_FRAME_BYTES;
+    loop.logWarning("cannot send to " + this + ": " + reason);
+    close();
+    loop.execute(() -> { if (listener != null) { listener.onClose(this, reason); } });
   }
+  return !closed;
+}
 
   final boolean isClosed() {
     return closed;
