@@ -1,4 +1,5 @@
 package io.tieline.engine.node;
+import io.tieline.protocol.cluster.NodeInfo;
 
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.AddressChange;
@@ -41,7 +42,12 @@ final class ReplicationAddresses {
   }
 
   @Nullable Endpoint findEndpoint(String nodeName) {
-    Endpoint mappedEndpoint = directory.findEndpoint(nodeName);
+    ClusterMap map = directory.getMap();
+NodeInfo node = map == null ? null : map.findNode(nodeName);
+NodeInfo self = directory.getSelf();
+// Two sites that are cut off from each other can add the same name, and no group spans sites.
+if (node == null || !(node.site().equals(self.site()) || nodeName.equals(self.name()))) { return null; }
+Endpoint mappedEndpoint = node.endpoint();
     for (AddressChange change : changes) {
       if (change.nodeName().equals(nodeName) && change.mappedEndpoint().equals(mappedEndpoint)) {
         return change.newEndpoint();

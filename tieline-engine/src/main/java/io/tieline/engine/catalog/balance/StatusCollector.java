@@ -64,7 +64,7 @@ final class StatusCollector {
             statuses -> {
               Map<String, NodeStatus> statusesByName = new TreeMap<>();
               statuses.stream()
-                  .filter(status -> status.mapVersions().clusterId() == clusterId)
+                  .filter(status -> status.mapVersions().clusterId() == clusterId && status.node().site().equals(site.getHostName()))
                   .forEach(status -> statusesByName.put(status.node().name(), status));
               callback.accept(statusesByName);
             });

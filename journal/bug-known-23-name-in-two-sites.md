@@ -1,0 +1,12 @@
+# One node name could enter two sites
+
+Found earlier by reading. Two sites that are cut off from each other can each add the name, and neither can know.
+
+**Cause.** A name resolves to one node, so the other site took that node for its own.
+
+**Fix.** Replication and the catalog ignore a node of another site. The node that the name does not resolve to takes no part, is unready, and says that `remove-node`
+removes the other.
+
+**Cost.** That node is idle until then.
+
+**Test.** `AddressChangeTest.nameThatTwoSitesAddedIsReportedAndGetsNoReplicaOfTheOtherSite`.
