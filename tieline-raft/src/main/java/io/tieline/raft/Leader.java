@@ -41,6 +41,9 @@ final class Leader {
   private boolean serving;
   private long releasedIndex;
 
+/** When the commit index last advanced or covered the log, on the {@link TimeoutClock}. */
+private long commitProgressNs;
+
   private long proofNs = Replica.NO_TIME;
 
   /** A confirmed time that becomes the proof once {@link #pendingProofIndex} is applied. */
@@ -60,7 +63,7 @@ final class Leader {
       log.append(
           new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.DISCONTINUITY, payload));
     }
-    firstIndex = log.getLastIndex() + 1;
+    firstIndex = log.getLastIndex() + 1; commitProgressNs = context.clock.getTimeNs();
     self = new MemberProgress(context.nodeName, context.clock.getTimeNs());
     selector = new QuorumSelector(group, this);
     transfer = new LeadershipTransfer(group, this);
@@ -90,7 +93,11 @@ final class Leader {
     return proofNs;
   }
 
-  List<Replicator> getReplicators() {
+  long getCommitStallNs() { return context.clock.getTimeNs() - commitProgressNs; }
+
+List<String> listVotersWithoutNextEntry() { return voters.stream().filter(voter -> voter.matchIndex <= log.getCommitIndex()).map(voter -> voter.name).toList(); }
+
+List<Replicator> getReplicators() {
     return replicators;
   }
 
@@ -191,7 +198,7 @@ final class Leader {
       resign("no quorum has responded");
       return;
     }
-    selector.onTick();
+    if (log.getCommitIndex() == log.getLastIndex()) { commitProgressNs = context.clock.getTimeNs(); } selector.onTick();
     group.requestCycle();
     if (serving) {
       transfer.onTick();
@@ -219,7 +226,7 @@ final class Leader {
         // A member passes the join barrier only when it learns of this commit.
         replicators.forEach(Replicator::requestHeartbeat);
       }
-      group.commitUpTo(agreedIndex);
+      group.commitUpTo(agreedIndex); commitProgressNs = context.clock.getTimeNs();
     }
     long replicatedIndex = getReplicatedIndex();
     for (Replicator replicator : replicators) {

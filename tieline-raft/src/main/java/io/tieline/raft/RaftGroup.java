@@ -409,7 +409,9 @@ final class RaftGroup implements Replica {
     context.loop.getLog().logInfo("group " + groupId + ": " + message);
   }
 
-  long getTerm() {
+  @Nullable Leader findLeader() { return leader; }
+
+long getTerm() {
     return metadata.term();
   }
 

@@ -84,9 +84,9 @@ final class Replicator extends MemberProgress {
 
   void onTick() {
     heartbeatDue |= delayed || context.loop.getNowNs() - lastSendNs >= HEARTBEAT_SUPPRESSION_NS;
-    if (getSilenceNs() > TRANSFER_ABORT_NS) {
-      stopSnapshotTransfer();
-    }
+    if (getSilenceNs() > TRANSFER_ABORT_NS) { stopSnapshotTransfer(); } else if (snapshotSender != null && snapshotSender.getInstallationNs() > TRANSFER_ABORT_NS) {
+// The member waits for its disk, and another may need the transfer.
+snapshotSender.releaseSnapshot(); }
   }
 
   void onResponse(Header header, Message response) {
@@ -137,8 +137,7 @@ final class Replicator extends MemberProgress {
 
   void stopSnapshotTransfer() {
     if (snapshotSender != null) {
-      snapshotSender = null;
-      context.finishSnapshotTransfer();
+      snapshotSender.releaseSnapshot(); snapshotSender = null;
     }
   }
 
@@ -173,8 +172,9 @@ final class Replicator extends MemberProgress {
   }
 
   private boolean hasWindow() {
-    return peer.hasCapacity()
-        && log.getBytesBetween(Math.max(rewindIndex, matchIndex), sentIndex)
+    long windowStartIndex = Math.max(rewindIndex, matchIndex);
+// The size of the unacknowledged entries that were trimmed is unknown.
+return peer.hasCapacity() && windowStartIndex >= log.getBaseIndex() && log.getBytesBetween(windowStartIndex, sentIndex)
             < context.limits.windowBytes()
         && getSilenceNs() < TRANSFER_ABORT_NS;
   }

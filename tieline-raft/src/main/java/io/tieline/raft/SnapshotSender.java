@@ -1,4 +1,5 @@
 package io.tieline.raft;
+import org.jspecify.annotations.Nullable;
 
 import io.tieline.raft.storage.Snapshot;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ final class SnapshotSender {
   private final RaftGroup group;
   private final PeerChannel peer;
   private final long attempt;
-  private final Snapshot snapshot;
+  private @Nullable Snapshot snapshot;
   private final LogPosition position;
   private final long commandNs;
   private int sentBytes;
@@ -36,7 +37,10 @@ final class SnapshotSender {
     return position;
   }
 
-  void onProgress(Message.SnapshotProgress progress) {
+  /** Returns for how long the member has had every chunk, or 0. */
+long getInstallationNs() { return snapshot == null || acknowledgedBytes < snapshot.length() ? 0 : group.context.clock.getTimeNs() - lastProgressNs; }
+
+void onProgress(Message.SnapshotProgress progress) {
     if (progress.attempt() == attempt && progress.receivedBytes() > acknowledgedBytes) {
       acknowledgedBytes = progress.receivedBytes();
       sentBytes = Math.max(sentBytes, acknowledgedBytes);
@@ -44,9 +48,12 @@ final class SnapshotSender {
     }
   }
 
-  void sendChunks() {
+  /** Frees the snapshot's memory and the node's transfer. No chunk is sent afterwards. */
+void releaseSnapshot() { if (snapshot != null) { snapshot = null; group.context.finishSnapshotTransfer(); } }
+
+void sendChunks() { if (snapshot == null) { return; }
     long nowNs = group.context.clock.getTimeNs();
-    if (nowNs - lastProgressNs > RETRANSMISSION_TIMEOUT_NS) {
+    if (acknowledgedBytes < snapshot.length() && nowNs - lastProgressNs > RETRANSMISSION_TIMEOUT_NS) {
       sentBytes = acknowledgedBytes;
       lastProgressNs = nowNs;
     }

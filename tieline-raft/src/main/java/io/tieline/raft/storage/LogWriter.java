@@ -18,6 +18,12 @@ import java.util.function.Consumer;
 final class LogWriter {
   private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
+/** Bounds the memory that a stalled sync holds. */
+private static final int FULL_BATCH_BYTES = 32 << 20;
+
+/** Bounds a segment that waits for a spare. Recovery reads each segment into the heap. */
+private static final int FULL_SEGMENT_BYTES = 48 << 20;
+
   /** A reusable commit. The disk's thread owns it from its submission to its callback. */
   private static final class Batch implements Consumer<FileOperations> {
     final List<Runnable> callbacks = new ArrayList<>();
@@ -57,6 +63,9 @@ final class LogWriter {
   private long salt;
   private long position;
   private long rollPosition;
+
+/** When the latest batch that started below {@link #FULL_SEGMENT_BYTES} was closed. */
+private long segmentFullNs;
 
   /** {@code checkpointWriter} writes the records with which each segment starts. */
   LogWriter(EventLoop loop, Disk disk, SegmentPool pool, Consumer<WireWriter> checkpointWriter) {
@@ -152,8 +161,12 @@ final class LogWriter {
 
   long getSyncDelayNs() {
     Batch batch = committing && !submittedBatch.callbacks.isEmpty() ? submittedBatch : openBatch;
-    return batch.callbacks.isEmpty() ? 0 : loop.getNowNs() - batch.firstSyncNs;
-  }
+    long startNs = batch.callbacks.isEmpty() ? loop.getNowNs() : batch.firstSyncNs;
+return loop.getNowNs() - (needsSpare() ? Math.min(startNs, segmentFullNs) : startNs); }
+
+boolean isFull() { return getOpenLength() >= FULL_BATCH_BYTES || needsSpare(); }
+
+private boolean needsSpare() { return position >= FULL_SEGMENT_BYTES && !pool.hasSpare(); }
 
   private void beginSegment(long nextSequence) {
     salt = loop.getRandom().nextLong();
@@ -174,7 +187,7 @@ final class LogWriter {
     submittedBatch = batch;
     batch.fileName = fileName;
     batch.position = position;
-    position += batch.bytes.getLength();
+    segmentFullNs = position < FULL_SEGMENT_BYTES ? loop.getNowNs() : segmentFullNs; position += batch.bytes.getLength();
     return batch;
   }
 

@@ -141,7 +141,9 @@ public final class WriteAheadLog implements LogStore {
         && writer.getSegmentSequence() - group.getOldestSegmentSequence() >= retainedCount;
   }
 
-  @Override
+  @Override public boolean isFull() { return writer.isFull(); }
+
+@Override
   public long getSyncDelayNs() {
     return writer.getSyncDelayNs();
   }

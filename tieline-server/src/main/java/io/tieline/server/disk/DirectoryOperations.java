@@ -23,7 +23,9 @@ final class DirectoryOperations implements FileOperations {
   /** Bounds the burst of a large file's writes that a commit can queue behind in the device. */
   private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
-  private final Path directory;
+  private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
+
+private final Path directory;
   private final boolean directIo;
   private @Nullable FileChannel openChannel;
   private String openName = "";
@@ -47,7 +49,8 @@ final class DirectoryOperations implements FileOperations {
   @Override
   public byte @Nullable [] readFile(String name) {
     try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
-      byte[] content = new byte[Math.toIntExact(channel.size())];
+      if (channel.size() > Math.min(MAX_ARRAY_BYTES, Runtime.getRuntime().maxMemory())) { throw new IOException("its " + channel.size() + " bytes exceed the heap or 2 GiB"); }
+byte[] content = new byte[(int) channel.size()];
       for (int offset = 0; offset < content.length; ) {
         int count =
             channel.read(
@@ -62,7 +65,8 @@ final class DirectoryOperations implements FileOperations {
     } catch (NoSuchFileException exception) {
       return null;
     } catch (IOException exception) {
-      throw createFailure("read", name, exception);
+      // The error may be transient and affect every replica, so the file must not count as missing.
+throw new StorageException("cannot read " + directory.resolve(name) + ": " + exception + "; remove the cause, or delete the file while the site's other nodes run, then start the node again", exception);
     }
   }
 
