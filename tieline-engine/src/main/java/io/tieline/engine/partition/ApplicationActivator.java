@@ -1,4 +1,5 @@
 package io.tieline.engine.partition;
+import java.util.Comparator;
 
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.partition.state.VersionedState;
@@ -69,7 +70,7 @@ final class ApplicationActivator {
           if (versions.size() == voterCount) {
             pollTimer.scheduleBy(loop.getNowNs() + POLL_INTERVAL_NS);
           }
-          String target = chooseVersion(versioned.getActiveVersion(), versions, voterCount);
+          String target = chooseStayingVersion(versions, voterCount);
           chosen =
               target.equals(VoterVersions.describeVersion(versioned))
                   && versioned.prepareSnapshot();
@@ -77,13 +78,20 @@ final class ApplicationActivator {
             proposeCheckpoint();
           } else if (!target.isEmpty()) {
             versions.keySet().stream()
-                .filter(name -> target.equals(versions.get(name)))
+                .filter(name -> target.equals(versions.get(name))).sorted(Comparator.comparing(voters.listDrainingVoters(replica)::contains))
                 .forEach(replica::transferLeadership);
           }
         });
   }
 
-  /** Returns an empty string while the answers allow no choice. */
+  /** A draining voter counts only if the others allow no choice. */
+private String chooseStayingVersion(Map<String, String> versions, int voterCount) {
+Map<String, String> stayingVersions = new TreeMap<>(versions);
+voters.listDrainingVoters(replica).forEach(name -> stayingVersions.replace(name, ""));
+String version = chooseVersion(versioned.getActiveVersion(), stayingVersions, voterCount);
+return version.isEmpty() && versions.size() == voterCount ? chooseVersion(versioned.getActiveVersion(), versions, voterCount) : version; }
+
+/** Returns an empty string while the answers allow no choice. */
   static String chooseVersion(String activeVersion, Map<String, String> versions, int voterCount) {
     if (!activeVersion.isEmpty() && versions.containsValue(activeVersion)) {
       return activeVersion;

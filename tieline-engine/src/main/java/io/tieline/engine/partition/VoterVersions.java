@@ -1,4 +1,6 @@
 package io.tieline.engine.partition;
+import io.tieline.protocol.cluster.ClusterMap;
+import java.util.List;
 
 import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.protocol.runtime.Endpoint;
@@ -25,7 +27,7 @@ public final class VoterVersions {
 
   private static final long CALL_TIMEOUT_NS = 500_000_000;
 
-  private final ControlClient control;
+  private final PartitionHost host; private final ControlClient control;
   private final Function<String, @Nullable Endpoint> endpoints;
   private boolean stopping;
 
@@ -34,7 +36,7 @@ public final class VoterVersions {
       ControlServer server,
       ControlClient control,
       Function<String, @Nullable Endpoint> endpoints) {
-    this.control = control;
+    this.host = host; this.control = control;
     this.endpoints = endpoints;
     server.register(
         METHOD,
@@ -72,7 +74,11 @@ public final class VoterVersions {
     }
   }
 
-  /** Makes this node's version no longer delay the activation of another. */
+  List<String> listDrainingVoters(Replica replica) {
+ClusterMap map = host.getMap();
+return map == null ? List.of() : replica.getVoters().stream().filter(map.getHomeSite(replica.getGroupId()).drainingNodes()::contains).toList(); }
+
+/** Makes this node's version no longer delay the activation of another. */
   public void markStopping() {
     stopping = true;
   }
