@@ -123,8 +123,11 @@ final class Follower {
       announcementNs = lastAppendNs;
     }
     LogPosition previous = append.previous();
-    if (group.snapshots.isInstalling() || group.snapshots.isLogFull() || group.context.store.isFull()) {
-      // The log must not change until the snapshot replaces it, the node restarts or its disk catches up.
+    if (group.snapshots.isInstalling()
+        || group.snapshots.isLogFull()
+        || group.context.store.isFull()) {
+      // The log must not change until the snapshot replaces it, the node restarts or its disk
+      // catches up.
       appendUnanswered = true;
     } else if (log.containsEntry(previous.index(), previous.term())) {
       appendEntries(append);

@@ -41,8 +41,8 @@ final class Leader {
   private boolean serving;
   private long releasedIndex;
 
-/** When the commit index last advanced or covered the log, on the {@link TimeoutClock}. */
-private long commitProgressNs;
+  /** When the commit index last advanced or covered the log, on the {@link TimeoutClock}. */
+  private long commitProgressNs;
 
   private long proofNs = Replica.NO_TIME;
 
@@ -63,7 +63,8 @@ private long commitProgressNs;
       log.append(
           new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.DISCONTINUITY, payload));
     }
-    firstIndex = log.getLastIndex() + 1; commitProgressNs = context.clock.getTimeNs();
+    firstIndex = log.getLastIndex() + 1;
+    commitProgressNs = context.clock.getTimeNs();
     self = new MemberProgress(context.nodeName, context.clock.getTimeNs());
     selector = new QuorumSelector(group, this);
     transfer = new LeadershipTransfer(group, this);
@@ -93,11 +94,18 @@ private long commitProgressNs;
     return proofNs;
   }
 
-  long getCommitStallNs() { return context.clock.getTimeNs() - commitProgressNs; }
+  long getCommitStallNs() {
+    return context.clock.getTimeNs() - commitProgressNs;
+  }
 
-List<String> listVotersWithoutNextEntry() { return voters.stream().filter(voter -> voter.matchIndex <= log.getCommitIndex()).map(voter -> voter.name).toList(); }
+  List<String> listVotersWithoutNextEntry() {
+    return voters.stream()
+        .filter(voter -> voter.matchIndex <= log.getCommitIndex())
+        .map(voter -> voter.name)
+        .toList();
+  }
 
-List<Replicator> getReplicators() {
+  List<Replicator> getReplicators() {
     return replicators;
   }
 
@@ -198,7 +206,10 @@ List<Replicator> getReplicators() {
       resign("no quorum has responded");
       return;
     }
-    if (log.getCommitIndex() == log.getLastIndex()) { commitProgressNs = context.clock.getTimeNs(); } selector.onTick();
+    if (log.getCommitIndex() == log.getLastIndex()) {
+      commitProgressNs = context.clock.getTimeNs();
+    }
+    selector.onTick();
     group.requestCycle();
     if (serving) {
       transfer.onTick();
@@ -226,7 +237,8 @@ List<Replicator> getReplicators() {
         // A member passes the join barrier only when it learns of this commit.
         replicators.forEach(Replicator::requestHeartbeat);
       }
-      group.commitUpTo(agreedIndex); commitProgressNs = context.clock.getTimeNs();
+      group.commitUpTo(agreedIndex);
+      commitProgressNs = context.clock.getTimeNs();
     }
     long replicatedIndex = getReplicatedIndex();
     for (Replicator replicator : replicators) {

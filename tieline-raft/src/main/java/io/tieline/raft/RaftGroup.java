@@ -409,9 +409,11 @@ final class RaftGroup implements Replica {
     context.loop.getLog().logInfo("group " + groupId + ": " + message);
   }
 
-  @Nullable Leader findLeader() { return leader; }
+  @Nullable Leader findLeader() {
+    return leader;
+  }
 
-long getTerm() {
+  long getTerm() {
     return metadata.term();
   }
 

@@ -84,9 +84,12 @@ final class Replicator extends MemberProgress {
 
   void onTick() {
     heartbeatDue |= delayed || context.loop.getNowNs() - lastSendNs >= HEARTBEAT_SUPPRESSION_NS;
-    if (getSilenceNs() > TRANSFER_ABORT_NS) { stopSnapshotTransfer(); } else if (snapshotSender != null && snapshotSender.getInstallationNs() > TRANSFER_ABORT_NS) {
-// The member waits for its disk, and another may need the transfer.
-snapshotSender.releaseSnapshot(); }
+    if (getSilenceNs() > TRANSFER_ABORT_NS) {
+      stopSnapshotTransfer();
+    } else if (snapshotSender != null && snapshotSender.getInstallationNs() > TRANSFER_ABORT_NS) {
+      // The member waits for its disk, and another may need the transfer.
+      snapshotSender.releaseSnapshot();
+    }
   }
 
   void onResponse(Header header, Message response) {
@@ -137,7 +140,8 @@ snapshotSender.releaseSnapshot(); }
 
   void stopSnapshotTransfer() {
     if (snapshotSender != null) {
-      snapshotSender.releaseSnapshot(); snapshotSender = null;
+      snapshotSender.releaseSnapshot();
+      snapshotSender = null;
     }
   }
 
@@ -173,9 +177,10 @@ snapshotSender.releaseSnapshot(); }
 
   private boolean hasWindow() {
     long windowStartIndex = Math.max(rewindIndex, matchIndex);
-// The size of the unacknowledged entries that were trimmed is unknown.
-return peer.hasCapacity() && windowStartIndex >= log.getBaseIndex() && log.getBytesBetween(windowStartIndex, sentIndex)
-            < context.limits.windowBytes()
+    // The size of the unacknowledged entries that were trimmed is unknown.
+    return peer.hasCapacity()
+        && windowStartIndex >= log.getBaseIndex()
+        && log.getBytesBetween(windowStartIndex, sentIndex) < context.limits.windowBytes()
         && getSilenceNs() < TRANSFER_ABORT_NS;
   }
 

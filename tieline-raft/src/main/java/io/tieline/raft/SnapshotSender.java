@@ -1,8 +1,8 @@
 package io.tieline.raft;
-import org.jspecify.annotations.Nullable;
 
 import io.tieline.raft.storage.Snapshot;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one snapshot to a member in chunks, within a window. After a pause in the member's progress
@@ -38,9 +38,13 @@ final class SnapshotSender {
   }
 
   /** Returns for how long the member has had every chunk, or 0. */
-long getInstallationNs() { return snapshot == null || acknowledgedBytes < snapshot.length() ? 0 : group.context.clock.getTimeNs() - lastProgressNs; }
+  long getInstallationNs() {
+    return snapshot == null || acknowledgedBytes < snapshot.length()
+        ? 0
+        : group.context.clock.getTimeNs() - lastProgressNs;
+  }
 
-void onProgress(Message.SnapshotProgress progress) {
+  void onProgress(Message.SnapshotProgress progress) {
     if (progress.attempt() == attempt && progress.receivedBytes() > acknowledgedBytes) {
       acknowledgedBytes = progress.receivedBytes();
       sentBytes = Math.max(sentBytes, acknowledgedBytes);
@@ -49,11 +53,20 @@ void onProgress(Message.SnapshotProgress progress) {
   }
 
   /** Frees the snapshot's memory and the node's transfer. No chunk is sent afterwards. */
-void releaseSnapshot() { if (snapshot != null) { snapshot = null; group.context.finishSnapshotTransfer(); } }
+  void releaseSnapshot() {
+    if (snapshot != null) {
+      snapshot = null;
+      group.context.finishSnapshotTransfer();
+    }
+  }
 
-void sendChunks() { if (snapshot == null) { return; }
+  void sendChunks() {
+    if (snapshot == null) {
+      return;
+    }
     long nowNs = group.context.clock.getTimeNs();
-    if (acknowledgedBytes < snapshot.length() && nowNs - lastProgressNs > RETRANSMISSION_TIMEOUT_NS) {
+    if (acknowledgedBytes < snapshot.length()
+        && nowNs - lastProgressNs > RETRANSMISSION_TIMEOUT_NS) {
       sentBytes = acknowledgedBytes;
       lastProgressNs = nowNs;
     }

@@ -7,14 +7,20 @@ import java.util.List;
 final class WaitReasons {
   private static final long REPORTED_STALL_NS = 2_000_000_000L;
 
-private WaitReasons() {}
+  private WaitReasons() {}
 
   /** Returns the reason, or an empty string if the replica leads or follows normally. */
   static String describeWait(RaftGroup group) {
     long syncDelayNs = group.context.store.getSyncDelayNs();
-if (syncDelayNs > REPORTED_STALL_NS) { return "this node's disk is stalled: a write has waited for " + syncDelayNs / 1_000_000_000 + " s"; }
-Leader leader = group.findLeader();
-if (leader != null) { return describeLeader(leader); }
+    if (syncDelayNs > REPORTED_STALL_NS) {
+      return "this node's disk is stalled: a write has waited for "
+          + syncDelayNs / 1_000_000_000
+          + " s";
+    }
+    Leader leader = group.findLeader();
+    if (leader != null) {
+      return describeLeader(leader);
+    }
     if (group.context.network.isSuspended()) {
       return "takes no part in the group, because the cluster knows this node at another address";
     }
@@ -32,12 +38,20 @@ if (leader != null) { return describeLeader(leader); }
   }
 
   private static String describeLeader(Leader leader) {
-if (!leader.isServing()) { return "elected, and waits for a quorum to store its first entry"; }
-long stallNs = leader.getCommitStallNs();
-return stallNs <= REPORTED_STALL_NS ? "" : "has committed nothing for " + stallNs / 1_000_000_000 + " s, because " + leader.listVotersWithoutNextEntry() + " have not stored the next entry";
-}
+    if (!leader.isServing()) {
+      return "elected, and waits for a quorum to store its first entry";
+    }
+    long stallNs = leader.getCommitStallNs();
+    return stallNs <= REPORTED_STALL_NS
+        ? ""
+        : "has committed nothing for "
+            + stallNs / 1_000_000_000
+            + " s, because "
+            + leader.listVotersWithoutNextEntry()
+            + " have not stored the next entry";
+  }
 
-private static String describeElection(RaftGroup group) {
+  private static String describeElection(RaftGroup group) {
     Configuration configuration = group.log.getConfiguration();
     String nodeName = group.context.nodeName;
     if (configuration.isEmpty()) {

@@ -15,7 +15,8 @@ public interface Connection {
 
   /**
    * Copies and queues a frame. Frames of one cycle share a system call. Frames sent before {@code
-   * onOpen} wait for it; frames sent after the close are dropped. A frame above {@link #MAX_FRAME_BYTES} closes the connection.
+   * onOpen} wait for it; frames sent after the close are dropped. A frame above {@link
+   * #MAX_FRAME_BYTES} closes the connection.
    */
   void send(WireWriter frame);
 

@@ -40,16 +40,23 @@ abstract class AbstractConnection implements Connection {
     }
   }
 
-  /** Returns whether a frame may be sent. One above the limit closes the connection; the listener learns that later. */
-final boolean admitFrame(int length) {
-  if (!closed && length > MAX_FRAME_BYTES) {
-    String reason = "frame has " + length + " bytes; the limit is " + MAX_FRAME_BYTES;
-    loop.logWarning("cannot send to " + this + ": " + reason);
-    close();
-    loop.execute(() -> { if (listener != null) { listener.onClose(this, reason); } });
+  /**
+   * Returns whether a frame may be sent. One above the limit closes the connection; the listener
+   * learns that later.
+   */
+  final boolean admitFrame(int length) {
+    if (!closed && length > MAX_FRAME_BYTES) {
+      String reason = "frame has " + length + " bytes; the limit is " + MAX_FRAME_BYTES;
+      loop.logWarning("cannot send to " + this + ": " + reason);
+      close();
+      loop.execute(() -> {
+        if (listener != null) {
+          listener.onClose(this, reason);
+        }
+      });
+    }
+    return !closed;
   }
-  return !closed;
-}
 
   final boolean isClosed() {
     return closed;

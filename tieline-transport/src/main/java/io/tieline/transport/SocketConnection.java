@@ -154,7 +154,10 @@ final class SocketConnection extends AbstractConnection {
     for (ByteBuffer payload : payloads) {
       length += payload.limit();
     }
-    if (!admitFrame(length)) { releaser.run(); return; }
+    if (!admitFrame(length)) {
+      releaser.run();
+      return;
+    }
     encoder.startFrame(head, length, socket);
     encoder.appendPayloads(payloads, socket, releaser);
     if (length >= IMMEDIATE_FLUSH_BYTES) {

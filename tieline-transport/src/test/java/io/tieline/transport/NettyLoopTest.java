@@ -171,14 +171,16 @@ class NettyLoopTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void anOversizedFrameClosesOnlyItsConnection(boolean inMemory) throws Exception {
-  NettyLoop loop = inMemory ? node : client;
-  loop.execute(() -> loop.connect(endpoint, Service.CONTROL, recorder).send(new WireWriter().writeBytes(new byte[Connection.MAX_FRAME_BYTES])));
-  assertThat(events.poll(10, SECONDS)).startsWith("close frame has");
-}
+  @ValueSource(booleans = {false, true})
+  void anOversizedFrameClosesOnlyItsConnection(boolean inMemory) throws Exception {
+    NettyLoop loop = inMemory ? node : client;
+    loop.execute(() ->
+        loop.connect(endpoint, Service.CONTROL, recorder)
+            .send(new WireWriter().writeBytes(new byte[Connection.MAX_FRAME_BYTES])));
+    assertThat(events.poll(10, SECONDS)).startsWith("close frame has");
+  }
 
-private static void runOnLoop(NettyLoop loop, Runnable task) throws Exception {
+  private static void runOnLoop(NettyLoop loop, Runnable task) throws Exception {
     loop.submit(Executors.callable(task, true)).get();
   }
 

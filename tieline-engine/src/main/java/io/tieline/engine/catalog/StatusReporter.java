@@ -79,11 +79,19 @@ final class StatusReporter {
     if (site == null) {
       return "the node has no cluster map; it waits for its peers, 'cluster init' or 'cluster add-node'";
     }
-    NodeInfo mapped = Objects.requireNonNull(directory.getMap()).findNode(self.name()); if (mapped == null) {
+    NodeInfo mapped = Objects.requireNonNull(directory.getMap()).findNode(self.name());
+    if (mapped == null) {
       return "the node was removed from the cluster";
     }
-    if (!mapped.site().equals(self.site())) { return "site " + mapped.site() + " has a node of the same name; 'cluster remove-node " + self.name() + "' removes that one"; }
-Endpoint mappedEndpoint = mapped.endpoint(); if (!mappedEndpoint.equals(self.endpoint())) {
+    if (!mapped.site().equals(self.site())) {
+      return "site "
+          + mapped.site()
+          + " has a node of the same name; 'cluster remove-node "
+          + self.name()
+          + "' removes that one";
+    }
+    Endpoint mappedEndpoint = mapped.endpoint();
+    if (!mappedEndpoint.equals(self.endpoint())) {
       return "the cluster knows this node at "
           + mappedEndpoint
           + "; run 'cluster add-node' to change that to "

@@ -1,10 +1,10 @@
 package io.tieline.engine.node;
-import io.tieline.protocol.cluster.NodeInfo;
 
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.AddressChange;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
@@ -43,11 +43,13 @@ final class ReplicationAddresses {
 
   @Nullable Endpoint findEndpoint(String nodeName) {
     ClusterMap map = directory.getMap();
-NodeInfo node = map == null ? null : map.findNode(nodeName);
-NodeInfo self = directory.getSelf();
-// Two sites that are cut off from each other can add the same name, and no group spans sites.
-if (node == null || !(node.site().equals(self.site()) || nodeName.equals(self.name()))) { return null; }
-Endpoint mappedEndpoint = node.endpoint();
+    NodeInfo node = map == null ? null : map.findNode(nodeName);
+    NodeInfo self = directory.getSelf();
+    // Two sites that are cut off from each other can add the same name, and no group spans sites.
+    if (node == null || !(node.site().equals(self.site()) || nodeName.equals(self.name()))) {
+      return null;
+    }
+    Endpoint mappedEndpoint = node.endpoint();
     for (AddressChange change : changes) {
       if (change.nodeName().equals(nodeName) && change.mappedEndpoint().equals(mappedEndpoint)) {
         return change.newEndpoint();

@@ -1,5 +1,4 @@
 package io.tieline.engine.partition;
-import java.util.Comparator;
 
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.partition.state.VersionedState;
@@ -8,6 +7,7 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
@@ -78,20 +78,24 @@ final class ApplicationActivator {
             proposeCheckpoint();
           } else if (!target.isEmpty()) {
             versions.keySet().stream()
-                .filter(name -> target.equals(versions.get(name))).sorted(Comparator.comparing(voters.listDrainingVoters(replica)::contains))
+                .filter(name -> target.equals(versions.get(name)))
+                .sorted(Comparator.comparing(voters.listDrainingVoters(replica)::contains))
                 .forEach(replica::transferLeadership);
           }
         });
   }
 
   /** A draining voter counts only if the others allow no choice. */
-private String chooseStayingVersion(Map<String, String> versions, int voterCount) {
-Map<String, String> stayingVersions = new TreeMap<>(versions);
-voters.listDrainingVoters(replica).forEach(name -> stayingVersions.replace(name, ""));
-String version = chooseVersion(versioned.getActiveVersion(), stayingVersions, voterCount);
-return version.isEmpty() && versions.size() == voterCount ? chooseVersion(versioned.getActiveVersion(), versions, voterCount) : version; }
+  private String chooseStayingVersion(Map<String, String> versions, int voterCount) {
+    Map<String, String> stayingVersions = new TreeMap<>(versions);
+    voters.listDrainingVoters(replica).forEach(name -> stayingVersions.replace(name, ""));
+    String version = chooseVersion(versioned.getActiveVersion(), stayingVersions, voterCount);
+    return version.isEmpty() && versions.size() == voterCount
+        ? chooseVersion(versioned.getActiveVersion(), versions, voterCount)
+        : version;
+  }
 
-/** Returns an empty string while the answers allow no choice. */
+  /** Returns an empty string while the answers allow no choice. */
   static String chooseVersion(String activeVersion, Map<String, String> versions, int voterCount) {
     if (!activeVersion.isEmpty() && versions.containsValue(activeVersion)) {
       return activeVersion;

@@ -1,8 +1,7 @@
 package io.tieline.engine.partition;
-import io.tieline.protocol.cluster.ClusterMap;
-import java.util.List;
 
 import io.tieline.engine.partition.state.VersionedState;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.Role;
@@ -10,6 +9,7 @@ import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,8 @@ public final class VoterVersions {
 
   private static final long CALL_TIMEOUT_NS = 500_000_000;
 
-  private final PartitionHost host; private final ControlClient control;
+  private final PartitionHost host;
+  private final ControlClient control;
   private final Function<String, @Nullable Endpoint> endpoints;
   private boolean stopping;
 
@@ -36,7 +37,8 @@ public final class VoterVersions {
       ControlServer server,
       ControlClient control,
       Function<String, @Nullable Endpoint> endpoints) {
-    this.host = host; this.control = control;
+    this.host = host;
+    this.control = control;
     this.endpoints = endpoints;
     server.register(
         METHOD,
@@ -75,10 +77,15 @@ public final class VoterVersions {
   }
 
   List<String> listDrainingVoters(Replica replica) {
-ClusterMap map = host.getMap();
-return map == null ? List.of() : replica.getVoters().stream().filter(map.getHomeSite(replica.getGroupId()).drainingNodes()::contains).toList(); }
+    ClusterMap map = host.getMap();
+    return map == null
+        ? List.of()
+        : replica.getVoters().stream()
+            .filter(map.getHomeSite(replica.getGroupId()).drainingNodes()::contains)
+            .toList();
+  }
 
-/** Makes this node's version no longer delay the activation of another. */
+  /** Makes this node's version no longer delay the activation of another. */
   public void markStopping() {
     stopping = true;
   }

@@ -167,7 +167,13 @@ public record ClusterStatus(
                     .getStatus(node.endpoint())
                     .handle((status, failure) -> {
                       if (failure != null) {
-                        return createNode(site, node, null, "unreachable: " + failure.getMessage());
+                        return createNode(
+                            site,
+                            node,
+                            null,
+                            "unreachable: "
+                                + failure.getMessage()
+                                + "; if it has a new address, run 'tieline cluster add-node'");
                       }
                       if (!status.node().name().equals(node.name())) {
                         return createNode(

@@ -47,8 +47,11 @@ public interface LogStore {
   boolean needsSnapshot(int groupId);
 
   /** Returns whether the disk is so far behind that a follower must append nothing. */
-boolean isFull();
+  boolean isFull();
 
-/** Returns how long the oldest unfinished {@link #sync}, or a full segment, has waited for the disk; 0 if there is none. */
+  /**
+   * Returns how long the oldest unfinished {@link #sync}, or a full segment, has waited for the
+   * disk; 0 if there is none.
+   */
   long getSyncDelayNs();
 }

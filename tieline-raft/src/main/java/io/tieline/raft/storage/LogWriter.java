@@ -18,11 +18,11 @@ import java.util.function.Consumer;
 final class LogWriter {
   private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
-/** Bounds the memory that a stalled sync holds. */
-private static final int FULL_BATCH_BYTES = 32 << 20;
+  /** Bounds the memory that a stalled sync holds. */
+  private static final int FULL_BATCH_BYTES = 32 << 20;
 
-/** Bounds a segment that waits for a spare. Recovery reads each segment into the heap. */
-private static final int FULL_SEGMENT_BYTES = 48 << 20;
+  /** Bounds a segment that waits for a spare. Recovery reads each segment into the heap. */
+  private static final int FULL_SEGMENT_BYTES = 48 << 20;
 
   /** A reusable commit. The disk's thread owns it from its submission to its callback. */
   private static final class Batch implements Consumer<FileOperations> {
@@ -64,8 +64,8 @@ private static final int FULL_SEGMENT_BYTES = 48 << 20;
   private long position;
   private long rollPosition;
 
-/** When the latest batch that started below {@link #FULL_SEGMENT_BYTES} was closed. */
-private long segmentFullNs;
+  /** When the latest batch that started below {@link #FULL_SEGMENT_BYTES} was closed. */
+  private long segmentFullNs;
 
   /** {@code checkpointWriter} writes the records with which each segment starts. */
   LogWriter(EventLoop loop, Disk disk, SegmentPool pool, Consumer<WireWriter> checkpointWriter) {
@@ -162,11 +162,16 @@ private long segmentFullNs;
   long getSyncDelayNs() {
     Batch batch = committing && !submittedBatch.callbacks.isEmpty() ? submittedBatch : openBatch;
     long startNs = batch.callbacks.isEmpty() ? loop.getNowNs() : batch.firstSyncNs;
-return loop.getNowNs() - (needsSpare() ? Math.min(startNs, segmentFullNs) : startNs); }
+    return loop.getNowNs() - (needsSpare() ? Math.min(startNs, segmentFullNs) : startNs);
+  }
 
-boolean isFull() { return getOpenLength() >= FULL_BATCH_BYTES || needsSpare(); }
+  boolean isFull() {
+    return getOpenLength() >= FULL_BATCH_BYTES || needsSpare();
+  }
 
-private boolean needsSpare() { return position >= FULL_SEGMENT_BYTES && !pool.hasSpare(); }
+  private boolean needsSpare() {
+    return position >= FULL_SEGMENT_BYTES && !pool.hasSpare();
+  }
 
   private void beginSegment(long nextSequence) {
     salt = loop.getRandom().nextLong();
@@ -187,7 +192,8 @@ private boolean needsSpare() { return position >= FULL_SEGMENT_BYTES && !pool.ha
     submittedBatch = batch;
     batch.fileName = fileName;
     batch.position = position;
-    segmentFullNs = position < FULL_SEGMENT_BYTES ? loop.getNowNs() : segmentFullNs; position += batch.bytes.getLength();
+    segmentFullNs = position < FULL_SEGMENT_BYTES ? loop.getNowNs() : segmentFullNs;
+    position += batch.bytes.getLength();
     return batch;
   }
 

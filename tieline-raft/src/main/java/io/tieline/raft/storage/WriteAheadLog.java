@@ -141,9 +141,12 @@ public final class WriteAheadLog implements LogStore {
         && writer.getSegmentSequence() - group.getOldestSegmentSequence() >= retainedCount;
   }
 
-  @Override public boolean isFull() { return writer.isFull(); }
+  @Override
+  public boolean isFull() {
+    return writer.isFull();
+  }
 
-@Override
+  @Override
   public long getSyncDelayNs() {
     return writer.getSyncDelayNs();
   }

@@ -25,7 +25,7 @@ final class DirectoryOperations implements FileOperations {
 
   private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
 
-private final Path directory;
+  private final Path directory;
   private final boolean directIo;
   private @Nullable FileChannel openChannel;
   private String openName = "";
@@ -49,8 +49,10 @@ private final Path directory;
   @Override
   public byte @Nullable [] readFile(String name) {
     try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
-      if (channel.size() > Math.min(MAX_ARRAY_BYTES, Runtime.getRuntime().maxMemory())) { throw new IOException("its " + channel.size() + " bytes exceed the heap or 2 GiB"); }
-byte[] content = new byte[(int) channel.size()];
+      if (channel.size() > Math.min(MAX_ARRAY_BYTES, Runtime.getRuntime().maxMemory())) {
+        throw new IOException("its " + channel.size() + " bytes exceed the heap or 2 GiB");
+      }
+      byte[] content = new byte[(int) channel.size()];
       for (int offset = 0; offset < content.length; ) {
         int count =
             channel.read(
@@ -66,7 +68,13 @@ byte[] content = new byte[(int) channel.size()];
       return null;
     } catch (IOException exception) {
       // The error may be transient and affect every replica, so the file must not count as missing.
-throw new StorageException("cannot read " + directory.resolve(name) + ": " + exception + "; remove the cause, or delete the file while the site's other nodes run, then start the node again", exception);
+      throw new StorageException(
+          "cannot read "
+              + directory.resolve(name)
+              + ": "
+              + exception
+              + "; remove the cause, or delete the file while the site's other nodes run, then start the node again",
+          exception);
     }
   }
 

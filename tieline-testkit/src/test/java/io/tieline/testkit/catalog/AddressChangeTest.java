@@ -1,22 +1,22 @@
 package io.tieline.testkit.catalog;
-import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.engine.catalog.operation.MembershipEditor;
-import io.tieline.grid.GridApplication;
-import io.tieline.engine.node.Node;
-import io.tieline.runtime.Role;
-import io.tieline.runtime.Peer;
-import io.tieline.testkit.runtime.SimulatedDisk;
-import io.tieline.testkit.runtime.SimulatedLoop;
-import io.tieline.testkit.runtime.SimulatedWorld;
 
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.node.Node;
+import io.tieline.grid.GridApplication;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.GroupStatus;
+import io.tieline.runtime.Peer;
+import io.tieline.runtime.Role;
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,27 +62,36 @@ final class AddressChangeTest {
   }
 
   @Test
-void nameThatTwoSitesAddedIsReportedAndGetsNoReplicaOfTheOtherSite() {
-  GridFixture grid = new GridFixture(4, 2, 4, 24).initialize();
-  ClusterMap mapOfSiteB = grid.getMap(); grid.cluster.getNetwork().isolate(HOME);
-  grid.addNode();
-  NodeInfo duplicate = new NodeInfo("site-a-5", "site-b", SimulatedWorld.getEndpoint("duplicate"), "");
-  SimulatedLoop loop = grid.world.startProcess("duplicate", new Peer(duplicate.name(), "site-b", Role.NODE));
-  Node node = new Node(loop, new SimulatedDisk(grid.world).attach(loop), duplicate, new GridApplication());
-  grid.cluster.waitForResult(new MembershipEditor(grid.cluster.createAdminClient("site-b"), mapOfSiteB, message -> {}).addNode(duplicate));
-  grid.cluster.getNetwork().heal();
-  grid.world.runFor(30 * SECOND);
+  void nameThatTwoSitesAddedIsReportedAndGetsNoReplicaOfTheOtherSite() {
+    GridFixture grid = new GridFixture(4, 2, 4, 24).initialize();
+    ClusterMap mapOfSiteB = grid.getMap();
+    grid.cluster.getNetwork().isolate(HOME);
+    grid.addNode();
+    NodeInfo duplicate =
+        new NodeInfo("site-a-5", "site-b", SimulatedWorld.getEndpoint("duplicate"), "");
+    SimulatedLoop loop =
+        grid.world.startProcess("duplicate", new Peer(duplicate.name(), "site-b", Role.NODE));
+    Node node =
+        new Node(
+            loop, new SimulatedDisk(grid.world).attach(loop), duplicate, new GridApplication());
+    grid.cluster.waitForResult(
+        new MembershipEditor(grid.cluster.createAdminClient("site-b"), mapOfSiteB, message -> {})
+            .addNode(duplicate));
+    grid.cluster.getNetwork().heal();
+    grid.world.runFor(30 * SECOND);
 
-  SimulatedNode shadowed = grid.cluster.getNode(duplicate.name());
-  assertThat(node.getReplicationHost().getStatuses()).allMatch(status -> PartitionInfo.getSiteIndex(status.groupId()) == 1);
-  assertThat(shadowed.getNode().getReadinessProblem()).contains("site-b has a node of the same name");
-  grid.cluster.waitForResult(grid.createEditor().removeNode(duplicate.name()));
-  loop.crash(true);
-  grid.world.runFor(30 * SECOND);
-  assertThat(grid.collectStatus().healthy()).isTrue();
-}
+    SimulatedNode shadowed = grid.cluster.getNode(duplicate.name());
+    assertThat(node.getReplicationHost().getStatuses())
+        .allMatch(status -> PartitionInfo.getSiteIndex(status.groupId()) == 1);
+    assertThat(shadowed.getNode().getReadinessProblem())
+        .contains("site-b has a node of the same name");
+    grid.cluster.waitForResult(grid.createEditor().removeNode(duplicate.name()));
+    loop.crash(true);
+    grid.world.runFor(30 * SECOND);
+    assertThat(grid.collectStatus().healthy()).isTrue();
+  }
 
-private static void restartAtNewAddress(GridFixture grid, SimulatedNode node) {
+  private static void restartAtNewAddress(GridFixture grid, SimulatedNode node) {
     grid.world.addAlias(node.getInfo().endpoint(), "unassigned");
     restartAt(grid, node, new Endpoint(node.getName(), 2));
   }

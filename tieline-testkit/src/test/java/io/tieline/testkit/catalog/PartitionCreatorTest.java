@@ -1,5 +1,4 @@
 package io.tieline.testkit.catalog;
-import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.MS;
@@ -15,6 +14,7 @@ import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
@@ -129,15 +129,19 @@ final class PartitionCreatorTest {
   }
 
   @Test
-void avoidsANodeThatOnlyTheCommandReaches() {
-  GridFixture grid = new GridFixture(1, 1, 4, 24).initialize();
-  grid.cluster.getNetwork().block(SimulatedNetwork.selectBoundary(List.of("site-a-4")).and((from, to) -> from != grid.admin.getLoop() && to != grid.admin.getLoop()));
-  grid.world.runFor(SECOND);
+  void avoidsANodeThatOnlyTheCommandReaches() {
+    GridFixture grid = new GridFixture(1, 1, 4, 24).initialize();
+    grid.cluster
+        .getNetwork()
+        .block(
+            SimulatedNetwork.selectBoundary(List.of("site-a-4"))
+                .and((from, to) -> from != grid.admin.getLoop() && to != grid.admin.getLoop()));
+    grid.world.runFor(SECOND);
 
-  assertThat(createPartitions(grid).partitionIds()).hasSize(2);
-}
+    assertThat(createPartitions(grid).partitionIds()).hasSize(2);
+  }
 
-private static PartitionCreator.Result createPartitions(GridFixture grid) {
+  private static PartitionCreator.Result createPartitions(GridFixture grid) {
     return grid.cluster.waitForResult(
         new PartitionCreator(grid.admin, grid.getMap()).createPartitions(grid.getHomeSite(), 2, 1));
   }

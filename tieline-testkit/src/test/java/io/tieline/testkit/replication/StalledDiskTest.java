@@ -30,10 +30,15 @@ class StalledDiskTest extends ThreeVoterFixture {
       cluster.world.runFor(9 * MS);
     }
     int[] longestFileBytes = {0};
-    cluster.waitUntil("c has caught up", () -> {
-      c.disk.captureImage().values().forEach(file -> longestFileBytes[0] = Math.max(longestFileBytes[0], file.length));
-      return cluster.world.getTimeNs() > 12 * SECOND && cluster.isReplicatedOn(GROUP, VOTERS);
-    });
+    cluster.waitUntil(
+        "c has caught up",
+        () -> {
+          c.disk
+              .captureImage()
+              .values()
+              .forEach(file -> longestFileBytes[0] = Math.max(longestFileBytes[0], file.length));
+          return cluster.world.getTimeNs() > 12 * SECOND && cluster.isReplicatedOn(GROUP, VOTERS);
+        });
     assertThat(longestFileBytes[0]).isLessThan(20_000);
   }
 

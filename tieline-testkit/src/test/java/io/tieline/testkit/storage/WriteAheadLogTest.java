@@ -83,21 +83,21 @@ class WriteAheadLogTest {
   }
 
   @Test
-void isFullWhileAStalledSyncHoldsTooManyBytes() {
-  Machine machine = new Machine(1);
-  machine.log.recover(LogCompactor.NONE);
-  machine.disk.stallSyncs(100 * SETTLE_NS);
-  for (int index = 1; index <= 40 && !machine.log.isFull(); index++) {
-    machine.log.append(1, null, new LogEntry(index, 1, 0, ByteBuffer.wrap(new byte[1 << 20])));
-    machine.log.sync(() -> {});
-    machine.world.runFor(SETTLE_NS);
+  void isFullWhileAStalledSyncHoldsTooManyBytes() {
+    Machine machine = new Machine(1);
+    machine.log.recover(LogCompactor.NONE);
+    machine.disk.stallSyncs(100 * SETTLE_NS);
+    for (int index = 1; index <= 40 && !machine.log.isFull(); index++) {
+      machine.log.append(1, null, new LogEntry(index, 1, 0, ByteBuffer.wrap(new byte[1 << 20])));
+      machine.log.sync(() -> {});
+      machine.world.runFor(SETTLE_NS);
+    }
+    assertThat(machine.log.isFull()).isTrue();
+    machine.world.runFor(100 * SETTLE_NS);
+    assertThat(machine.log.isFull()).isFalse();
   }
-  assertThat(machine.log.isFull()).isTrue();
-  machine.world.runFor(100 * SETTLE_NS);
-  assertThat(machine.log.isFull()).isFalse();
-}
 
-@Test
+  @Test
   void recoveryReturnsEverySyncedWriteOrAfterDamageAnEarlierState() {
     for (int seed = 0; seed < Integer.getInteger("seeds", 150); seed++) {
       try {

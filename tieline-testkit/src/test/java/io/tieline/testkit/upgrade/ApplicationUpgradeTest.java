@@ -1,5 +1,4 @@
 package io.tieline.testkit.upgrade;
-import io.tieline.engine.catalog.operation.MembershipEditor;
 
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.node.Node;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
@@ -95,21 +95,25 @@ final class ApplicationUpgradeTest {
   }
 
   @Test
-void lastNodeWithTheActiveVersionCanBeRemoved() {
-  restartNodes(List.of(cluster.getNode("b-2")), DOUBLING);
-  restartNodes(List.of(cluster.getNode("b-3")), DOUBLING);
-  SimulatedNode added = cluster.addNodes("b", 1).getFirst();
-  added.kill(); added.setApplication(DOUBLING); added.start();
-  MembershipEditor editor = new MembershipEditor(cluster.createAdminClient("b"), cluster.getNewestMap("b"), message -> {});
-  cluster.waitForResult(editor.addNode(added.getInfo()));
-  saveAmount("b", 30);
+  void lastNodeWithTheActiveVersionCanBeRemoved() {
+    restartNodes(List.of(cluster.getNode("b-2")), DOUBLING);
+    restartNodes(List.of(cluster.getNode("b-3")), DOUBLING);
+    SimulatedNode added = cluster.addNodes("b", 1).getFirst();
+    added.kill();
+    added.setApplication(DOUBLING);
+    added.start();
+    MembershipEditor editor =
+        new MembershipEditor(
+            cluster.createAdminClient("b"), cluster.getNewestMap("b"), message -> {});
+    cluster.waitForResult(editor.addNode(added.getInfo()));
+    saveAmount("b", 30);
 
-  cluster.waitForResult(editor.removeNode("b-1"));
-  saveAmount("b", 1);
-  assertThat(getGroup(collectStatus()).applicationVersion()).isEqualTo(DOUBLING.getVersion());
-}
+    cluster.waitForResult(editor.removeNode("b-1"));
+    saveAmount("b", 1);
+    assertThat(getGroup(collectStatus()).applicationVersion()).isEqualTo(DOUBLING.getVersion());
+  }
 
-@Test
+  @Test
   void replayByOtherCodeKeepsEachResult() {
     assertThat(client.writeEvent("b", 0, ++sequence, client.getWallClockMs(), 100))
         .isEqualTo(EventResult.IMPLAUSIBLE_VALUE);

@@ -255,7 +255,8 @@ public final class SiteController {
         || !due
         || site.drainingNodes().contains(preferred)
         || !termObserver.isServing(preferred, group.id())
-        || !(termObserver.hasActiveVersion(preferred, group.id()) || site.drainingNodes().contains(owner))) {
+        || !(termObserver.hasActiveVersion(preferred, group.id())
+            || site.drainingNodes().contains(owner))) {
       return false;
     }
     Transfer last = lastTransfers.get(group.id());

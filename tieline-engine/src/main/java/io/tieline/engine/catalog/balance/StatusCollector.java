@@ -64,7 +64,9 @@ final class StatusCollector {
             statuses -> {
               Map<String, NodeStatus> statusesByName = new TreeMap<>();
               statuses.stream()
-                  .filter(status -> status.mapVersions().clusterId() == clusterId && status.node().site().equals(site.getHostName()))
+                  .filter(status ->
+                      status.mapVersions().clusterId() == clusterId
+                          && status.node().site().equals(site.getHostName()))
                   .forEach(status -> statusesByName.put(status.node().name(), status));
               callback.accept(statusesByName);
             });

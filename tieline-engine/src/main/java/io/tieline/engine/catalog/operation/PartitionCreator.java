@@ -1,12 +1,10 @@
 package io.tieline.engine.catalog.operation;
-import io.tieline.protocol.admin.NodeStatus;
-import java.util.function.Predicate;
 
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.partition.TopologyCommands;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
-
+import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -15,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,20 +44,29 @@ public final class PartitionCreator {
    */
   public CompletableFuture<Result> createPartitions(
       SiteMap known, int count, long topologyVersion) {
-return admin.readSite(known).thenCompose(site -> listReadyNodes(site, status -> true)).thenCompose(readyNodes -> createOnNodes(known, readyNodes, count, topologyVersion));
-}
+    return admin
+        .readSite(known)
+        .thenCompose(site -> listReadyNodes(site, status -> true))
+        .thenCompose(readyNodes -> createOnNodes(known, readyNodes, count, topologyVersion));
+  }
 
-private CompletableFuture<List<String>> listReadyNodes(SiteMap site, Predicate<NodeStatus> filter) {
-return AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint()))
- .thenApply(statuses -> statuses.stream().filter(status -> status.readinessProblem().isEmpty() && filter.test(status)).map(status -> status.node().name()).toList());
-}
+  private CompletableFuture<List<String>> listReadyNodes(
+      SiteMap site, Predicate<NodeStatus> filter) {
+    return AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint()))
+        .thenApply(statuses ->
+            statuses.stream()
+                .filter(status -> status.readinessProblem().isEmpty() && filter.test(status))
+                .map(status -> status.node().name())
+                .toList());
+  }
 
-private CompletableFuture<Result> createOnNodes(SiteMap known, List<String> readyNodes, int count, long topologyVersion) { return admin
-              .updateSite(known, site -> reservePartitions(site, readyNodes, count))
-              .thenCompose(site ->
-                  completeReservations(
-                      site,
-                      listUsableReservations(site, readyNodes).subList(0, count), topologyVersion));
+  private CompletableFuture<Result> createOnNodes(
+      SiteMap known, List<String> readyNodes, int count, long topologyVersion) {
+    return admin
+        .updateSite(known, site -> reservePartitions(site, readyNodes, count))
+        .thenCompose(site ->
+            completeReservations(
+                site, listUsableReservations(site, readyNodes).subList(0, count), topologyVersion));
   }
 
   /**
@@ -101,18 +109,27 @@ private CompletableFuture<Result> createOnNodes(SiteMap known, List<String> read
                 .readSite(site)
                 .thenCompose(current ->
                     current.epoch().number() == site.epoch().number()
-                        ? (attempt == 0 ? activatePartitions(site, partitions, topologyVersion) : retryActivation(site, partitions, topologyVersion))
+                        ? (attempt == 0
+                            ? activatePartitions(site, partitions, topologyVersion)
+                            : retryActivation(site, partitions, topologyVersion))
                         : createPartitions(current, partitions.size(), topologyVersion)));
   }
 
-  /** Chooses other replicas if one has stopped, or is cut off and so has not received its reservation. */
-private CompletableFuture<Result> retryActivation(SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
-return listReadyNodes(site, status -> !status.mapVersions().lacks(site)).thenCompose(readyNodes ->
-  listUsableReservations(site, readyNodes).containsAll(partitions) || listCandidates(site, readyNodes).size() < ReplicaPolicy.MIN_REPLICA_COUNT
-   ? activatePartitions(site, partitions, topologyVersion) : createOnNodes(site, readyNodes, partitions.size(), topologyVersion));
-}
+  /**
+   * Chooses other replicas if one has stopped, or is cut off and so has not received its
+   * reservation.
+   */
+  private CompletableFuture<Result> retryActivation(
+      SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
+    return listReadyNodes(site, status -> !status.mapVersions().lacks(site))
+        .thenCompose(readyNodes ->
+            listUsableReservations(site, readyNodes).containsAll(partitions)
+                    || listCandidates(site, readyNodes).size() < ReplicaPolicy.MIN_REPLICA_COUNT
+                ? activatePartitions(site, partitions, topologyVersion)
+                : createOnNodes(site, readyNodes, partitions.size(), topologyVersion));
+  }
 
-private CompletableFuture<Result> activatePartitions(
+  private CompletableFuture<Result> activatePartitions(
       SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
     GroupLoader loader =
         new GroupLoader(admin.withRetryTimeout(STEP_TIMEOUT_NS), map.withSite(site), site);
