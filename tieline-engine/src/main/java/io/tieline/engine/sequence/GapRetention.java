@@ -26,6 +26,12 @@ final class GapRetention {
   private static final int SWEPT_SOURCES_PER_PAGE = 2;
 
   /**
+   * A visit scans all pages of its source. With n times this many, only one visit in n takes place,
+   * and it may compact n times as many pages.
+   */
+  private static final int SCANNED_PAGES_PER_VISIT = 64;
+
+  /**
    * From here, a growing source has the time to compact each of its pages before it reaches the
    * cap.
    */
@@ -63,8 +69,17 @@ final class GapRetention {
   private final PageList pages;
   private final StepList steps = new StepList();
 
+  /** The page that was compacted last, and its stamp before that. */
+  private int compactedHistoryIndex;
+
+  private int compactedPageIndex;
+  private int compactedStamp;
+
   /** The last handle that the sweep visited. Replicated state. */
   int sweepHandle;
+
+  /** The number of events that have added a page, from format version 3 on. Replicated state. */
+  long addedPageCount;
 
   GapRetention(
       SummaryTable summaries, RecordStore headerStore, RecordStore pageStore, long sharedBytes) {
@@ -82,19 +97,26 @@ final class GapRetention {
 
   /**
    * Call this after storing a source that gained a page. All handles are below {@code handleLimit}.
+   *
+   * @param amortized false for an event of format version 2, which scans for each compaction
    */
-  void reclaimPages(int handle, int handleLimit, long wallClockMs) {
+  void reclaimPages(int handle, int handleLimit, long wallClockMs, boolean amortized) {
+    addedPageCount += amortized ? 1 : 0;
     long minute = TimeUnit.MILLISECONDS.toMinutes(wallClockMs);
-    compactSource(handle, minute);
+    compactSource(handle, minute, amortized);
     for (int index = 0; index < SWEPT_SOURCES_PER_PAGE; index++) {
       sweepHandle = sweepHandle + 1 < handleLimit ? sweepHandle + 1 : 0;
-      compactSource(sweepHandle, minute);
+      compactSource(sweepHandle, minute, amortized);
     }
   }
 
-  private void compactSource(int handle, long minute) {
+  private void compactSource(int handle, long minute, boolean amortized) {
     long totalBytes = pageStore.getTotalBytes();
     if (countPages(handle) <= (totalBytes > sharedBytes / 2 ? 1 : SOFT_PAGE_LIMIT)) {
+      return;
+    }
+    int visitInterval = amortized ? Math.ceilDiv(countPages(handle), SCANNED_PAGES_PER_VISIT) : 1;
+    if (DigestTable.mixBits(addedPageCount) % visitInterval != 0 && countPages(handle) <= MAX_PAGE_COUNT) {
       return;
     }
     long budgetBytes =
@@ -102,9 +124,13 @@ final class GapRetention {
     int pageLimit = totalBytes > budgetBytes ? RESERVED_PAGE_COUNT : SOFT_PAGE_LIMIT;
     source.loadHeader(handle);
     int compactionCount = 0;
-    while ((compactionCount < MAX_COMPACTIONS_PER_VISIT || countPages(handle) > MAX_PAGE_COUNT)
+    int maxCount = MAX_COMPACTIONS_PER_VISIT * visitInterval;
+    while ((compactionCount < maxCount || countPages(handle) > MAX_PAGE_COUNT)
         && compactNextPage(minute, countPages(handle) > pageLimit)) {
       compactionCount++;
+      while (amortized && compactionCount < maxCount && compactFollowingPage(minute, countPages(handle) > pageLimit)) {
+        compactionCount++;
+      }
     }
     if (compactionCount > 0) {
       source.storeHeader();
@@ -149,6 +175,25 @@ final class GapRetention {
     return true;
   }
 
+  /**
+   * Compacts a page just after the last compacted one, if its retention has ended or it has the
+   * same rank. Returns whether there was one.
+   */
+  private boolean compactFollowingPage(long minute, boolean overLimit) {
+    // Merges and splits have moved the following page by at most one index.
+    int endIndex = Math.min(compactedPageIndex + 3, pages.getCount() - 1);
+    for (int index = compactedPageIndex; index < endIndex; index++) {
+      int stamp = pages.getStamp(index);
+      int level = stamp & LEVEL_MASK;
+      int dueLevel = computeDueLevel(minute - (stamp >> LEVEL_BITS));
+      if (dueLevel > level || (overLimit && stamp == compactedStamp)) {
+        compactPage(compactedHistoryIndex, index, Math.max(dueLevel, level + 1));
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static int computeDueLevel(long ageMinutes) {
     if (ageMinutes > LONG_RETENTION_MINUTES) {
       return LONG_GAPS;
@@ -158,6 +203,9 @@ final class GapRetention {
 
   /** Raises the level of a page of the selected history, and merges it with like neighbours. */
   private void compactPage(int historyIndex, int index, int level) {
+    compactedHistoryIndex = historyIndex;
+    compactedPageIndex = index;
+    compactedStamp = pages.getStamp(index);
     pages.readPages(index, 1, steps);
     dropSteps(source.getHistory(historyIndex), level);
     pages.writePage(index, steps, (pages.getStamp(index) & ~LEVEL_MASK) | level);

@@ -130,6 +130,9 @@ final class HistoryEditor {
       return outcome;
     }
     boolean missing = membership == Membership.MISSING;
+    if (!missing && recent.isEnabled() && recent.compareWithSaved() == DigestTable.Match.SAME) {
+      return SequenceOutcome.DUPLICATE;
+    }
     long step = missing ? steps.getFoundStep() : 0;
     if (isContradiction(history, sequence, timestampMs, step, followsConflict)) {
       if (numbered) {

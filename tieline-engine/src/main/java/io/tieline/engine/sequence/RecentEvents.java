@@ -17,6 +17,11 @@ final class RecentEvents {
   private static final int MAX_REJECTED_DIGEST_COUNT = 63;
   private static final int MAX_SERIES_BYTES = 128;
 
+  /** These bits of a rejected digest are inverted for backfill, or else for a used identity. */
+  private static final long BACKFILL_BIT = 1;
+
+  private static final long USED_IDENTITY_BIT = 2;
+
   /** Longer than an abandoned attempt of a rejected event can be in transit. */
   private static final int REJECTION_RETENTION_MINUTES = 10;
 
@@ -151,6 +156,9 @@ final class RecentEvents {
   Match compareWithSaved() {
     if (match == null) {
       match = savedDigests.findDigest(handle, digest);
+      if (match == Match.UNKNOWN && rejectedDigests.findDigest(handle, digest ^ USED_IDENTITY_BIT) == Match.SAME) {
+        match = Match.DIFFERENT;
+      }
     }
     return match;
   }
@@ -160,8 +168,13 @@ final class RecentEvents {
     return enabled && rejectedDigests.findDigest(handle, getAttemptDigest()) == Match.SAME;
   }
 
+  /** Notes that the event's timestamp proves it to differ from the saved event of its identity. */
+  void markDifferent() {
+    match = Match.DIFFERENT;
+  }
+
   private long getAttemptDigest() {
-    return backfill ? digest ^ 1 : digest;
+    return digest ^ (match == Match.DIFFERENT ? USED_IDENTITY_BIT : backfill ? BACKFILL_BIT : 0);
   }
 
   /**

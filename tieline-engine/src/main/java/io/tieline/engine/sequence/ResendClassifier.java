@@ -45,6 +45,7 @@ final class ResendClassifier {
       admitted &= !mayBeUnsaved || range.hasExactTimestamp(sequence);
       outcome = admitted ? SequenceOutcome.DUPLICATE : SequenceOutcome.CONFLICT;
     } else if (!admitted || recent.compareWithSaved() == Match.DIFFERENT) {
+      recent.markDifferent();
       outcome = SequenceOutcome.CONFLICT;
     } else {
       boolean shown = active && sequence == history.getHeadSequence() && !recent.hasHiddenHead();

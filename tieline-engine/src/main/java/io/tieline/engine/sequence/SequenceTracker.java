@@ -53,7 +53,7 @@ public final class SequenceTracker {
 
   private int expectedHandleCount;
   private long wallClockMs;
-  private boolean version1Batch;
+  private int batchFormatVersion;
   private boolean backfillBatch;
 
   /** Keeps the compiler from removing the loads of {@link #loadSources}. */
@@ -102,18 +102,18 @@ public final class SequenceTracker {
    * @param formatVersion that of the batch's log entry. No batch of a later version may precede it.
    */
   public void startBatch(long batchWallClockMs, boolean backfill, int formatVersion) {
-    version1Batch = formatVersion == 1;
+    batchFormatVersion = formatVersion;
     recent.startBatch(batchWallClockMs, backfill, formatVersion);
     backfillBatch = backfill;
     wallClockMs = batchWallClockMs;
-    tails.startBatch(batchWallClockMs, false);
+    tails.startBatch(batchWallClockMs, false, formatVersion);
     tailEditor.startBatch(batchWallClockMs, false);
     editor.startBatch(batchWallClockMs, backfill);
   }
 
   /** Follows {@link #startBatch} if even a usual step in the batch may hide an event. */
   public void keepExactSteps() {
-    tails.startBatch(wallClockMs, true);
+    tails.startBatch(wallClockMs, true, batchFormatVersion);
     tailEditor.startBatch(wallClockMs, true);
   }
 
@@ -190,7 +190,7 @@ public final class SequenceTracker {
       tailEditor.recordNextEvent(row, offset, handle, timestampMs);
       return SequenceOutcome.NEWEST;
     }
-    if (version1Batch) {
+    if (batchFormatVersion == 1) {
       return convertOutcome(
           version1.recordEvent(row, offset, handle, generation, sequence, timestampMs));
     }
@@ -214,7 +214,7 @@ public final class SequenceTracker {
     SequenceOutcome outcome =
         editor.recordEvent(row, offset, handle, generation, sequence, timestampMs);
     if (pages.getTotalBytes() > pageBytes) {
-      retention.reclaimPages(handle, handleLimit, wallClockMs);
+      retention.reclaimPages(handle, handleLimit, wallClockMs, batchFormatVersion > 2);
     }
     return outcome;
   }
@@ -310,7 +310,8 @@ public final class SequenceTracker {
 
   /** Writes the state of every source. Equal states give equal bytes. */
   public void writeSnapshot(WireWriter output) {
-    output.writeByte(VERSION).writeVarLong(retention.sweepHandle).writeVarLong(handleLimit);
+    output.writeByte(VERSION).writeVarLong(retention.sweepHandle);
+    output.writeVarLong(retention.addedPageCount).writeVarLong(handleLimit);
     SourceCodec codec = createCodec();
     for (int handle = 0; handle < handleLimit; handle += STAGE_SOURCE_COUNT) {
       writeSources(codec, handle, Math.min(handle + STAGE_SOURCE_COUNT, handleLimit), output);
@@ -335,11 +336,13 @@ public final class SequenceTracker {
       removeSource(--handleLimit);
     }
     retention.sweepHandle = 0;
+    retention.addedPageCount = 0;
     int version =
         new WireReader(input.getArray(), input.getPosition(), input.getRemaining()).readByte();
     if (version == VERSION || version == HISTORY_VERSION) {
       input.skipBytes(1);
       retention.sweepHandle = input.readVarInt();
+      retention.addedPageCount = version == VERSION ? input.readVarLong() : 0;
       raiseHandleLimit(input.readCount());
       SourceCodec codec = createCodec();
       for (int handle = 0; handle < handleLimit; handle++) {

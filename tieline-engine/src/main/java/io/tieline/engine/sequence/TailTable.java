@@ -37,8 +37,8 @@ final class TailTable {
   private static final int MIN_SAMPLE_COUNT = 9;
 
   /**
-   * Fast sources keep exact steps, because their rings would not outlast a retry. With more of them
-   * in a partition, those steps would exhaust its budget and dominate each checkpoint.
+   * Fast sources keep exact steps, because their rings would not outlast a retry. Events of format
+   * version 2 drop those steps if a partition has more such sources than this.
    */
   static final int MAX_EXACT_FAST_SOURCE_COUNT = 8192;
 
@@ -51,6 +51,7 @@ final class TailTable {
   private final UsualStepEstimator estimator = new UsualStepEstimator(STEP_COUNT);
   private long wallClockMs;
   private boolean allDelayed;
+  private boolean limitsFastSources;
 
   TailTable(SummaryTable summaries, StepRings rings) {
     this.summaries = summaries;
@@ -58,7 +59,8 @@ final class TailTable {
   }
 
   /** With {@code batchDelayed}, every event counts as delayed, and so keeps its steps exact. */
-  void startBatch(long batchWallClockMs, boolean batchDelayed) {
+  void startBatch(long batchWallClockMs, boolean batchDelayed, int formatVersion) {
+    limitsFastSources = formatVersion < 3;
     wallClockMs = batchWallClockMs;
     allDelayed = batchDelayed;
   }
@@ -199,7 +201,7 @@ final class TailTable {
   }
 
   private boolean keepsFastStepsExact(History history) {
-    return history.usualStepMs < MIN_LOSSY_STEP_MS
+    return !limitsFastSources || history.usualStepMs < MIN_LOSSY_STEP_MS
         || summaries.getFastSourceCount() <= MAX_EXACT_FAST_SOURCE_COUNT
         || wallClockMs - history.getHeadTimestampMs() > MAX_STEP;
   }

@@ -55,6 +55,32 @@ public class BoundedWorkTest {
     return (IterationCounter.getCount() - startCount) / eventCount;
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void workPerEventStaysSmallAtTheCapOfPages(int direction) throws ReflectiveOperationException {
+    var method =
+        new IterationCounter()
+            .loadClass(getClass().getName())
+            .getMethod("countIterationsPerIrregularEvent", int.class);
+    assertThat((long) method.invoke(null, direction)).isLessThan(100);
+  }
+
+  /** Ingests the long histories of three sources that report on change, in either time order. */
+  public static long countIterationsPerIrregularEvent(int direction) {
+    int eventCount = 40_000;
+    Random random = new Random(1);
+    TrackedSources sources = new TrackedSources(3, GapRetention.DEFAULT_SHARED_BYTES);
+    long startCount = IterationCounter.getCount();
+    for (int handle = 0; handle < 3; handle++) {
+      long timestampMs = START_MS - 600_000L * eventCount;
+      for (int index = 0; index < eventCount; index++) {
+        timestampMs += direction * random.nextLong(1_000, 600_000);
+        sources.recordEvent(handle, 0, timestampMs, timestampMs);
+      }
+    }
+    return (IterationCounter.getCount() - startCount) / (3L * eventCount);
+  }
+
   @Test
   void noWorkFallsDueForAWholeFleetAtOnce() throws ReflectiveOperationException {
     var method =

@@ -120,6 +120,15 @@ class FleetStateTest {
     assertCycle(40, DUPLICATE);
   }
 
+  @Test
+  void manyIrregularFastSourcesKeepTheGapOfOneReading() {
+    periodMs = 150;
+    assertCycles(0, 40, NEWEST);
+    assertCycles(41, 80, NEWEST);
+    assertCycle(40, LATE);
+    assertCycles(20, 41, DUPLICATE);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {150, 2000})
   void keepsExactStepsAroundARefusedReading(int newPeriodMs) {

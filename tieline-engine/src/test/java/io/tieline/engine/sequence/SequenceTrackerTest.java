@@ -316,6 +316,15 @@ class SequenceTrackerTest {
     assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {History.MIN_TIME_SEQUENCE, History.TIME_SEQUENCE_LIMIT})
+  void ordersACounterOnAStoppedClockAcrossADomainBoundary(long boundary) {
+    assertThat(recordEvent(0, boundary - 2, START_MS)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, boundary, START_MS)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, boundary - 1, START_MS)).isEqualTo(LATE);
+    assertThat(recordEvent(0, boundary + 1, START_MS)).isEqualTo(NEWEST);
+  }
+
   @Test
   void reportsAWrappedCounterAsAConflict() {
     assertCurrentReadings(65534, 65535, 0, NEWEST);
