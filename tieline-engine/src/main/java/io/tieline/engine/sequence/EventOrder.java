@@ -214,7 +214,10 @@ final class EventOrder {
   private boolean followsOtherDomain(
       History active, @Nullable History history, long sequence, long timestampMs) {
     long headTimestampMs = active.getHeadTimestampMs();
-    if (recent.isEnabled() && timestampMs == headTimestampMs && sequence != timestampMs && !active.hasTimestampHead()) {
+    if (recent.isEnabled()
+        && timestampMs == headTimestampMs
+        && sequence != timestampMs
+        && !active.hasTimestampHead()) {
       // A counter on a stopped or coarse clock has crossed a boundary of the domains.
       return sequence > active.getHeadSequence();
     }

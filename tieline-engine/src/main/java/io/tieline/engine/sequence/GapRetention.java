@@ -116,7 +116,8 @@ final class GapRetention {
       return;
     }
     int visitInterval = amortized ? Math.ceilDiv(countPages(handle), SCANNED_PAGES_PER_VISIT) : 1;
-    if (DigestTable.mixBits(addedPageCount) % visitInterval != 0 && countPages(handle) <= MAX_PAGE_COUNT) {
+    if (DigestTable.mixBits(addedPageCount) % visitInterval != 0
+        && countPages(handle) <= MAX_PAGE_COUNT) {
       return;
     }
     long budgetBytes =
@@ -128,7 +129,9 @@ final class GapRetention {
     while ((compactionCount < maxCount || countPages(handle) > MAX_PAGE_COUNT)
         && compactNextPage(minute, countPages(handle) > pageLimit)) {
       compactionCount++;
-      while (amortized && compactionCount < maxCount && compactFollowingPage(minute, countPages(handle) > pageLimit)) {
+      while (amortized
+          && compactionCount < maxCount
+          && compactFollowingPage(minute, countPages(handle) > pageLimit)) {
         compactionCount++;
       }
     }

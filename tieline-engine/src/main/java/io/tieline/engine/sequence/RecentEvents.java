@@ -156,7 +156,8 @@ final class RecentEvents {
   Match compareWithSaved() {
     if (match == null) {
       match = savedDigests.findDigest(handle, digest);
-      if (match == Match.UNKNOWN && rejectedDigests.findDigest(handle, digest ^ USED_IDENTITY_BIT) == Match.SAME) {
+      if (match == Match.UNKNOWN
+          && rejectedDigests.findDigest(handle, digest ^ USED_IDENTITY_BIT) == Match.SAME) {
         match = Match.DIFFERENT;
       }
     }

@@ -201,7 +201,8 @@ final class TailTable {
   }
 
   private boolean keepsFastStepsExact(History history) {
-    return !limitsFastSources || history.usualStepMs < MIN_LOSSY_STEP_MS
+    return !limitsFastSources
+        || history.usualStepMs < MIN_LOSSY_STEP_MS
         || summaries.getFastSourceCount() <= MAX_EXACT_FAST_SOURCE_COUNT
         || wallClockMs - history.getHeadTimestampMs() > MAX_STEP;
   }

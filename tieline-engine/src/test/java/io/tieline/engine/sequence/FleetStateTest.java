@@ -144,6 +144,7 @@ class FleetStateTest {
 
   @Test
   void aShortOverloadAddsLittleStateToManyFastSources() {
+    sources.version2 = true;
     periodMs = 250;
     assertCycles(0, 60, NEWEST);
     int earlierBytes = countSnapshotBytesPerSource();
@@ -164,6 +165,7 @@ class FleetStateTest {
 
   @Test
   void manyIrregularFastSourcesKeepTheirRingsAndGapsThatExceedTheJitter() {
+    sources.version2 = true;
     periodMs = 150;
     assertCycles(0, 100, NEWEST);
     int earlierBytes = countSnapshotBytesPerSource();

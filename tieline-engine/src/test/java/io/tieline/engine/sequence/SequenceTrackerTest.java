@@ -299,9 +299,12 @@ class SequenceTrackerTest {
 
   @Test
   void reportsAForgottenTimestampAsExpiredEvenIfItContinuesTheCounter() {
+    // Events of format version 2 leave no digests.
+    sources.version2 = true;
     for (int index = 1; index <= 100; index++) {
       recordTimestamp(advanceClock() - index * index % 97);
     }
+    sources.version2 = false;
     assertCurrentReadings(1, 1, 0, NEWEST);
     assertThat(recordEvent(0, 2, START_MS + 90_000)).isEqualTo(NEWEST);
     assertThat(recordTimestamp(START_MS + 2000 * 50 - 50 * 50 % 97)).isEqualTo(EXPIRED);
