@@ -183,6 +183,27 @@ public record Scenario(
         random.nextLong(4_000, 12_000));
   }
 
+  /** Returns two or three sites of three nodes, whose only operation is a topology change. */
+  Scenario adaptToTriggeredFaults(RandomGenerator random) {
+    return new Scenario(
+        Collections.nCopies(random.nextInt(2, 4), 3),
+        1,
+        regionsLinkSubstations,
+        maxPartitionSourceCount,
+        segmentBytes,
+        replicationLimits,
+        frameLimitBytes,
+        maxSyncUs,
+        inSiteDelayUs,
+        crossSiteDelayMs,
+        random.nextLong(2_500, 3_300),
+        30_000,
+        false,
+        List.of(FaultKind.TOPOLOGY_CHANGE, FaultKind.PARTITION_SPLIT),
+        1_000,
+        30_000);
+  }
+
   /** Starts the nodes, with empty disks. */
   SimulatedCluster startNodes(SimulatedWorld world) {
     world.setFrameLimitBytes(frameLimitBytes);

@@ -48,14 +48,14 @@ final class SiteLossSimulation implements SeedRun {
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Scenario scenario;
-  private final Simulation simulation;
+  final Simulation simulation;
   private final SimulatedCluster cluster;
   private final Workload workload;
 
   /** The site that is lost or moved, and another one, where the operator is. */
-  private final String site;
+  final String site;
 
-  private final String operatorSite;
+  final String operatorSite;
   private long faultEndNs;
   private boolean isRecovering;
 
@@ -87,6 +87,10 @@ final class SiteLossSimulation implements SeedRun {
       case 2, 3 -> moveThereAndBack();
       default -> takeOverSite(null);
     }
+    return checkRecovery();
+  }
+
+  long checkRecovery() {
     isRecovering = false;
     return simulation.checkRecovery();
   }
@@ -99,6 +103,11 @@ final class SiteLossSimulation implements SeedRun {
   @Override
   public long getOperationCount() {
     return simulation.getOperationCount();
+  }
+
+  /** Delays the operator's repairs until a fault of {@code durationNs} from now has ended. */
+  void extendFaultPhase(long durationNs) {
+    faultEndNs = Math.max(faultEndNs, world.getTimeNs() + durationNs);
   }
 
   private void moveThereAndBack() {
@@ -119,21 +128,9 @@ final class SiteLossSimulation implements SeedRun {
 
   private void takeOverSite(@Nullable Backup backup) {
     List<SimulatedNode> formerNodes = cluster.listNodes(site);
-    destroySites(List.of(site));
-    formerNodes.forEach(SimulatedNode::markRemoved);
-    long completeUnixMs =
-        runCommand(
-                "take over " + site + (backup == null ? "" : " from the backup"),
-                () -> new SiteTakeover(createAdminClient(), getMap(), site, backup).takeOverSite())
-            .completeUnixMs();
-    repairLoss(completeUnixMs);
+    repairLoss(destroyAndTakeOverSite(backup));
     if (random.nextBoolean()) {
-      world.writeLog("fault", "the former nodes of " + site + " return");
-      formerNodes.forEach(SimulatedNode::restorePower);
-      if (!world.runUntil(
-          () -> formerNodes.stream().noneMatch(SimulatedNode::isRunning), 5 * SECOND_NS)) {
-        throw new Violation("P2", "a former node of " + site + " still runs 5 s after its return");
-      }
+      restartFormerNodes(formerNodes);
     }
     if (random.nextInt(3) == 0) {
       for (SimulatedNode node : cluster.addNodes(site, 3)) {
@@ -144,6 +141,26 @@ final class SiteLossSimulation implements SeedRun {
                     .addNode(node.getInfo()));
       }
       moveSite(site);
+    }
+  }
+
+  /** Returns the Unix time in ms through which the copy is complete. */
+  long destroyAndTakeOverSite(@Nullable Backup backup) {
+    List<SimulatedNode> formerNodes = cluster.listNodes(site);
+    destroySites(List.of(site));
+    formerNodes.forEach(SimulatedNode::markRemoved);
+    return runCommand(
+            "take over " + site + (backup == null ? "" : " from the backup"),
+            () -> new SiteTakeover(createAdminClient(), getMap(), site, backup).takeOverSite())
+        .completeUnixMs();
+  }
+
+  void restartFormerNodes(List<SimulatedNode> formerNodes) {
+    world.writeLog("fault", "the former nodes of " + site + " return");
+    formerNodes.forEach(SimulatedNode::restorePower);
+    if (!world.runUntil(
+        () -> formerNodes.stream().noneMatch(SimulatedNode::isRunning), 5 * SECOND_NS)) {
+      throw new Violation("P2", "a former node of " + site + " still runs 5 s after its return");
     }
   }
 
@@ -192,7 +209,7 @@ final class SiteLossSimulation implements SeedRun {
   }
 
   /** Replays the readings from the reported time on, and applies the topology file again. */
-  private void repairLoss(long completeUnixMs) {
+  void repairLoss(long completeUnixMs) {
     long completeNs = SimulatedWorld.convertToTrueTimeNs(completeUnixMs);
     world.writeLog("fault", "the copy is complete through " + completeNs / 1_000_000 + " ms");
     workload.getGrid().listMeters().forEach(meter -> meter.limitLoss(completeNs));
@@ -248,7 +265,7 @@ final class SiteLossSimulation implements SeedRun {
     }
   }
 
-  private void waitForOtherFaults() {
+  void waitForOtherFaults() {
     world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
     if (!world.runUntil(
         () -> simulation.getFaults().findUnfinishedOperation().isEmpty(), COMMAND_TIMEOUT_NS)) {
@@ -274,11 +291,11 @@ final class SiteLossSimulation implements SeedRun {
     throw new Violation("operation", "cannot " + description + ": " + problem);
   }
 
-  private AdminClient createAdminClient() {
+  AdminClient createAdminClient() {
     return cluster.createAdminClient(operatorSite);
   }
 
-  private ClusterMap getMap() {
+  ClusterMap getMap() {
     return cluster.getNewestMap(site);
   }
 }

@@ -15,7 +15,9 @@ public enum WorkloadKind {
    */
   GROUND_TRUTH,
   /** The history workload with a takeover, a planned move or a restore. */
-  SITE_LOSS;
+  SITE_LOSS,
+  /** The history workload with faults that wait for a state of the protocol. */
+  TRIGGERED_FAULTS;
 
   /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
   public SeedResult runSeed(long seed, Consumer<String> log) {
@@ -32,6 +34,8 @@ public enum WorkloadKind {
       scenario = scenario.adaptToGroundTruth(world.getRandom());
     } else if (this == SITE_LOSS) {
       scenario = scenario.adaptToSiteLoss(world.getRandom());
+    } else if (this == TRIGGERED_FAULTS) {
+      scenario = scenario.adaptToTriggeredFaults(world.getRandom());
     }
     log.accept(scenario.toString());
     SeedRun run = null;
@@ -43,6 +47,7 @@ public enum WorkloadKind {
             case HISTORY -> new Simulation(world, scenario);
             case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
+            case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };
       recoveryNs = run.runFaults();
     } catch (RuntimeException | AssertionError | StackOverflowError exception) {
