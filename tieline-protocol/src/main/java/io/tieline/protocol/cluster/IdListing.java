@@ -4,7 +4,9 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class IdListing {
   private final int limit;
   private final Consumer<@Nullable List<String>> callback;
   private final List<String> ids = new ArrayList<>();
+  private final Map<Integer, KnownTopologies> answers = new HashMap<>();
   private List<SiteChannel> sites = List.of();
   private long[] expectedVersions = {};
   private long[] versions = {};
@@ -58,7 +61,7 @@ final class IdListing {
   }
 
   private void finishRound() {
-    if (Arrays.equals(versions, expectedVersions)) {
+    if (Arrays.equals(versions, expectedVersions) && KnownTopologies.areConsistent(answers)) {
       callback.accept(LookupCodec.selectFirstIds(ids, limit));
     } else if (roundCount < MAX_ROUND_COUNT) {
       startRound(versions);
@@ -94,6 +97,7 @@ final class IdListing {
     @Override
     public boolean onReply(WireReader reply) {
       versions[siteIndex] = reply.readVarLong();
+      answers.put(siteIndex, KnownTopologies.read(reply));
       ids.addAll(reply.readList(WireReader::readString));
       if (--openSiteCount == 0) {
         finishRound();

@@ -8,7 +8,9 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,10 @@ final class LocateBatch {
 
   private final List<Segment> segments = new ArrayList<>();
   private final BitSet openPositions = new BitSet();
+
+  /** The replies of the second round, by site index. */
+  private final Map<Integer, KnownTopologies> denials = new HashMap<>();
+
   private List<SiteChannel> sites = List.of();
   private long[] topologyVersions = {};
   private int[] idOffsets = {0};
@@ -134,6 +140,7 @@ final class LocateBatch {
     if (--openRequestCount > 0 || openPositions.isEmpty()) {
       return;
     }
+    incomplete |= !KnownTopologies.areConsistent(denials);
     if (!incomplete && Arrays.stream(topologyVersions).allMatch(version -> version > 0)) {
       List<Long> versions = Arrays.stream(topologyVersions).boxed().toList();
       for (int position : openPositions.stream().toArray()) {
@@ -231,6 +238,9 @@ final class LocateBatch {
       long topologyVersion = reply.readVarLong();
       if (scope != LookupScope.OWNERS) {
         topologyVersions[siteIndex] = topologyVersion;
+      }
+      if (scope == LookupScope.STABLE_OWNERS) {
+        denials.put(siteIndex, KnownTopologies.read(reply));
       }
       LookupCodec.readMatches(
           reply, positions.length, (index, location) -> resolve(positions[index], location));

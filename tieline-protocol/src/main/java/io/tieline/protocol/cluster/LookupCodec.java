@@ -12,7 +12,8 @@ public final class LookupCodec {
   /**
    * Request: a {@link LookupScope} and a {@link #writeQuery query}. Reply: whether the whole site
    * has answered in that way, its topology version if the catalog has just confirmed that
-   * (otherwise 0), and the {@link #writeMatches matches}.
+   * (otherwise 0), {@link KnownTopologies} for {@link LookupScope#STABLE_OWNERS}, and the {@link
+   * #writeMatches matches}.
    */
   public static final String LOCATE_METHOD = "site.locate";
 
@@ -27,7 +28,7 @@ public final class LookupCodec {
 
   /**
    * Request: type index, the id to start above, limit. Reply: the site's stable topology version,
-   * and the ids in order.
+   * {@link KnownTopologies}, and the ids in order.
    */
   public static final String LIST_METHOD = "site.list";
 

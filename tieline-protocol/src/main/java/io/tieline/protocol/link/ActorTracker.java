@@ -6,6 +6,7 @@ import io.tieline.protocol.link.ViewSnapshot.TimedProof;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one actor from partition to partition, for all of its subscribers in this process. */
@@ -50,6 +51,12 @@ final class ActorTracker {
   private volatile @Nullable Publication publication;
   private long publishedHistoryId;
   private volatile boolean notFound;
+
+  /**
+   * The observers that were added after the look-up that set {@link #notFound}, and need another.
+   */
+  private volatile Set<Observer> lateObservers = Set.of();
+
   private volatile boolean refused;
 
   ActorTracker(ActorTrackers trackers, ActorAddress address) {
@@ -66,8 +73,32 @@ final class ActorTracker {
     return refused;
   }
 
+  /** Returns whether every observer has a confirmation that the actor does not exist. */
   boolean isNotFound() {
-    return notFound;
+    return notFound && lateObservers.isEmpty();
+  }
+
+  boolean isNotFoundFor(Observer observer) {
+    return notFound && !lateObservers.contains(observer);
+  }
+
+  void addObserver(Observer observer) {
+    observers.add(observer);
+    observerList = null;
+    if (notFound) {
+      if (lateObservers.isEmpty()) {
+        lateObservers = ConcurrentHashMap.newKeySet();
+      }
+      lateObservers.add(observer);
+    }
+  }
+
+  boolean removeObserver(Observer observer) {
+    observerList = null;
+    if (!lateObservers.isEmpty()) {
+      lateObservers.remove(observer);
+    }
+    return observers.remove(observer);
   }
 
   /** Links the actor in {@code table}; with null, releases the link. */
@@ -88,12 +119,13 @@ final class ActorTracker {
   }
 
   void markNotFound() {
-    if (!notFound) {
-      notFound = true;
-      publication = null;
-      List.copyOf(observers).forEach(Observer::onLocationChanged);
-      notifyReaders();
-    }
+    List<Observer> uninformed =
+        observers.stream().filter(observer -> !isNotFoundFor(observer)).toList();
+    lateObservers = Set.of();
+    notFound = true;
+    publication = null;
+    uninformed.forEach(Observer::onLocationChanged);
+    uninformed.forEach(Observer::onSnapshotChanged);
   }
 
   /** Publishes the state of the copy, and returns whether readers must be told. */

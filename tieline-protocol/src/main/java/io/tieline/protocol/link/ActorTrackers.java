@@ -79,8 +79,7 @@ final class ActorTrackers {
 
   ActorTracker addObserver(ActorAddress address, ActorTracker.Observer observer) {
     ActorTracker tracker = trackers.computeIfAbsent(address, key -> new ActorTracker(this, key));
-    tracker.observers.add(observer);
-    tracker.observerList = null;
+    tracker.addObserver(observer);
     if (tracker.needsLocation()) {
       requestLocation(tracker);
     }
@@ -88,8 +87,7 @@ final class ActorTrackers {
   }
 
   void removeObserver(ActorTracker tracker, ActorTracker.Observer observer) {
-    tracker.observerList = null;
-    if (tracker.observers.remove(observer) && tracker.observers.isEmpty()) {
+    if (tracker.removeObserver(observer) && tracker.observers.isEmpty()) {
       trackers.remove(tracker.address);
       unreachableTrackers.waiting.remove(tracker);
       notFoundTrackers.waiting.remove(tracker);
@@ -259,7 +257,7 @@ final class ActorTrackers {
       if (tracker.getSnapshot() != null) {
         return State.PRESENT;
       }
-      return tracker.isNotFound() ? State.NOT_FOUND : State.PENDING;
+      return tracker.isNotFoundFor(this) ? State.NOT_FOUND : State.PENDING;
     }
 
     @Override

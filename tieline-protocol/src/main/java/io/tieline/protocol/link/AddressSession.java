@@ -131,7 +131,7 @@ public final class AddressSession {
         // The subscriber must stop applying the proofs of the link's former group.
         publisher.addNotice(notice);
       }
-      if (tracker.isNotFound()) {
+      if (tracker.isNotFoundFor(this)) {
         held = HeldVersion.NONE;
         notFoundDue = true;
         publisher.addNotice(notice);

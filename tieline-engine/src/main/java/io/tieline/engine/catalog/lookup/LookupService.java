@@ -248,7 +248,10 @@ public final class LookupService {
             complete -> {
               if (complete) {
                 reply.onSuccess(
-                    new WireWriter().writeVarLong(version).writeList(ids, WireWriter::writeString));
+                    peers
+                        .describeTopologies(site)
+                        .write(new WireWriter().writeVarLong(version))
+                        .writeList(ids, WireWriter::writeString));
               } else {
                 reply.onFailure("a partition of site " + site.name() + " did not answer");
               }

@@ -124,6 +124,7 @@ final class ReplicaQueryServer {
           try {
             sendReply(
                 proven.stream()
+                    .filter(this::mayServe)
                     .map(Replica::getGroupId)
                     .filter(id -> scope == LookupScope.OWNERS || canConfirmAbsence(id))
                     .toList(),
@@ -134,6 +135,12 @@ final class ReplicaQueryServer {
             reply.onFailure(exception.toString());
           }
         });
+  }
+
+  /** The nodes of an epoch that has ended can still elect leaders. */
+  private boolean mayServe(Replica replica) {
+    SiteMap site = peers.getSite();
+    return directory.mayServe() && site != null && site.epoch().number() == replica.getEpoch();
   }
 
   /** This node's map may not yet show a topology change that the partition's log does. */

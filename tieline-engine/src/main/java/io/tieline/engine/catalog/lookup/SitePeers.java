@@ -1,6 +1,7 @@
 package io.tieline.engine.catalog.lookup;
 
 import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.protocol.cluster.KnownTopologies;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,11 @@ final class SitePeers {
   /** Returns the map of the site, which is this node's own or one that it hosts. */
   @Nullable SiteMap getSite() {
     return directory.findSite(siteName);
+  }
+
+  /** Requires a map. */
+  KnownTopologies describeTopologies(SiteMap site) {
+    return KnownTopologies.create(Objects.requireNonNull(directory.getMap()), site);
   }
 
   EventLoop getLoop() {

@@ -246,11 +246,13 @@ final class SiteSearch {
 
   private void sendReply(boolean complete) {
     boolean stable = site.getStableVersion() > 0;
-    resultHandler.accept(
-        LookupCodec.writeMatches(
-            new WireWriter()
-                .writeBoolean(complete && (scope != LookupScope.STABLE_OWNERS || stable))
-                .writeVarLong(confirmedVersion),
-            locations));
+    WireWriter reply =
+        new WireWriter()
+            .writeBoolean(complete && (scope != LookupScope.STABLE_OWNERS || stable))
+            .writeVarLong(confirmedVersion);
+    if (scope == LookupScope.STABLE_OWNERS) {
+      peers.describeTopologies(site).write(reply);
+    }
+    resultHandler.accept(LookupCodec.writeMatches(reply, locations));
   }
 }
