@@ -7,6 +7,7 @@ import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -44,9 +45,9 @@ final class AncestorReader {
   }
 
   /**
-   * The result is empty if the change needs the whole topology: a site is unreachable, has other
-   * partitions than the map, or has links to repair. Fails with {@link AdminException} while
-   * another change is in progress.
+   * The result is empty if the change needs the whole topology: a site is unreachable or cut from
+   * another, has other partitions than the map, or has links to repair. Fails with {@link
+   * AdminException} while another change is in progress.
    */
   CompletableFuture<Optional<ClusterTopology>> readAncestors() {
     // A change that ended before the first round has updated the catalogs.
@@ -54,6 +55,7 @@ final class AncestorReader {
             readRound()
                 .thenCompose(ignored ->
                     ChangeSteps.waitForAll(
+                        requireConnectedSites(),
                         readRemainingRounds(),
                         AdminClient.runForEach(
                             map.getSites(),
@@ -72,6 +74,18 @@ final class AncestorReader {
             throw new AdminException("waiting for another topology change");
           }
           return Optional.of(new ClusterTopology(map, parts, List.of()));
+        });
+  }
+
+  /** The initiator may reach sites that do not reach each other. */
+  private CompletableFuture<?> requireConnectedSites() {
+    List<SiteMap> sites = map.getSites();
+    return new SiteProbe(partitions)
+        .selectConnectedSites(sites, sites.getFirst())
+        .thenAccept(connected -> {
+          if (connected.size() < sites.size()) {
+            throw new AdminException("some sites do not reach each other");
+          }
         });
   }
 

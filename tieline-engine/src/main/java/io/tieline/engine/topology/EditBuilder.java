@@ -117,6 +117,10 @@ final class EditBuilder {
     departures.add(new Move(address, destinationId));
   }
 
+  boolean hasRecovery() {
+    return recovery != null;
+  }
+
   void setRecovery(EditRecovery recovery) {
     this.recovery = recovery;
     changed = true;

@@ -1,9 +1,13 @@
 package io.tieline.engine.topology;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.catalog.operation.ClusterInitializer;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.rule.RuleBook;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PartitionVersions;
@@ -148,6 +152,7 @@ final class PlanAssembler {
         getBuilder(site.partitions().getFirst().id()).markChanged();
       }
     }
+    checkMapSize();
     List<String> pendingSites =
         current.unreachableSites().stream()
             .filter(index -> !digests.apply(index).hasSameDigests(sites.get(index).summary()))
@@ -161,6 +166,47 @@ final class PlanAssembler {
         diff,
         pendingSites,
         abandonedVersions);
+  }
+
+  /**
+   * A map that is too large already may stay so, and a reconciliation repeats committed changes.
+   */
+  private void checkMapSize() {
+    Map<ActorAddress, Integer> presentViews = current.locateViews();
+    if (builders.values().stream().anyMatch(EditBuilder::hasRecovery)
+        || pinnedViews.stream()
+            .map(PinnedView::address)
+            .allMatch(address ->
+                presentViews.containsKey(address)
+                    || current.map().findPinnedView(address) != null)) {
+      return;
+    }
+    ClusterMap map = current.map();
+    for (SiteMap site : current.listReachableSites()) {
+      map = map.withSite(site.withPartitions(site.partitions(), listPinnedViews(site.getIndex())));
+    }
+    ClusterInitializer.encodeBoundedMap(map);
+  }
+
+  /**
+   * Throws {@link AdminException} if the partition could not import an actor, because it lacks an
+   * appended field.
+   */
+  private void checkArrivals(PartitionEdit edit) {
+    for (PartitionEdit.Move arrival : edit.arrivals()) {
+      int typeIndex = current.map().getSettings().findTypeIndex(arrival.address().type());
+      if (current.getTopology(arrival.peerId()).getValueCount(typeIndex)
+          > current.getTopology(edit.partitionId()).getValueCount(typeIndex)) {
+        throw new AdminException(
+            "waiting for the application upgrade of partition "
+                + edit.partitionId()
+                + " in site "
+                + current.map().getHomeSite(edit.partitionId()).name()
+                + ": "
+                + arrival.address()
+                + " has fields that its version lacks");
+      }
+    }
   }
 
   private Map<Integer, PartitionEdit> createEdits(Map<Integer, SiteSummary> summaries) {
@@ -207,6 +253,7 @@ final class PlanAssembler {
       RuleBook.checkRemovals(
           Objects.requireNonNull(current.partitions().get(partitionId)).topology().rules(),
           edit.listDeletedActors());
+      checkArrivals(edit);
       edits.put(partitionId, edit);
     }
     return edits;

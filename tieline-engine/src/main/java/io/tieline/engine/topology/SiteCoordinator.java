@@ -49,9 +49,11 @@ final class SiteCoordinator {
 
   private SiteMap publishVersion(SiteMap site) {
     return site.topologyVersion() < steps.getVersion()
-        ? site.withPartitions(site.partitions(), schedule.pinnedViews())
-            .withSummary(schedule.summary())
-            .withTopology(steps.getVersion(), false)
+        ? MapSizeLimiter.limitUpdate(
+            site,
+            site.withPartitions(site.partitions(), schedule.pinnedViews())
+                .withSummary(schedule.summary())
+                .withTopology(steps.getVersion(), false))
         : site;
   }
 }

@@ -9,10 +9,12 @@ import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -179,16 +181,20 @@ public final class TopologyEditor {
             plan.edits().keySet().stream().findFirst().orElse(0),
             plan.requiredVersions(),
             Phase.LOCKED);
-    return lockPartitions(preparer, plan, change)
-        .thenCompose(ignored ->
-            ChangeSteps.waitForAll(
-                AdminClient.runForEach(
-                    List.copyOf(plan.edits().values()), edit -> stageEdit(preparer, change, edit)),
-                new ArchiveClient(preparer.getAdmin())
-                    .writeEdits(
-                        plan.isEmpty() ? List.of() : plan.base().listReachableSites(),
-                        change,
-                        plan.edits())))
+    CompletableFuture<?> preparation =
+        lockPartitions(preparer, plan, change)
+            .thenCompose(ignored ->
+                ChangeSteps.waitForAll(
+                    AdminClient.runForEach(
+                        List.copyOf(plan.edits().values()),
+                        edit -> stageEdit(preparer, change, edit)),
+                    new ArchiveClient(preparer.getAdmin())
+                        .writeEdits(
+                            plan.isEmpty() ? List.of() : plan.base().listReachableSites(),
+                            change,
+                            plan.edits())));
+    sendHeartbeats(plan.edits().keySet(), change, preparation);
+    return preparation
         .thenCompose(ignored ->
             plan.isEmpty()
                 ? CompletableFuture.completedFuture(true)
@@ -201,6 +207,27 @@ public final class TopologyEditor {
               message.contains(ChangeCommands.CONFLICT_MESSAGE)
                   ? new AdminException(message)
                   : failure);
+        });
+  }
+
+  /**
+   * Keeps {@link ChangeWatchdog} from discarding the prepared edits while others are being staged.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void sendHeartbeats(
+      Set<Integer> partitionIds, ChangeStatus change, CompletableFuture<?> preparation) {
+    admin
+        .waitForDuration(ChangeWatchdog.HEARTBEAT_INTERVAL_NS)
+        .thenRun(() -> {
+          if (!preparation.isDone()) {
+            partitionIds.forEach(id ->
+                partitions.callOwnerOnce(
+                    id,
+                    ChangeWatchdog.HEARTBEAT_METHOD,
+                    change.write(new WireWriter()),
+                    reply -> true));
+            sendHeartbeats(partitionIds, change, preparation);
+          }
         });
   }
 

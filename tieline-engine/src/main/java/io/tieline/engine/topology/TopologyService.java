@@ -83,6 +83,8 @@ public final class TopologyService {
   private final Reconciler reconciler;
   private final PartitionVerifier verifier;
   private final ArchiveCopier archiveCopier;
+  private final ChangeWatchdog watchdog;
+  private final MapSizeLimiter mapSizeLimiter;
   private final PhaseWaiter phaseWaiter;
 
   // The ids of the changes for which a coordinator is running.
@@ -103,14 +105,13 @@ public final class TopologyService {
     this.host = host;
     admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
     partitions = new PartitionClient(admin, this::getMap);
-    repairer =
-        new LinkRepairer(
-            loop, directory, host, admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
+    AdminClient probingAdmin = admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS);
+    repairer = new LinkRepairer(loop, directory, host, probingAdmin);
     reconciler = new Reconciler(loop, directory, server, host, partitions);
     verifier = new PartitionVerifier(loop, directory, host, admin);
-    archiveCopier =
-        new ArchiveCopier(
-            loop, directory, host, admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
+    archiveCopier = new ArchiveCopier(loop, directory, host, probingAdmin);
+    watchdog = new ChangeWatchdog(loop, directory, host, probingAdmin);
+    mapSizeLimiter = new MapSizeLimiter(directory, host, admin);
     host.setTopologyProblemFinder(this::findProblem);
     checkTimer = loop.createTimer(this::checkPartitions);
     Runnable requestCheck = () -> checkTimer.scheduleBy(loop.getNowNs());
@@ -129,6 +130,11 @@ public final class TopologyService {
         (partitionId, state, request, reply) -> state.getChange().getProgress().write(reply));
     registerMethod(server, READ_METHOD, TopologyService::writeTopology);
     registerMethod(server, ANCESTORS_METHOD, TopologyService::writeAncestors);
+    registerMethod(
+        server,
+        ChangeWatchdog.HEARTBEAT_METHOD,
+        (partitionId, state, request, reply) ->
+            watchdog.recordHeartbeat(partitionId, ChangeStatus.read(request)));
     ProofTransfer.registerMethods(server, host);
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
   }
@@ -139,7 +145,7 @@ public final class TopologyService {
 
   private String findProblem(int partitionId) {
     if (!host.withholdsState(partitionId)) {
-      return "";
+      return watchdog.findProblem(partitionId);
     }
     String cause = reconciler.findFailure(partitionId);
     if (!verifier.listUnreachableSites().isEmpty()) {
@@ -290,6 +296,8 @@ public final class TopologyService {
     reconciler.checkPartitions();
     verifier.checkPartitions();
     archiveCopier.checkSites();
+    watchdog.checkPartitions();
+    mapSizeLimiter.checkMap();
     phaseWaiter.checkRequests();
 
     for (int partitionId : host.listPartitionIds()) {

@@ -21,6 +21,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -118,19 +122,30 @@ public final class MeterChanges implements TopologyChanges {
 
   @Override
   public boolean keepsViews(Graph graph) {
-    return GridGraph.extractTopology(graph).transformers().stream()
-        .allMatch(old -> old.equals(updateTransformer(old, getValue(old, REGION, old.regionId()))));
+    List<Transformer> transformers = GridGraph.extractTopology(graph).transformers();
+    Set<String> meterIds = collectIds(transformers, Transformer::meterIds);
+    // A new id must be compared with every present one, which only applyTo gets.
+    return links.values().stream()
+            .allMatch(link -> link.view() == null || meterIds.contains(link.source().id()))
+        && transformers.stream()
+            .allMatch(
+                old -> old.equals(updateTransformer(old, getValue(old, REGION, old.regionId()))));
   }
 
   @Override
   public Graph applyTo(Graph current) {
     Map<String, Transformer> transformers = new LinkedHashMap<>();
+    Set<String> dividedSubstationIds = new TreeSet<>();
     Map<String, String> regionIds = new HashMap<>();
     for (Transformer old : GridGraph.extractTopology(current).transformers()) {
       List<String> meterIds = new ArrayList<>(old.meterIds());
       meterIds.removeIf(links::containsKey);
       transformers.put(old.id(), old.withMeterIds(meterIds));
-      regionIds.put(old.substationId(), old.regionId());
+      if (!regionIds
+          .computeIfAbsent(old.substationId(), _ -> old.regionId())
+          .equals(old.regionId())) {
+        dividedSubstationIds.add(old.substationId());
+      }
     }
     for (Link link : links.values()) {
       ActorAddress view = link.view();
@@ -142,7 +157,15 @@ public final class MeterChanges implements TopologyChanges {
       }
     }
     transformers.values().removeIf(transformer -> transformer.meterIds().isEmpty());
-    regionIds.putAll(collectStatedRegions(transformers.values()));
+    Map<String, String> statedRegionIds = collectStatedRegions(transformers.values());
+    regionIds.putAll(statedRegionIds);
+    dividedSubstationIds.removeAll(statedRegionIds.keySet());
+    if (!dividedSubstationIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "substation "
+              + quoteText(dividedSubstationIds.iterator().next())
+              + " is in two regions, because a topology file was applied in only some sites; apply the whole file first");
+    }
     List<Transformer> updated =
         transformers.values().stream()
             .map(old ->
@@ -160,7 +183,32 @@ public final class MeterChanges implements TopologyChanges {
                 + " or its substation is new, so it needs substation_id, region_id and site");
       }
     }
+    checkIds(updated);
     return GridGraph.build(new Topology(updated), sites, settings);
+  }
+
+  private void checkIds(List<Transformer> transformers) {
+    try {
+      Ids.checkColumn(
+          COLUMNS.get(TopologyReader.METER), collectIds(transformers, Transformer::meterIds));
+      Ids.checkColumn(
+          COLUMNS.get(TopologyReader.TRANSFORMER),
+          collectIds(transformers, transformer -> List.of(transformer.id())));
+      Ids.checkColumn(
+          COLUMNS.get(SUBSTATION),
+          collectIds(transformers, transformer -> List.of(transformer.substationId())));
+      Ids.checkColumn(
+          COLUMNS.get(REGION),
+          collectIds(transformers, transformer -> List.of(transformer.regionId())));
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          file + ", together with the present topology: " + exception.getMessage(), exception);
+    }
+  }
+
+  private static Set<String> collectIds(
+      List<Transformer> transformers, Function<Transformer, List<String>> idLister) {
+    return transformers.stream().map(idLister).flatMap(List::stream).collect(Collectors.toSet());
   }
 
   /** Returns the regions that the file gives to substations, by their ids. */

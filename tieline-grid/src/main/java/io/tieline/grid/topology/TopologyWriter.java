@@ -5,27 +5,36 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Writes the topology file that {@link TopologyReader} reads. */
 public final class TopologyWriter {
   private TopologyWriter() {}
 
-  /** Writes one row per meter, and closes {@code output}. */
+  /**
+   * Writes one row per meter, and closes {@code output}. A substation that a partly applied file
+   * has left in two regions gets that of its first transformer, because a file can state only one.
+   */
   public static void write(Topology topology, Writer output) throws IOException {
     try (CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output)) {
       writer.writeRecord(
           Stream.concat(
                   TopologyReader.REQUIRED_COLUMNS.stream(), Stream.of(TopologyReader.RATING_COLUMN))
               .toList());
+      Map<String, String> regionsBySubstation = new HashMap<>();
       for (Transformer transformer : topology.transformers()) {
         String ratingKva = formatRating(transformer.ratingVa());
+        String regionId =
+            regionsBySubstation.computeIfAbsent(
+                transformer.substationId(), _ -> transformer.regionId());
         for (String meterId : transformer.meterIds()) {
           writer.writeRecord(
               meterId,
               transformer.id(),
               transformer.substationId(),
-              transformer.regionId(),
+              regionId,
               transformer.site(),
               ratingKva);
         }

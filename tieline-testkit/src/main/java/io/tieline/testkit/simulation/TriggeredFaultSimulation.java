@@ -191,9 +191,7 @@ final class TriggeredFaultSimulation implements SeedRun {
                   located.getEndpoint(checkpoint), checkpoint.getFileIdIn(copy.id()), checkpoint)));
     }
     return new Backup(
-        new MemoryStorage(files),
-        map,
-        Collections.nCopies(map.getSites().size(), copy));
+        new MemoryStorage(files), map, Collections.nCopies(map.getSites().size(), copy));
   }
 
   /** Cuts {@code nodes} from all other nodes. Clients still reach both sides. */

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
 import io.tieline.engine.catalog.placement.SiteDigests;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.MeterChanges;
+import io.tieline.grid.topology.TopologyReader;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.link.ViewStatus;
 import java.io.IOException;
@@ -87,6 +90,55 @@ final class MeterChangeTest {
     fixture.checkSaving(0);
     fixture.healAndWaitForRepair();
     checkDraftIsApplied(fixture);
+  }
+
+  @Test
+  void aCommandThatReachesBothSidesOfACutChangesOnlyItsOwn() throws IOException {
+    TopologyFixture fixture = new TopologyFixture(4, Map.of(), true);
+    fixture.isolateNodes("a");
+
+    assertThatThrownBy(() -> planRows(fixture, fixture.createEditor("a"), "M1,T4,,,"))
+        .hasMessageContaining("unreachable sites [b, c]");
+    fixture.draft.transformers[0] = 3;
+    applyRows(fixture, "M0,T3,,,");
+
+    fixture.checkSaving(0, 1);
+    fixture.healAndWaitForRepair();
+    checkDraftIsApplied(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"М7,T1,,,", "M30,Т1,S0,R0,a"})
+  void anIdWithACyrillicLetterThatLooksLikeAPresentOneIsRefused(String row) {
+    TopologyFixture fixture = new TopologyFixture(5, Map.of(), true);
+
+    assertThatThrownBy(() -> planRows(fixture, fixture.createEditor("a"), row))
+        .hasMessageContaining("look the same");
+  }
+
+  @Test
+  void aSubstationInTwoRegionsIsExportedInOneAndNotMovedByOtherChanges() throws IOException {
+    GridDraft draft = new GridDraft();
+    // T8 keeps R0 in site b when S1 leaves it.
+    draft.transformers[24] = 8;
+    draft.sites[8] = "b";
+    draft.substations[8] = 2;
+    TopologyFixture fixture = new TopologyFixture(6, Map.of(), true, draft);
+    fixture.checksUpdates = false;
+    fixture.cluster.getNetwork().isolate("a");
+    fixture.draft.regions[1] = 1;
+    assertThat(fixture.applyDraftFrom("a").pendingSites()).contains("b");
+    fixture.cluster.getNetwork().heal();
+    fixture.world.runFor(5_000 * MS);
+    Graph graph =
+        fixture.cluster.waitForResult(fixture.createEditor("a").readTopology()).toCompleteGraph();
+    Path exported = directory.resolve("exported.csv");
+
+    new GridApplication().writeTopology(graph, Files.newBufferedWriter(exported));
+
+    assertThatThrownBy(() -> planRows(fixture, fixture.createEditor("a"), "M30,T9,S4,,c"))
+        .hasMessageContaining("substation 'S1' is in two regions");
+    assertThat(TopologyReader.read(exported, GridDraft.SITES).transformers()).hasSize(9);
   }
 
   private void applyRows(TopologyFixture fixture, String rows) throws IOException {

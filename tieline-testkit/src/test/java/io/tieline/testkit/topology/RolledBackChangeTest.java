@@ -9,9 +9,6 @@ import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -70,15 +67,7 @@ final class RolledBackChangeTest {
     fixture.draft.transformers[0] = 4;
     fixture.applyDraft();
     fixture.world.runFor(1_000 * MS);
-    List<String> isolatedNodes =
-        fixture.cluster.listNodes("a").stream().map(SimulatedNode::getName).toList();
-    List<String> otherNodes =
-        fixture.cluster.listNodes().stream()
-            .map(SimulatedNode::getName)
-            .filter(name -> !isolatedNodes.contains(name))
-            .toList();
-    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(isolatedNodes, otherNodes));
-    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(otherNodes, isolatedNodes));
+    fixture.isolateNodes("a");
     rollback.run();
     fixture.world.runFor(2_000 * MS);
 

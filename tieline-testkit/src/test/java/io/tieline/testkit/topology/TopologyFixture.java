@@ -25,6 +25,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -220,6 +221,19 @@ final class TopologyFixture {
       }
       nodes.forEach(SimulatedNode::start);
     };
+  }
+
+  /** Cuts the nodes of {@code site} from all other nodes. Clients still reach both sides. */
+  void isolateNodes(String site) {
+    List<String> isolatedNodes =
+        cluster.listNodes(site).stream().map(SimulatedNode::getName).toList();
+    List<String> otherNodes =
+        cluster.listNodes().stream()
+            .map(SimulatedNode::getName)
+            .filter(name -> !isolatedNodes.contains(name))
+            .toList();
+    cluster.getNetwork().block(SimulatedNetwork.selectPaths(isolatedNodes, otherNodes));
+    cluster.getNetwork().block(SimulatedNetwork.selectPaths(otherNodes, isolatedNodes));
   }
 
   /** Applies the draft to the sites that {@code site} can reach. */

@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.node.Node;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -399,6 +402,36 @@ final class ApplicationUpgradeTest {
             assertThatThrownBy(() -> changeSettings("a", Map.of(key, value)))
                 .hasCauseInstanceOf(IllegalArgumentException.class));
     assertThat(cluster.getNewestMap("a").getSettingsRevision()).isZero();
+  }
+
+  @Test
+  void aMoveToAPartitionWithoutAnAppendedFieldWaitsBeforeItsCommit() {
+    restartNodes(cluster.listNodes("a"), EXTENDED);
+    saveAmount("a", 30);
+    Graph target =
+        new Graph(
+            ORIGINAL.createGraph().views().stream()
+                .map(view ->
+                    new ViewDefinition(
+                        view.address(),
+                        "b",
+                        view.placementPath(),
+                        view.parameters(),
+                        view.sourceType(),
+                        view.sourceIds(),
+                        view.inputs(),
+                        view.attributes()))
+                .toList());
+
+    CompletableFuture<TopologyPlan> change =
+        new TopologyEditor(cluster.createAdminClient("a"), cluster.getNewestMap("a"))
+            .applyChange(id -> true, current -> TopologyPlanner.planChange(current, target));
+    world.runFor(3 * SECOND_NS);
+
+    saveAmount("a", 4);
+    restartNodes(cluster.listNodes("b"), EXTENDED);
+    assertThat(cluster.waitForResult(change).isEmpty()).isFalse();
+    waitForAmount("sensor/a", 34);
   }
 
   private void changeSettings(String site, Map<String, String> values) {

@@ -272,19 +272,24 @@ public final class ClusterInitializer {
     return Objects.requireNonNull(placement.partitionsByView().get(view));
   }
 
-  /** Returns the CRC-32C of everything that a run sends, without the cluster's identity. */
-  private long computeChecksum() {
-    ClusterSettings settings = definition.settings().withIdentity(0, 0);
-    WireWriter map =
-        MapCodec.writeMap(new WireWriter(), new ClusterMap(settings, placement.sites()));
-    if (map.getLength() > MAX_MAP_BYTES) {
+  /** Throws {@link IllegalArgumentException} if {@code map} exceeds {@link #MAX_MAP_BYTES}. */
+  public static WireWriter encodeBoundedMap(ClusterMap map) {
+    WireWriter output = MapCodec.writeMap(new WireWriter(), map);
+    if (output.getLength() > MAX_MAP_BYTES) {
       throw new IllegalArgumentException(
           "the cluster map has "
-              + map.getLength()
+              + output.getLength()
               + " bytes; the limit is "
               + MAX_MAP_BYTES
               + ", so the topology has too many pinned views");
     }
+    return output;
+  }
+
+  /** Returns the CRC-32C of everything that a run sends, without the cluster's identity. */
+  private long computeChecksum() {
+    ClusterSettings settings = definition.settings().withIdentity(0, 0);
+    WireWriter map = encodeBoundedMap(new ClusterMap(settings, placement.sites()));
     CRC32C checksum = new CRC32C();
     checksum.update(map.getArray(), 0, map.getLength());
     placement

@@ -14,6 +14,8 @@ import java.util.TreeMap;
  *
  * @param rules the actor of each rule, by the rule's name
  * @param sourceCount includes the sources that {@code views} does not list
+ * @param valueCounts by type index, the length of an exported state, which is also the most that
+ *     the partition can import
  */
 public record PartitionTopology(
     List<ViewEntry> views,
@@ -21,10 +23,17 @@ public record PartitionTopology(
     Map<String, ActorAddress> rules,
     int sourceCount,
     EditVersions versions,
-    Verification verification) {
+    Verification verification,
+    List<Integer> valueCounts) {
+
+  /** Returns -1 for a type that the partition's application version lacks. */
+  public int getValueCount(int typeIndex) {
+    return typeIndex >= 0 && typeIndex < valueCounts.size() ? valueCounts.get(typeIndex) : -1;
+  }
+
   public PartitionTopology withViews(List<ViewEntry> newViews, List<SiteLink> newSiteLinks) {
     return new PartitionTopology(
-        newViews, newSiteLinks, rules, sourceCount, versions, verification);
+        newViews, newSiteLinks, rules, sourceCount, versions, verification, valueCounts);
   }
 
   public WireWriter write(WireWriter output) {
@@ -36,7 +45,10 @@ public record PartitionTopology(
             (writer, rule) ->
                 MapCodec.writeAddress(writer.writeString(rule.getKey()), rule.getValue()))
         .writeVarLong(sourceCount);
-    return versions.write(output).writeVarLong(verification.ordinal());
+    return versions
+        .write(output)
+        .writeVarLong(verification.ordinal())
+        .writeList(valueCounts, (writer, count) -> writer.writeVarLong(count));
   }
 
   public static PartitionTopology read(WireReader input) {
@@ -52,6 +64,7 @@ public record PartitionTopology(
         rules,
         input.readVarInt(),
         EditVersions.read(input),
-        input.readEnum(Verification.values()));
+        input.readEnum(Verification.values()),
+        input.readList(WireReader::readVarInt));
   }
 }

@@ -7,6 +7,8 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What moves with an actor: a view's fields, or a source's fields, deduplication state, feed and
@@ -81,14 +83,26 @@ final class ActorState {
     return state;
   }
 
+  /** Returns the length of {@link #values} for each type of {@code graph}. */
+  static List<Integer> listValueCounts(ActorGraph graph) {
+    return IntStream.range(0, graph.getSettings().schemas().size())
+        .mapToObj(typeIndex -> getValueCount(graph, typeIndex))
+        .toList();
+  }
+
+  private static int getValueCount(ActorGraph graph, int typeIndex) {
+    return graph.isSourceType(typeIndex)
+        ? graph.getSources().stride - SourceTable.SEQUENCE_STATE
+        : graph.types.getSchema(typeIndex).fields().size();
+  }
+
   /** Throws unless {@code graph} can import this state, whose address has a known type. */
   void validate(ActorGraph graph, SequenceTracker scratch) {
     int typeIndex = graph.getSettings().findTypeIndex(address.type());
     int minimumCount = 0;
-    int expectedCount = graph.types.getSchema(typeIndex).fields().size();
+    int expectedCount = getValueCount(graph, typeIndex);
     if (graph.isSourceType(typeIndex)) {
       minimumCount = SequenceTracker.ROW_LENGTH;
-      expectedCount = graph.getSources().stride - SourceTable.SEQUENCE_STATE;
       scratch.importSource(0, new WireReader(sequences));
     }
     if (values.length < minimumCount || values.length > expectedCount) {

@@ -72,7 +72,8 @@ public final class PartitionState {
         rules.listRuleActors(),
         graph.getSourceCount(),
         change.getVersions().withHandleCount(graph.getSources().getCount()),
-        change.getVerification());
+        change.getVerification(),
+        ActorState.listValueCounts(graph));
   }
 
   /**
@@ -88,7 +89,8 @@ public final class PartitionState {
         rules.listRuleActors(),
         graph.getSourceCount(),
         change.getVersions().withHandleCount(graph.getSources().getCount()),
-        change.getVerification());
+        change.getVerification(),
+        ActorState.listValueCounts(graph));
   }
 
   public RuleBook getRules() {
