@@ -1,0 +1,71 @@
+#!/usr/bin/python3
+"""Runs reproductions on real processes, each in its own network namespace. Run it as root from the root of a checkout.
+
+A script exits with 1 while its bug shows, with 0 if the promise holds, and with 2 if its set-up fails. The scripts in
+known-issues.txt are expected to exit with 1, and with the listed message.
+"""
+import argparse
+import concurrent.futures
+import pathlib
+import re
+import subprocess
+import sys
+import time
+
+SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
+LOG_DIRECTORY = pathlib.Path("target/reproductions")
+TIMEOUT_S = 600
+
+
+def list_scripts() -> list[str]:
+    """Returns every module that no other one imports."""
+    paths = sorted(SCRIPT_DIRECTORY.glob("*/*.py"))
+    imported_names = {name for path in paths for name in re.findall(r"^(?:from|import) (\w+)", path.read_text(), re.MULTILINE)}
+    return [str(path.relative_to(SCRIPT_DIRECTORY)) for path in paths if path.stem not in imported_names]
+
+
+def read_known_issues() -> dict[str, str]:
+    """Returns the pattern of each expected failure's last line, by command."""
+    lines = (SCRIPT_DIRECTORY / "known-issues.txt").read_text().splitlines()
+    return dict(line.split(": ", 1) for line in lines if line and not line.startswith("#"))
+
+
+def run_script(command: str, failure_pattern: str | None) -> bool:
+    path, *arguments = command.split()
+    log_path = LOG_DIRECTORY / (re.sub(r"\W+", "_", command) + ".log")
+    start_s = time.monotonic()
+    with log_path.open("w") as log_file:
+        exit_code = subprocess.run(
+            [SCRIPT_DIRECTORY / "isolate", "timeout", "--signal=INT", "--kill-after=60", str(TIMEOUT_S),
+             sys.executable, "-B", SCRIPT_DIRECTORY / path, *arguments],
+            stdin=subprocess.DEVNULL, stdout=log_file, stderr=subprocess.STDOUT).returncode
+    last_line = log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+    if exit_code == 0:
+        # A bug that depends on timing does not show in every run.
+        outcome = "passed" if failure_pattern is None else "passed, although it is a known issue"
+    elif exit_code == 1 and failure_pattern is not None and re.search(failure_pattern, last_line):
+        outcome = "failed as expected"
+    else:
+        outcome = "FAILED"
+    print(f"{outcome}: {command} ({time.monotonic() - start_s:.0f} s): {last_line[:200]}", flush=True)
+    return outcome != "FAILED"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("commands", nargs="*", help="scripts, such as 'clients/revoked_token.py --websocket'; all by default")
+    parser.add_argument("--known-issues", action="store_true", help="run only the expected failures")
+    parser.add_argument("--jobs", type=int, default=4, help="scripts at a time; each needs about 3 cores")
+    options = parser.parse_args()
+    failure_patterns = read_known_issues()
+    commands = list(failure_patterns) if options.known_issues else options.commands or list_scripts()
+    subprocess.run(["bin/tieline", "--version"], check=True)
+    LOG_DIRECTORY.mkdir(exist_ok=True)
+    with concurrent.futures.ThreadPoolExecutor(options.jobs) as executor:
+        results = list(executor.map(lambda command: run_script(command, failure_patterns.get(command)), commands))
+    print(f"reproductions: {results.count(True)} passed, {results.count(False)} failed")
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
