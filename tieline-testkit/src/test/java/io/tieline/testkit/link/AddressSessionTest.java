@@ -1,5 +1,6 @@
 package io.tieline.testkit.link;
 
+import io.tieline.protocol.link.HeldVersion;
 import static io.tieline.testkit.link.LinkTestCluster.MS;
 import static io.tieline.testkit.link.LinkTestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +32,7 @@ class AddressSessionTest implements AddressSession.Transport {
   @Test
   void followsAnActorThroughAMoveARemovalAndItsReturn() {
     cluster.addEvent(actor);
-    session.subscribe(7, actor.address, 1);
+    session.subscribe(7, actor.address, new HeldVersion(0, 1, false));
     assertThat(collectRecords(SECOND)).as("records before the first credit").isEmpty();
     session.addCredit(0, cluster.world.getTimeNs());
     assertThat(collectRecords(SECOND)).containsExactly("join 7 in 1");
