@@ -129,6 +129,19 @@ class HttpApiTest {
   }
 
   @Test
+  void aResumeWithoutAHistoryGetsTheRowOfAnEqualVersion() {
+    try (LinkSocketClient socket = new LinkSocketClient(nodes)) {
+      socket.sendText("{'type':'subscribe','id':1,'view':'meter/A15999'}");
+      JsonNode row = socket.waitForMessage("row", message -> message.get("degraded").asBoolean());
+      socket.sendText(
+          "{'type':'subscribe','id':2,'view':'meter/A15999','version':" + row.get("version") + "}");
+      assertThat(
+              socket.waitForMessage("row", message -> message.get("id").asInt() == 2).get("value"))
+          .isEqualTo(row.get("value"));
+    }
+  }
+
+  @Test
   void readsALargeFrameToItsLastMessage() {
     Vertx vertx = Vertx.vertx();
     try {

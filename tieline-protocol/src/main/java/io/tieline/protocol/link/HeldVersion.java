@@ -38,7 +38,7 @@ public record HeldVersion(long historyId, long version, boolean moved) {
 
   /**
    * Returns whether the offered row can neither replace this one nor extend its proof to it.
-   * Without a known history, only an equal version is taken for the same row.
+   * Without a known history, a row of an equal version replaces it.
    */
   boolean conflictsWith(long offeredHistoryId, long offeredVersion) {
     return historyId == UNKNOWN_HISTORY

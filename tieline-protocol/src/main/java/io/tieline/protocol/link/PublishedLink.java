@@ -69,7 +69,7 @@ final class PublishedLink {
       return false;
     }
     reporter.removeConflict(this);
-    if (heldHistoryId != copy.historyId && heldVersion < copy.getVersion()) {
+    if (heldHistoryId != copy.historyId && heldVersion <= copy.getVersion()) {
       if (trusted && !moved) {
         reporter.addReport(held);
       }

@@ -1,12 +1,12 @@
 package io.tieline.testkit.link;
 
-import io.tieline.protocol.link.HeldVersion;
 import static io.tieline.testkit.link.LinkTestCluster.MS;
 import static io.tieline.testkit.link.LinkTestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.link.HeldVersion;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.StreamKind;
 import java.util.ArrayList;
