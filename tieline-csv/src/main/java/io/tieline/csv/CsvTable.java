@@ -139,7 +139,7 @@ public final class CsvTable {
       lineNumber = lines.lineCount;
       boolean isComplete = cells.split(lines.text, lines.start, lines.end);
       if ((isComplete && cells.getUsedCount() == 0)
-          || consumeHeader(lines.text, lines.start, lines.end)) {
+          || consumeHeader(lines.text, lines.start, lines.end, isComplete)) {
         continue;
       }
       if (isComplete) {
@@ -150,7 +150,7 @@ public final class CsvTable {
         if (record.size() > 1
             && record.stream()
                 .noneMatch(line -> header.resemblesRow(line, null) && Header.hasDigit(line))
-            && consumeHeader(text, 0, text.length)) {
+            && consumeHeader(text, 0, text.length, false)) {
           lines.skipLines(record.size() - 1);
           continue;
         }
@@ -163,12 +163,19 @@ public final class CsvTable {
   }
 
   /** Returns whether a record is a usable header. Any header applies to the following rows. */
-  private boolean consumeHeader(char[] text, int start, int end) {
+  private boolean consumeHeader(char[] text, int start, int end, boolean isSplit) {
     Header later = laterHeaders.findHeader(text, start, end);
-    if (later == null) {
+    if (later == null
+        || (isSplit
+            && header.findShapeError(cells) == null
+            && !header.hasNameInKnownColumn(cells, names))
+        || (later.startsWithValues() && later.endsWithHeader(header))) {
       return false;
     }
-    String problem = later.findProblem(names);
+    String problem =
+        later.startsWithValues() && !header.startsWithValues()
+            ? "follows a row without a line break"
+            : later.findProblem(names);
     headerError = problem == null ? null : "the header in line " + lineNumber + " " + problem;
     if (problem == null) {
       setHeader(later);

@@ -120,6 +120,30 @@ final class Header {
         && normalizedNames.contains(ColumnNames.normalizeName(name.replace('-', '+')));
   }
 
+  /** Returns whether {@code row} has one of {@code names} in a column that is read. */
+  boolean hasNameInKnownColumn(Cells row, List<String> names) {
+    List<String> normalized = names.stream().map(ColumnNames::normalizeName).toList();
+    return IntStream.of(cellIndexes)
+        .filter(index -> index >= 0)
+        .mapToObj(row::getText)
+        .map(ColumnNames::normalizeName)
+        .anyMatch(normalized::contains);
+  }
+
+  /** Returns whether this record is a row without its line break, followed by {@code other}. */
+  boolean endsWithHeader(Header other) {
+    String text = String.join("\n", normalizedNames);
+    return normalizedNames.size() > other.normalizedNames.size()
+        && text.endsWith(String.join("\n", other.normalizedNames));
+  }
+
+  /** Returns whether a number precedes the first known name. */
+  boolean startsWithValues() {
+    return cellTexts.stream()
+        .limit(IntStream.of(cellIndexes).filter(index -> index >= 0).min().orElse(0))
+        .anyMatch(Numbers::isDecimal);
+  }
+
   long countKnownColumns() {
     return IntStream.of(cellIndexes).filter(index -> index >= 0).count();
   }

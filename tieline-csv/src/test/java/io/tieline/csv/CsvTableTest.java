@@ -170,4 +170,21 @@ class CsvTableTest {
     assertThat(readRows("id,note,power_w\na,\"x\nb,y\",2\n"))
         .containsExactly("line 2: the row has an unbalanced or misplaced quote", "b=2");
   }
+
+  @Test
+  void reportsARowThatEndsInTheNextFilesHeader() throws IOException {
+    assertThat(readRows("id,power_w,rating\na,1,id,power_w,rating\nb,2,"))
+        .satisfiesExactly(
+            row -> assertThat(row).startsWith("line 2: the row has 5 cells"),
+            row -> assertThat(row).isEqualTo("b=2"));
+    assertThat(readRows("id,power_w,rating\na,1,250id,rating,power_w\nb,250,2"))
+        .hasSize(2)
+        .allMatch(row -> row.contains("line break"));
+  }
+
+  @Test
+  void columnNamesInExtraCellsMakeNoHeader() throws IOException {
+    assertThat(readRows("id,power_w,first,second\na,1,power_w,rating\nb,2,,"))
+        .containsExactly("a=1", "b=2");
+  }
 }
