@@ -35,8 +35,9 @@ final class DeferredEvents {
     return source >= 0 && sources.get(source);
   }
 
-  boolean hasSpace() {
-    return eventCount < router.getFreeCount() / 2 && router.hasSpaceForBlockedEvents();
+  boolean hasSpace(boolean backfill) {
+    return (!backfill || eventCount < router.getFreeCount() / 2)
+        && router.hasSpaceForBlockedEvents();
   }
 
   void appendEvent(int source, long[] row) {

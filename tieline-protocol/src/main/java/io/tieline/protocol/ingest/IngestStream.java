@@ -140,8 +140,9 @@ public final class IngestStream {
       return Admission.UNREGISTERED;
     }
     if (deferredEvents.hasSource(source)) {
-      if (!deferredEvents.hasSpace()) {
-        return Admission.REFUSED;
+      if (!deferredEvents.hasSpace(backfill)) {
+        // Backfill has no deadline, so it waits for the move. Current events must not.
+        return backfill ? Admission.BUSY : Admission.REFUSED;
       }
       long[] row = Arrays.copyOfRange(rows, offset, offset + EventBuffer.FIRST_FIELD + fieldCount);
       row[EventBuffer.TAG] = tag;

@@ -51,6 +51,19 @@ final class RouterBufferTest {
         .isSorted();
   }
 
+  @Test
+  void backfillWaitsForFrozenSources() {
+    ScriptedGateway backlog = new ScriptedGateway(cluster, router, "", true);
+    backlog.writeFor(100, "a2");
+    local.frozenHandles.add(2L);
+    backlog.writeFor(20_000, "a2", "a2");
+    gateway.writeFor(500, "a1");
+    local.frozenHandles.clear();
+    backlog.writeFor(2000);
+    assertThat(gateway.findMaxLatencyMs("a1")).isLessThan(20);
+    assertThat(backlog.writes).allMatch(write -> write.result == SAVED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void unreachablePartitionsThatFillInTurnDelayNoOtherPartition(boolean backfill) {
