@@ -91,7 +91,7 @@ class HttpApiTest {
 
   @Test
   void refusesAnUnknownParameterOfEveryOperation() throws Exception {
-    for (String path : List.of("/v1/feeds", "/v1/explain/region/R1", "/v1/links")) {
+    for (String path : List.of("/v1/feeds", "/v1/explain/region/R1", "/v1/links", "/v1/cluster")) {
       assertThat(nodes.get(path + "?dry_run=true").describeProblem())
           .as(path)
           .isEqualTo("400 invalid_parameter");

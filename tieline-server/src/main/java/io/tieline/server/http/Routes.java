@@ -104,6 +104,7 @@ final class Routes {
   }
 
   private Future<?> getCluster(RoutingContext request) {
+    Parameters.checkNames(request);
     return Responses.sendObject(
         request.response(),
         json ->
