@@ -84,6 +84,17 @@ public final class NodeDirectory extends AbstractDirectory {
           gossip.addLostSite(request.readString());
           reply.onSuccess(new WireWriter(0));
         });
+    server.register(
+        StoredSchemas.METHOD,
+        Role.ADMIN,
+        (request, reply) -> {
+          ClusterMap stored = copy.getMap();
+          if (stored == null) {
+            reply.onFailure("node " + self.name() + " has no map");
+          } else {
+            reply.onSuccess(MapCodec.writeSettings(new WireWriter(), stored.getSettings()));
+          }
+        });
     WireReader saved = file.read();
     if (saved != null) {
       restoreMap(saved);
@@ -223,7 +234,13 @@ public final class NodeDirectory extends AbstractDirectory {
   }
 
   private ClusterSettings extendSchemas(ClusterSettings settings) {
-    ClusterSettings extended = settings.withSchemasOf(application);
+    ClusterSettings extended;
+    try {
+      extended = settings.withSchemasOf(application);
+    } catch (IllegalArgumentException refusal) {
+      // A setting of another application version. Each partition reports it, and keeps its own.
+      return settings;
+    }
     return settings.findSchemaConflict(extended.schemas()).isEmpty() ? extended : settings;
   }
 

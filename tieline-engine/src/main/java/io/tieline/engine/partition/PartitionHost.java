@@ -156,6 +156,14 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
         : VoterVersions.describeVersion(partition.getRunner().versioned);
   }
 
+  @Nullable ActiveApplication findActiveApplication(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    ActorGraph graph = partition == null ? null : partition.getGraph();
+    return graph == null
+        ? null
+        : new ActiveApplication(findActiveVersion(partitionId), graph.getSettings());
+  }
+
   /** Returns the application version that the partition's log names; empty if there is none. */
   public String findActiveVersion(int partitionId) {
     Partition partition = partitions.get(partitionId);

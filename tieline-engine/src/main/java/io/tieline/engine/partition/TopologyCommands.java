@@ -6,6 +6,7 @@ import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.state.DefinitionCodec;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -18,6 +19,14 @@ public final class TopologyCommands {
   private static final int CHUNK_BYTES = 512 << 10;
 
   private TopologyCommands() {}
+
+  /** Defines a partition without actors, whatever application version its first leader has. */
+  public static List<byte[]> encodeEmptyDefinition(
+      ActiveApplication application, long topologyVersion) {
+    return encodeDefinition(application.settings(), topologyVersion, List.of(), input -> 0).stream()
+        .map(command -> VersionedState.stampCommand(command, application.version()))
+        .toList();
+  }
 
   /** Defines a partition whose views have no parent in another site. */
   public static List<byte[]> encodeDefinition(

@@ -57,6 +57,18 @@ public final class VoterVersions {
           }
           reply.onSuccess(new WireWriter());
         });
+    server.register(
+        ActiveApplication.METHOD,
+        Role.ADMIN,
+        (request, reply) -> {
+          int partitionId = request.readVarInt();
+          ActiveApplication active = host.findActiveApplication(partitionId);
+          if (active == null) {
+            reply.onFailure("this node has no state of partition " + partitionId);
+          } else {
+            reply.onSuccess(active.write(new WireWriter()));
+          }
+        });
   }
 
   static String describeVersion(VersionedState versioned) {

@@ -1,6 +1,7 @@
 package io.tieline.protocol.admin;
 
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.MapCopy;
 import io.tieline.protocol.cluster.MapVersions;
@@ -321,6 +322,25 @@ public final class AdminClient {
    * reach every site. Fails with {@link IllegalArgumentException} if a key or value is invalid.
    */
   public CompletableFuture<SiteMap> changeSettings(
+      ClusterMap map, SiteMap site, Map<String, String> values) {
+    // The catalog's leader validates application settings with its own version only.
+    List<NodeInfo> nodes =
+        ClusterSettings.THRESHOLD_KEYS.containsAll(values.keySet()) ? List.of() : map.listNodes();
+    return collectResults(nodes, node -> getStatus(node.endpoint()))
+        .thenCompose(statuses -> {
+          List<String> versions =
+              statuses.stream().map(NodeStatus::applicationVersion).distinct().toList();
+          if (versions.size() > 1) {
+            throw new IllegalArgumentException(
+                "the nodes run different application versions, "
+                    + versions
+                    + "; change an application setting once all have the same");
+          }
+          return commitSettings(map, site, values);
+        });
+  }
+
+  private CompletableFuture<SiteMap> commitSettings(
       ClusterMap map, SiteMap site, Map<String, String> values) {
     WireWriter body =
         MapCodec.writeEntries(new WireWriter(), values, WireWriter::writeString)

@@ -10,10 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
+import io.tieline.api.ActorSchema;
 import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.catalog.operation.PartitionCreator;
 import io.tieline.engine.node.Node;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
@@ -28,10 +32,12 @@ import io.tieline.protocol.link.ViewStatus;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -194,6 +200,66 @@ final class ApplicationUpgradeTest {
     assertThat(cluster.findOwner(getPartitionId())).isEqualTo(canary);
     saveAmount("b", 1);
     waitForAmount("sensor/b", sequence);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newPartitionGetsTheActiveVersion(boolean appendsFields) {
+    SimulatedNode owner = requireNonNull(cluster.findOwner(getPartitionId()));
+    List<SimulatedNode> canaries =
+        cluster.listNodes("b").stream().filter(node -> node != owner).toList();
+    canaries.forEach(node -> restartNodes(List.of(node), appendsFields ? EXTENDED : DOUBLING));
+    ClusterMap map = requireNonNull(canaries.getFirst().getNode().getDirectory().getMap());
+    cluster.waitForResult(
+        new PartitionCreator(cluster.createAdminClient("b"), map)
+            .createPartitions(requireNonNull(map.findSite("b")), 3, 1));
+    world.runFor(2 * SECOND_NS);
+    assertThat(collectStatus().sites().getLast().groups().stream().skip(1))
+        .hasSize(4)
+        .allSatisfy(group -> {
+          assertThat(group.applicationVersion()).isEqualTo(ORIGINAL.getVersion());
+          assertThat(group.problems()).isEmpty();
+        });
+  }
+
+  @Test
+  void commandsThroughACanaryStoreNoneOfItsSchemas() {
+    List<ActorSchema> schemas = cluster.getNewestMap("a").getSettings().schemas();
+    SimulatedNode canary = cluster.listNodes("b").getLast();
+    restartNodes(List.of(canary), EXTENDED);
+    ClusterMap map = requireNonNull(canary.getNode().getDirectory().getMap());
+    SimulatedNode added = cluster.addNodes("b", 1).getFirst();
+    cluster.waitForResult(
+        new MembershipEditor(cluster.createAdminClient("b"), map, line -> {})
+            .addNode(added.getInfo()));
+    assertThat(requireNonNull(added.getNode().getDirectory().getMap()).getSettings().schemas())
+        .isEqualTo(schemas);
+    Backup backup =
+        cluster.waitForResult(
+            new BackupWriter(
+                    cluster.createAdminClient("b"), map, new MemoryStorage(new HashMap<>()))
+                .writeBackup());
+    assertThat(backup.map().getSettings().schemas()).isEqualTo(schemas);
+  }
+
+  @Test
+  void settingThatOnlyOneVersionKnowsIsRefused() {
+    restartNodes(cluster.listNodes("a"), EXTENDED);
+    assertThatThrownBy(() -> changeSettings("a", Map.of("unit", "x")))
+        .hasMessageContaining("different application versions");
+    changeSettings("a", Map.of("silent_after_ms", "7000"));
+  }
+
+  @Test
+  void nodeStartsDespiteASettingThatItsVersionRefuses() {
+    restartNodes(cluster.listNodes("a"), EXTENDED);
+    cluster.getNetwork().isolate("b");
+    changeSettings("a", Map.of("unit", "x"));
+    cluster.getNetwork().heal();
+    world.runFor(4 * SECOND_NS);
+    restartNodes(cluster.listNodes("b"), ORIGINAL);
+    saveAmount("b", 3);
+    waitForAmount("group/b", 3);
   }
 
   @Test

@@ -61,7 +61,7 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
 
   @Override
   public List<ActorType> createTypes(Map<String, String> settings) {
-    if (!List.of("scale").containsAll(settings.keySet())) {
+    if (!dropAppended(List.of("scale", "unit")).containsAll(settings.keySet())) {
       throw new IllegalArgumentException("unknown setting in " + settings.keySet());
     }
     long scale = Long.parseLong(settings.getOrDefault("scale", "1"));

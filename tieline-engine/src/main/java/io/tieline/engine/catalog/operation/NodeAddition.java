@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.operation;
 
+import io.tieline.engine.catalog.StoredSchemas;
 import io.tieline.protocol.admin.AddressChange;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
@@ -24,7 +25,7 @@ final class NodeAddition {
   private static final long ANNOUNCEMENT_INTERVAL_NS = 1_000_000_000;
 
   private final AdminClient admin;
-  private final ClusterMap map;
+  private ClusterMap map;
   private final List<NodeInfo> nodes;
   private final List<AddressChange> changes = new ArrayList<>();
   private final Timer announcementTimer;
@@ -49,7 +50,9 @@ final class NodeAddition {
   CompletableFuture<ClusterMap> start() {
     return AdminClient.runForEach(nodes, this::checkCandidate)
         .thenCompose(ignored -> AdminClient.runForEach(changes, this::checkFormerAddress))
-        .thenCompose(ignored -> {
+        .thenCompose(ignored -> StoredSchemas.restoreSchemas(admin, map, nodes))
+        .thenCompose(stored -> {
+          map = stored;
           announceAddresses();
           return AdminClient.runForEach(sites, site -> admin.updateSite(site, this::putNodes));
         })

@@ -1,6 +1,7 @@
 package io.tieline.engine.catalog.operation;
 
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
+import io.tieline.engine.partition.ActiveApplication;
 import io.tieline.engine.partition.TopologyCommands;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -8,6 +9,7 @@ import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -131,11 +133,33 @@ public final class PartitionCreator {
 
   private CompletableFuture<Result> activatePartitions(
       SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
+    return admin
+        .withRetryTimeout(STEP_TIMEOUT_NS)
+        .retryStep(
+            "read the application version of site " + site.name(),
+            attempt -> {
+              PartitionInfo existing = site.partitions().get(attempt % site.partitions().size());
+              return admin
+                  .findOwner(map.withSite(site), existing)
+                  .thenCompose(owner ->
+                      admin.call(
+                          owner.endpoint(),
+                          ActiveApplication.METHOD,
+                          new WireWriter().writeVarLong(existing.id()),
+                          ActiveApplication::read));
+            })
+        .thenCompose(application ->
+            loadPartitions(
+                site,
+                partitions,
+                TopologyCommands.encodeEmptyDefinition(application, topologyVersion)));
+  }
+
+  private CompletableFuture<Result> loadPartitions(
+      SiteMap site, List<PartitionInfo> partitions, List<byte[]> commands) {
     GroupLoader loader =
         new GroupLoader(admin.withRetryTimeout(STEP_TIMEOUT_NS), map.withSite(site), site);
-    List<byte[]> commands =
-        TopologyCommands.encodeDefinition(
-            map.getSettings(), topologyVersion, List.of(), input -> 0);
+
     return AdminClient.runForEach(
             partitions.stream()
                 .flatMap(partition -> partition.replicas().stream())

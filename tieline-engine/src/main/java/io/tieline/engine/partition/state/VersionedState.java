@@ -71,12 +71,22 @@ public final class VersionedState {
    * version.
    */
   public byte[] stampCommand(byte[] command) {
-    return command[0] != EntryType.TOPOLOGY_ACTIVATION.ordinal()
+    return stampCommand(command, nodeVersion);
+  }
+
+  /** Appends {@code version} to a definition's activation, unless that already names one. */
+  public static byte[] stampCommand(byte[] command, String version) {
+    WireReader input = new WireReader(command);
+    if (input.readByte() != EntryType.TOPOLOGY_ACTIVATION.ordinal()) {
+      return command;
+    }
+    // The topology version, the checksum and the chunk count.
+    input.readVarLong();
+    input.readInt();
+    input.readVarLong();
+    return input.hasRemaining()
         ? command
-        : new WireWriter()
-            .writeRaw(command, 0, command.length)
-            .writeString(nodeVersion)
-            .toByteArray();
+        : new WireWriter().writeRaw(command, 0, command.length).writeString(version).toByteArray();
   }
 
   /** Encodes {@code length} bytes of a checkpoint, from {@code offset} on. */

@@ -1,5 +1,6 @@
 package io.tieline.engine.standby.operation;
 
+import io.tieline.engine.catalog.StoredSchemas;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
 import io.tieline.protocol.admin.AdminClient;
@@ -53,11 +54,13 @@ public final class BackupWriter {
                         AdminClient.runForEach(
                             map.getSites(),
                             site -> downloadCopy(copies.get(site.getIndex()), countLanes(site)))))
-        .thenApply(copies -> {
-          Backup backup = new Backup(storage, map, copies);
-          backup.writeManifest();
-          return backup;
-        });
+        .thenCompose(copies ->
+            StoredSchemas.restoreSchemas(admin, map, List.of())
+                .thenApply(stored -> {
+                  Backup backup = new Backup(storage, stored, copies);
+                  backup.writeManifest();
+                  return backup;
+                }));
   }
 
   private static int countLanes(SiteMap site) {
