@@ -9,6 +9,9 @@ pressure.
 
 **Fix.** Backfill blocks, within a third of the buffer. Current events of frozen sources may take three quarters.
 
+The tester also read that a refused event left no mark. The source's next batch is now incomplete, and earlier feed tokens are
+not confirmed, as after any other refusal.
+
 **Cost.** A backfill writer waits for as long as a move is interrupted.
 
 **Tests.** `RouterBufferTest.backfillWaitsForFrozenSources`, which fails without the fix.

@@ -15,6 +15,9 @@ import java.util.function.LongConsumer;
  * the buffer, until it has a result. Meanwhile it stands for them in the feed and in a flush.
  */
 final class DeferredEvents {
+  /** The sources of which a later event than the waiting ones was refused. */
+  final BitSet refusedSources = new BitSet(0);
+
   private final IngestRouter router;
   private final BitSet sources = new BitSet(0);
 

@@ -142,6 +142,7 @@ public final class IngestStream {
     if (deferredEvents.hasSource(source)) {
       if (!deferredEvents.hasSpace(backfill)) {
         // Backfill has no deadline, so it waits for the move. Current events must not.
+        deferredEvents.refusedSources.set(source, !backfill);
         return backfill ? Admission.BUSY : Admission.REFUSED;
       }
       long[] row = Arrays.copyOfRange(rows, offset, offset + EventBuffer.FIRST_FIELD + fieldCount);
@@ -297,6 +298,10 @@ public final class IngestStream {
         getLane((int) (route >>> 32))
             .addEvent(source, (int) route, row, 0, row[EventBuffer.TAG], acceptedNs, feedNs);
       }
+    }
+    if (deferredEvents.refusedSources.get(source) && route != SourceTable.NO_ROUTE) {
+      deferredEvents.refusedSources.clear(source);
+      getLane((int) (route >>> 32)).recordRefusal(source, router.loop.getNowNs());
     }
   }
 

@@ -39,6 +39,9 @@ final class RouterBufferTest {
     local.movedHandles.add(3L);
     cluster.movedSiteIndexes.put("a3", 1);
     gateway.writeFor(1000);
+    gateway.writeFor(10, "a2");
+    gateway.writeFor(100);
+    assertThat(local.incompleteBatchCount).as("batches that follow a refused event").isOne();
     checkResults(gateway);
     assertThat(
             local.savedEvents.stream()

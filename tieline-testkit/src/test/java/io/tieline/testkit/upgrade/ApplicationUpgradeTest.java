@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
-import io.tieline.api.ActorSchema;
 import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.catalog.operation.PartitionCreator;
 import io.tieline.engine.node.Node;
