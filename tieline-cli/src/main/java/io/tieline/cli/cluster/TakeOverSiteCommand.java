@@ -55,11 +55,10 @@ final class TakeOverSiteCommand extends SessionSubcommand {
     Result result =
         new Result(
             siteName,
-            outcome.hostSite(),
-            confirmed,
+            outcome.hostSite(), confirmed || outcome.repeated(),
             outcome.completeUnixMs(),
             outcome.unreachableSites());
-    output.printResult(result, formatResult(result));
+    output.printResult(result, (outcome.repeated() ? "An earlier command has taken the site over, so this one changed nothing.\n" : "") + formatResult(result));
     return 0;
   }
 
@@ -68,7 +67,7 @@ final class TakeOverSiteCommand extends SessionSubcommand {
     lines.add(
         "Site "
             + siteName
-            + (confirmed ? " now runs" : " would run")
+            + (result.confirmed() ? " now runs" : " would run")
             + " on the nodes of site "
             + result.hostSite()
             + ".");
@@ -76,7 +75,7 @@ final class TakeOverSiteCommand extends SessionSubcommand {
         "Its copy is complete through "
             + Instant.ofEpochMilli(result.completeUnixMs())
             + ". Later events and rule changes "
-            + (confirmed ? "are" : "would be")
+            + (result.confirmed() ? "are" : "would be")
             + " lost: send the events from before that time again, as backfill, and apply the rules again.");
     if (!result.unreachableSites().isEmpty()) {
       lines.add(
@@ -86,7 +85,7 @@ final class TakeOverSiteCommand extends SessionSubcommand {
               + siteName
               + "'.");
     }
-    if (!confirmed) {
+    if (!result.confirmed()) {
       lines.add(
           "Nothing was changed. Make sure that its nodes are stopped and cannot restart, then add --confirm.");
     }

@@ -1,5 +1,7 @@
 package io.tieline.engine.catalog;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -37,8 +39,10 @@ final class ServiceRecorder {
   private final AdminClient admin;
   private final AtomicFile file;
   private final Timer timer;
+private final long startNs;
   private long servedNs = Replica.NO_TIME;
   private boolean saved;
+private @Nullable ClusterMap lastMap;
 
   ServiceRecorder(
       Disk disk,
@@ -59,7 +63,9 @@ final class ServiceRecorder {
     }
     timer = loop.createTimer(this::saveServiceTime);
     timer.scheduleBy(loop.getNowNs());
-    partitions.addOwnershipListener(partitionId -> timer.scheduleBy(loop.getNowNs()));
+    startNs = loop.getNowNs();
+directory.addMapListener(() -> reportFormerOwners(partitions));
+partitions.addOwnershipListener(partitionId -> timer.scheduleBy(loop.getNowNs()));
   }
 
   List<ServedSite> listServedSites() {
@@ -80,23 +86,41 @@ final class ServiceRecorder {
   /** Commits a loss to the site's catalog if an obsolete peer served after the takeover. */
   void reportFormerService(ServedSite served) {
     long nowUnixMs = loop.getWallClockMs();
-    // A timer keeps new connections out of the handshake that has called this.
-    loop.createTimer(() -> commitLoss(served, nowUnixMs)).scheduleBy(loop.getNowNs());
-  }
+    scheduleReport(served.siteIndex(), epoch -> epoch.withFormerService(served.knownLossUnixMs(), nowUnixMs - served.ageMs(), nowUnixMs));
+}
+
+/** A move suspends every owner before its commit, so only disks from before it can have one now. */
+private void reportFormerOwners(PartitionHost partitions) {
+ClusterMap map = Objects.requireNonNull(directory.getMap());
+ClusterMap former = Objects.requireNonNullElse(lastMap, map);
+lastMap = map;
+long nowUnixMs = loop.getWallClockMs();
+long startUnixMs = nowUnixMs - (loop.getNowNs() - startNs) / 1_000_000;
+for (SiteMap site : former.getSites()) {
+// A deposed owner that has missed its suspension keeps its proof for a second.
+if (site.epoch().pendingMove() == null && site.epoch().number() < map.getSites().get(site.getIndex()).epoch().number()
+ && site.partitions().stream().map(partition -> partitions.findOwner(partition.id())).anyMatch(owner -> owner != null && owner.hasCurrentProof())) {
+scheduleReport(site.getIndex(), epoch -> epoch.withFormerOwnership(startUnixMs, nowUnixMs));
+}
+}
+}
+
+/** The timer keeps new connections out of the handshake or listener that has called this. */
+private void scheduleReport(int siteIndex, UnaryOperator<SiteEpoch> report) {
+loop.createTimer(() -> commitLoss(siteIndex, report)).scheduleBy(loop.getNowNs());
+}
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void commitLoss(ServedSite served, long reportUnixMs) {
+  private void commitLoss(int siteIndex, UnaryOperator<SiteEpoch> report) {
     ClusterMap map = directory.getMap();
-    if (map == null || served.siteIndex() >= map.getSites().size()) {
+    if (map == null || siteIndex >= map.getSites().size()) {
       return;
     }
     UnaryOperator<SiteMap> change =
         site ->
             site.withEpoch(
-                site.epoch()
-                    .withFormerService(
-                        served.knownLossUnixMs(), reportUnixMs - served.ageMs(), reportUnixMs));
-    SiteMap known = map.getSites().get(served.siteIndex());
+                report.apply(site.epoch()));
+    SiteMap known = map.getSites().get(siteIndex);
     if (!change.apply(known).equals(known)) {
       admin
           .updateSite(known, change)
@@ -106,9 +130,9 @@ final class ServiceRecorder {
                   .logWarning(
                       "could not yet record that a former node of site "
                           + known.name()
-                          + " served after its takeover: "
+                          + " served after its takeover or move: "
                           + AdminClient.unwrapFailure(failure).getMessage());
-              commitLoss(served, reportUnixMs);
+              commitLoss(siteIndex, report);
             }
           });
     }

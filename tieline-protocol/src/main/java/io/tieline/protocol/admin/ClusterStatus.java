@@ -260,7 +260,7 @@ public record ClusterStatus(
         PartitionInfo.isCatalog(group.id()) ? site.epoch().unacknowledgedLoss() : null;
     if (lateLoss != null) {
       problems.add(
-          "lost acknowledged writes: former nodes of the site served after its takeover, between the Unix times "
+          "lost acknowledged writes: former nodes of the site served after its takeover or move, between the Unix times "
               + lateLoss.startUnixMs() / 1000
               + " and "
               + (lateLoss.endUnixMs() / 1000 + 1)

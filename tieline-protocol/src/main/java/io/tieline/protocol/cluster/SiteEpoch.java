@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     stop
  * @param losses the latest ones, oldest first
  * @param pendingMove the planned move for which the partitions are suspended, or null
- * @param unacknowledgedLoss when former nodes served after a takeover, until an operator has
+ * @param unacknowledgedLoss when former nodes served after a takeover or move, until an operator has
  *     acknowledged that; otherwise null
  */
 public record SiteEpoch(
@@ -106,7 +106,16 @@ public record SiteEpoch(
                     && servedUnixMs <= loss.endUnixMs())) {
       return this;
     }
-    long startUnixMs = missed.get(0).endUnixMs();
+    return withUnacknowledgedLoss(missed.get(0).endUnixMs(), nowUnixMs);
+}
+
+/** Adds the time in which an owner from before a planned move has served. */
+public SiteEpoch withFormerOwnership(long startUnixMs, long nowUnixMs) {
+Loss initialLoss = findInitialLoss();
+return withUnacknowledgedLoss(initialLoss == null ? startUnixMs : initialLoss.endUnixMs(), nowUnixMs);
+}
+
+private SiteEpoch withUnacknowledgedLoss(long startUnixMs, long nowUnixMs) {
     Loss loss =
         new Loss(
             unacknowledgedLoss == null
@@ -129,7 +138,7 @@ public record SiteEpoch(
 
   /** Returns the loss with which this epoch began; null if it began without one. */
   public @Nullable Loss findInitialLoss() {
-    // A loss of withFormerService starts at the end of an earlier one.
+    // A later loss starts at the end of an earlier one.
     return number % 2 == 1
         ? null
         : losses.stream()

@@ -1,5 +1,10 @@
 package io.tieline.testkit.topology;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.testkit.issue.KnownIssue;
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,7 +87,30 @@ final class OwnerTimeTest {
     assertThat(measureOffsetMs()).isBetween(offsetMs - 100, offsetMs + 100);
   }
 
-  /** Waits for an owner, and returns its owner time minus the true time. */
+  @Test
+void theTransferOfAMovingMeterCountsTowardItsSilence() {
+TopologyFixture topology = fixture.topology;
+topology.getGateway("a").stop();
+fixture.world.runFor(100 * MS);
+long activityMs = getLastActivityMs();
+cluster.getNetwork().addRule(SimulatedNetwork.selectBoundary(List.of("a")), conditions -> PathConditions.withDelay(150 * MS));
+topology.draft.transformers[0] = 4;
+topology.applyDraft();
+
+long movedActivityMs = getLastActivityMs();
+KnownIssue.expectFailure("the last activity after the move", () -> assertThat(movedActivityMs).as("the last activity after the move").isLessThan(activityMs + 50));
+}
+
+/** Returns the true time that the owner of M0 takes for its last activity. */
+private long getLastActivityMs() {
+int partitionId = cluster.locatePartition(ActorAddress.parse("meter/M0"));
+PartitionHost host = Objects.requireNonNull(cluster.findOwner(partitionId)).getNode().getPartitionHost();
+PartitionOwner owner = Objects.requireNonNull(host.findOwner(partitionId));
+long ageMs = owner.getTimeMs() - owner.getGraph().getSources().getActivityMs(owner.getGraph().findHandle(0, "M0"));
+return fixture.world.getTimeNs() / MS - ageMs;
+}
+
+/** Waits for an owner, and returns its owner time minus the true time. */
   private long measureOffsetMs() {
     cluster.waitUntil(
         "the partition has an owner", 10_000 * MS, () -> cluster.findOwner(PARTITION_ID) != null);
