@@ -6,6 +6,7 @@ import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -28,8 +29,13 @@ final class RestoreCommand extends ClusterSubcommand {
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
     Backup backup = BackupDirectory.openBackup(inputDirectory);
     List<NodeInfo> nodes = nodeList.fetchNodes(session, connection);
+    long startUnixMs = System.currentTimeMillis();
     ClusterMap map =
         session.runOperation(admin -> new ClusterRestorer(admin, backup, nodes).restoreCluster());
+    SiteEpoch.Loss loss = map.getSites().getFirst().epoch().findInitialLoss();
+    if (loss == null || loss.endUnixMs() < startUnixMs) {
+      printProgress("an earlier command has restored this backup, so this one changed no data");
+    }
     printProgress(
         "restored every event that was acknowledged before "
             + Instant.ofEpochMilli(backup.getCompleteUnixMs())

@@ -55,10 +55,16 @@ final class TakeOverSiteCommand extends SessionSubcommand {
     Result result =
         new Result(
             siteName,
-            outcome.hostSite(), confirmed || outcome.repeated(),
+            outcome.hostSite(),
+            confirmed || outcome.repeated(),
             outcome.completeUnixMs(),
             outcome.unreachableSites());
-    output.printResult(result, (outcome.repeated() ? "An earlier command has taken the site over, so this one changed nothing.\n" : "") + formatResult(result));
+    output.printResult(
+        result,
+        (outcome.repeated()
+                ? "An earlier command has taken the site over, so this one changed nothing.\n"
+                : "")
+            + formatResult(result));
     return 0;
   }
 

@@ -1,7 +1,5 @@
 package io.tieline.engine.catalog;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -17,8 +15,10 @@ import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records when this node's groups last served, and turns that time of an obsolete peer into a
@@ -39,10 +39,10 @@ final class ServiceRecorder {
   private final AdminClient admin;
   private final AtomicFile file;
   private final Timer timer;
-private final long startNs;
+  private final long startNs;
   private long servedNs = Replica.NO_TIME;
   private boolean saved;
-private @Nullable ClusterMap lastMap;
+  private @Nullable ClusterMap lastMap;
 
   ServiceRecorder(
       Disk disk,
@@ -64,8 +64,8 @@ private @Nullable ClusterMap lastMap;
     timer = loop.createTimer(this::saveServiceTime);
     timer.scheduleBy(loop.getNowNs());
     startNs = loop.getNowNs();
-directory.addMapListener(() -> reportFormerOwners(partitions));
-partitions.addOwnershipListener(partitionId -> timer.scheduleBy(loop.getNowNs()));
+    directory.addMapListener(() -> reportFormerOwners(partitions));
+    partitions.addOwnershipListener(partitionId -> timer.scheduleBy(loop.getNowNs()));
   }
 
   List<ServedSite> listServedSites() {
@@ -86,29 +86,38 @@ partitions.addOwnershipListener(partitionId -> timer.scheduleBy(loop.getNowNs())
   /** Commits a loss to the site's catalog if an obsolete peer served after the takeover. */
   void reportFormerService(ServedSite served) {
     long nowUnixMs = loop.getWallClockMs();
-    scheduleReport(served.siteIndex(), epoch -> epoch.withFormerService(served.knownLossUnixMs(), nowUnixMs - served.ageMs(), nowUnixMs));
-}
+    scheduleReport(
+        served.siteIndex(),
+        epoch ->
+            epoch.withFormerService(
+                served.knownLossUnixMs(), nowUnixMs - served.ageMs(), nowUnixMs));
+  }
 
-/** A move suspends every owner before its commit, so only disks from before it can have one now. */
-private void reportFormerOwners(PartitionHost partitions) {
-ClusterMap map = Objects.requireNonNull(directory.getMap());
-ClusterMap former = Objects.requireNonNullElse(lastMap, map);
-lastMap = map;
-long nowUnixMs = loop.getWallClockMs();
-long startUnixMs = nowUnixMs - (loop.getNowNs() - startNs) / 1_000_000;
-for (SiteMap site : former.getSites()) {
-// A deposed owner that has missed its suspension keeps its proof for a second.
-if (site.epoch().pendingMove() == null && site.epoch().number() < map.getSites().get(site.getIndex()).epoch().number()
- && site.partitions().stream().map(partition -> partitions.findOwner(partition.id())).anyMatch(owner -> owner != null && owner.hasCurrentProof())) {
-scheduleReport(site.getIndex(), epoch -> epoch.withFormerOwnership(startUnixMs, nowUnixMs));
-}
-}
-}
+  /**
+   * A move suspends every owner before its commit, so only disks from before it can have one now.
+   */
+  private void reportFormerOwners(PartitionHost partitions) {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    ClusterMap former = Objects.requireNonNullElse(lastMap, map);
+    lastMap = map;
+    long nowUnixMs = loop.getWallClockMs();
+    long startUnixMs = nowUnixMs - (loop.getNowNs() - startNs) / 1_000_000;
+    for (SiteMap site : former.getSites()) {
+      // A deposed owner that has missed its suspension keeps its proof for a second.
+      if (site.epoch().pendingMove() == null
+          && site.epoch().number() < map.getSites().get(site.getIndex()).epoch().number()
+          && site.partitions().stream()
+              .map(partition -> partitions.findOwner(partition.id()))
+              .anyMatch(owner -> owner != null && owner.hasCurrentProof())) {
+        scheduleReport(site.getIndex(), epoch -> epoch.withFormerOwnership(startUnixMs, nowUnixMs));
+      }
+    }
+  }
 
-/** The timer keeps new connections out of the handshake or listener that has called this. */
-private void scheduleReport(int siteIndex, UnaryOperator<SiteEpoch> report) {
-loop.createTimer(() -> commitLoss(siteIndex, report)).scheduleBy(loop.getNowNs());
-}
+  /** The timer keeps new connections out of the handshake or listener that has called this. */
+  private void scheduleReport(int siteIndex, UnaryOperator<SiteEpoch> report) {
+    loop.createTimer(() -> commitLoss(siteIndex, report)).scheduleBy(loop.getNowNs());
+  }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void commitLoss(int siteIndex, UnaryOperator<SiteEpoch> report) {
@@ -116,10 +125,7 @@ loop.createTimer(() -> commitLoss(siteIndex, report)).scheduleBy(loop.getNowNs()
     if (map == null || siteIndex >= map.getSites().size()) {
       return;
     }
-    UnaryOperator<SiteMap> change =
-        site ->
-            site.withEpoch(
-                report.apply(site.epoch()));
+    UnaryOperator<SiteMap> change = site -> site.withEpoch(report.apply(site.epoch()));
     SiteMap known = map.getSites().get(siteIndex);
     if (!change.apply(known).equals(known)) {
       admin

@@ -163,8 +163,19 @@ final class CheckpointStore {
       return new WireWriter();
     }
     return entriesByName.values().stream().anyMatch(entry -> entry.bytes() == last.getArray())
-        ? new WireWriter(last.getArray().length)
+        ? createBuffer(last.getLength())
         : last.reset();
+  }
+
+  private static WireWriter createBuffer(int length) {
+    return new WireWriter(length + length / 16);
+  }
+
+  /** A writer grows by doubling, and the limit on the entries counts only their lengths. */
+  private static WireWriter trimBuffer(WireWriter bytes) {
+    return bytes.getArray().length - bytes.getLength() <= bytes.getLength() / 8
+        ? bytes
+        : createBuffer(bytes.getLength()).writeRaw(bytes.getArray(), 0, bytes.getLength());
   }
 
   private void handleCreate(WireReader request, ControlCallback reply) {
@@ -181,6 +192,7 @@ final class CheckpointStore {
       reply.onFailure("this node cannot create a checkpoint of partition " + partitionId + " now");
       return;
     }
+    bytes = trimBuffer(bytes);
     buffers.put(partitionId, bytes);
     putEntry(name, bytes.getArray(), bytes.getLength(), UNREAD_TIMEOUT_NS);
     // A sealed edit counts as applied, since a restored partition activates it by itself.

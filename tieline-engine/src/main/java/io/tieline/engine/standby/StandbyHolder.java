@@ -7,6 +7,7 @@ import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.storage.AtomicFile;
@@ -16,9 +17,11 @@ import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,7 @@ final class StandbyHolder {
   private final int siteIndex;
   private final Timer timer;
   private final PacedDownloader downloader;
+  private final Set<NodeInfo> offeringNodes = new LinkedHashSet<>();
   private @Nullable SiteCopy copy;
 
   /**
@@ -156,6 +160,20 @@ final class StandbyHolder {
     return false;
   }
 
+  /** Implements {@link StandbyService#OFFER_METHOD}. */
+  void addOffer(NodeInfo node) {
+    offeringNodes.add(node);
+  }
+
+  /** While the site is unreachable, a preceding candidate can get a copy from no other source. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void offerCopy(StandbyReport predecessor) {
+    admin.call(
+        predecessor.node().endpoint(),
+        StandbyService.OFFER_METHOD,
+        MapCodec.writeNode(new WireWriter().writeVarLong(siteIndex), directory.getSelf()));
+  }
+
   private @Nullable Preparation findPreparation(ClusterMap map) {
     return preparation != null
             && map.sumEpochs() <= preparation.epochSum()
@@ -194,16 +212,19 @@ final class StandbyHolder {
           needed =
               predecessors.size() < candidates.size()
                   && reports.size() < StandbyLayout.HOLDER_COUNT;
+          reports.stream().filter(createReport()::hasNewerCopyThan).forEach(this::offerCopy);
           if (!needed) {
             return discardIfSuperseded(reports, predecessors.size());
           }
-          // Once the site is lost, only another candidate can replace a lost copy.
-          List<NodeInfo> successors =
-              copy == null
-                  ? candidates.subList(predecessors.size() + 1, candidates.size())
-                  : List.of();
-          return StandbyReport.collectReports(admin, successors, site)
-              .thenCompose(others -> renewCopy(map, site, reports, others, requestNs));
+          if (copy == null) {
+            // An attempt to copy a lost site takes seconds to fail, so the other candidates come
+            // first.
+            offeringNodes.addAll(candidates.subList(predecessors.size() + 1, candidates.size()));
+          }
+          List<NodeInfo> offerers = List.copyOf(offeringNodes);
+          offeringNodes.clear();
+          return StandbyReport.collectReports(admin, offerers, site)
+              .thenCompose(offers -> renewCopy(map, site, reports, offers, requestNs));
         })
         .whenComplete((result, failure) -> {
           checking = false;
@@ -218,11 +239,10 @@ final class StandbyHolder {
       ClusterMap map,
       SiteMap site,
       List<StandbyReport> reports,
-      List<StandbyReport> successorReports,
+      List<StandbyReport> offers,
       long requestNs) {
     Optional<StandbyReport> newer =
-        StandbyReport.findNewest(
-                Stream.concat(reports.stream(), successorReports.stream()).toList())
+        StandbyReport.findNewest(Stream.concat(reports.stream(), offers.stream()).toList())
             .filter(report -> report.hasNewerCopyThan(createReport()));
     if (newer.isPresent()) {
       return downloadCopy(

@@ -43,6 +43,9 @@ public final class StandbyService {
    */
   public static final String PREPARE_METHOD = "standby.prepare";
 
+  /** Request: a site index, and a node that has a newer copy than the receiver. Reply: empty. */
+  static final String OFFER_METHOD = "standby.offer";
+
   /** Outlasts a change of owner. */
   private static final long RETRY_TIMEOUT_NS = 1_000_000_000;
 
@@ -93,6 +96,15 @@ public final class StandbyService {
     server.register(StandbyReport.VERIFY_METHOD, Role.ADMIN, this::handleVerify);
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
     server.register(PREPARE_METHOD, Role.ADMIN, this::handlePrepare);
+    server.register(OFFER_METHOD, Role.NODE, this::handleOffer);
+  }
+
+  private void handleOffer(WireReader request, ControlCallback reply) {
+    StandbyHolder holder = holdersBySite.get(request.readVarInt());
+    if (holder != null) {
+      holder.addOffer(MapCodec.readNode(request));
+    }
+    reply.onSuccess(new WireWriter(0));
   }
 
   private void handlePrepare(WireReader request, ControlCallback reply) {

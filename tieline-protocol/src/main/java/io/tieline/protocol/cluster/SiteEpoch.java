@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     stop
  * @param losses the latest ones, oldest first
  * @param pendingMove the planned move for which the partitions are suspended, or null
- * @param unacknowledgedLoss when former nodes served after a takeover or move, until an operator has
- *     acknowledged that; otherwise null
+ * @param unacknowledgedLoss when former nodes served after a takeover or move, until an operator
+ *     has acknowledged that; otherwise null
  */
 public record SiteEpoch(
     long number,
@@ -107,15 +107,16 @@ public record SiteEpoch(
       return this;
     }
     return withUnacknowledgedLoss(missed.get(0).endUnixMs(), nowUnixMs);
-}
+  }
 
-/** Adds the time in which an owner from before a planned move has served. */
-public SiteEpoch withFormerOwnership(long startUnixMs, long nowUnixMs) {
-Loss initialLoss = findInitialLoss();
-return withUnacknowledgedLoss(initialLoss == null ? startUnixMs : initialLoss.endUnixMs(), nowUnixMs);
-}
+  /** Adds the time in which an owner from before a planned move has served. */
+  public SiteEpoch withFormerOwnership(long startUnixMs, long nowUnixMs) {
+    Loss initialLoss = findInitialLoss();
+    return withUnacknowledgedLoss(
+        initialLoss == null ? startUnixMs : initialLoss.endUnixMs(), nowUnixMs);
+  }
 
-private SiteEpoch withUnacknowledgedLoss(long startUnixMs, long nowUnixMs) {
+  private SiteEpoch withUnacknowledgedLoss(long startUnixMs, long nowUnixMs) {
     Loss loss =
         new Loss(
             unacknowledgedLoss == null

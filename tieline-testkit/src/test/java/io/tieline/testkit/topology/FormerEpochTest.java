@@ -108,21 +108,25 @@ final class FormerEpochTest {
   }
 
   @Test
-void idleNodesThatServedFromDisksOfBeforeTheMoveAreReported() {
-List<Map<String, byte[]>> images = nodes.stream().map(node -> node.getDisk().captureImage()).toList();
-cluster.waitForResult(fixture.startMove("a", "b"));
-topology.checksUpdates = false;
-topology.stopRepeatedReadings();
-cluster.getNetwork().isolate("a");
-restartFromImages(images);
-cluster.waitUntil("a former replica accepts events", 5_000 * MS, this::acceptsEvents);
-fixture.world.runFor(500 * MS);
-cluster.getNetwork().heal();
-fixture.world.runFor(4_000 * MS);
-assertThat(fixture.getStatus().sites().getFirst().groups().getFirst().problems()).singleElement().asString().contains("former nodes");
-}
+  void idleNodesThatServedFromDisksOfBeforeTheMoveAreReported() {
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    topology.checksUpdates = false;
+    topology.stopRepeatedReadings();
+    cluster.getNetwork().isolate("a");
+    restartFromImages(images);
+    cluster.waitUntil("a former replica accepts events", 5_000 * MS, this::acceptsEvents);
+    fixture.world.runFor(500 * MS);
+    cluster.getNetwork().heal();
+    fixture.world.runFor(4_000 * MS);
+    assertThat(fixture.getStatus().sites().getFirst().groups().getFirst().problems())
+        .singleElement()
+        .asString()
+        .contains("former nodes");
+  }
 
-@Test
+  @Test
   void formerNodesThatServedOnlyBeforeTheTakeoverReportNothing() {
     cluster.getNetwork().isolate("a");
     fixture.world.runFor(6_000 * MS);
@@ -168,10 +172,14 @@ assertThat(fixture.getStatus().sites().getFirst().groups().getFirst().problems()
   }
 
   private void restartFromImages(List<Map<String, byte[]>> images) {
-for (SimulatedNode node : nodes) { node.losePower(); node.getDisk().restoreImage(images.get(nodes.indexOf(node))); } nodes.forEach(SimulatedNode::start);
-}
+    for (SimulatedNode node : nodes) {
+      node.losePower();
+      node.getDisk().restoreImage(images.get(nodes.indexOf(node)));
+    }
+    nodes.forEach(SimulatedNode::start);
+  }
 
-private void takeOverSite() {
+  private void takeOverSite() {
     fixture.destroySite("a");
     cluster.waitForResult(fixture.startTakeover("a"));
   }

@@ -4,7 +4,6 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -16,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site a runs on the nodes of site b. */
 final class HostedSiteTest {
@@ -44,12 +45,16 @@ final class HostedSiteTest {
     }
   }
 
-  @Test
-  void aDrainedNodeStaysDrainedAcrossAMoveAndItsReturn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainedNodeStaysDrainedAcrossAMoveAndItsReturn(boolean drainsWhileHosted) {
     NodeInfo node = cluster.addNodes("a", 1).getFirst().getInfo();
-    cluster.waitForResult(createMembershipEditor().addNode(node));
+    cluster.waitForResult(fixture.createMembershipEditor().addNode(node));
+    if (drainsWhileHosted) {
+      cluster.waitForResult(fixture.startMove("a", "b"));
+    }
     fixture.world.runFor(1_000 * MS);
-    cluster.waitForResult(createMembershipEditor().drainNode(node.name()));
+    cluster.waitForResult(fixture.createMembershipEditor().drainNode(node.name()));
     cluster.waitForResult(fixture.startMove("a", "b"));
     fixture.world.runFor(2_000 * MS);
     SiteMap site = cluster.waitForResult(fixture.startMove("a", "a")).getSites().getFirst();
@@ -73,9 +78,5 @@ final class HostedSiteTest {
     assertThat(cluster.waitForResult(probes.getLast().collectLinks(map)).getFirst().links())
         .extracting(SiteLinkProbe.Link::site)
         .containsExactlyInAnyOrder("b", "c");
-  }
-
-  private MembershipEditor createMembershipEditor() {
-    return new MembershipEditor(cluster.createAdminClient("c"), fixture.getMap(), message -> {});
   }
 }

@@ -1,19 +1,22 @@
 package io.tieline.testkit.topology;
 
-import io.tieline.api.ActorAddress;
-import io.tieline.testkit.issue.KnownIssue;
-import io.tieline.engine.partition.owner.PartitionOwner;
-import io.tieline.testkit.runtime.PathConditions;
-import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.standby.operation.SiteMove;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.raft.Replica;
+import io.tieline.testkit.issue.KnownIssue;
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
@@ -88,29 +91,47 @@ final class OwnerTimeTest {
   }
 
   @Test
-void theTransferOfAMovingMeterCountsTowardItsSilence() {
-TopologyFixture topology = fixture.topology;
-topology.getGateway("a").stop();
-fixture.world.runFor(100 * MS);
-long activityMs = getLastActivityMs();
-cluster.getNetwork().addRule(SimulatedNetwork.selectBoundary(List.of("a")), conditions -> PathConditions.withDelay(150 * MS));
-topology.draft.transformers[0] = 4;
-topology.applyDraft();
+  void theTransferOfAMovingMeterCountsTowardItsSilence() {
+    TopologyFixture topology = fixture.topology;
+    topology.getGateway("a").stop();
+    fixture.world.runFor(100 * MS);
+    long activityMs = getLastActivityMs();
+    topology.draft.transformers[0] = 4;
+    TopologyEditor editor = topology.createEditor("a");
+    TopologyPlan plan = topology.planDraft(editor);
+    var result = editor.applyPlan(plan);
+    topology.waitForPhase(plan, PARTITION_ID, ChangeStatus.Phase.COMMITTED);
+    cluster
+        .getNetwork()
+        .addRule(
+            SimulatedNetwork.selectBoundary(List.of("a")),
+            conditions -> PathConditions.withDelay(600 * MS));
+    cluster.waitForResult(result);
+    cluster.getNetwork().heal();
+    fixture.world.runFor(1_500 * MS);
 
-long movedActivityMs = getLastActivityMs();
-KnownIssue.expectFailure("the last activity after the move", () -> assertThat(movedActivityMs).as("the last activity after the move").isLessThan(activityMs + 50));
-}
+    long movedActivityMs = getLastActivityMs();
+    KnownIssue.expectFailure(
+        "the last activity after the move",
+        () ->
+            assertThat(movedActivityMs)
+                .as("the last activity after the move")
+                .isLessThan(activityMs + 300));
+  }
 
-/** Returns the true time that the owner of M0 takes for its last activity. */
-private long getLastActivityMs() {
-int partitionId = cluster.locatePartition(ActorAddress.parse("meter/M0"));
-PartitionHost host = Objects.requireNonNull(cluster.findOwner(partitionId)).getNode().getPartitionHost();
-PartitionOwner owner = Objects.requireNonNull(host.findOwner(partitionId));
-long ageMs = owner.getTimeMs() - owner.getGraph().getSources().getActivityMs(owner.getGraph().findHandle(0, "M0"));
-return fixture.world.getTimeNs() / MS - ageMs;
-}
+  /** Returns the true time that the owner of M0 takes for its last activity. */
+  private long getLastActivityMs() {
+    int partitionId = cluster.locatePartition(ActorAddress.parse("meter/M0"));
+    PartitionHost host =
+        Objects.requireNonNull(cluster.findOwner(partitionId)).getNode().getPartitionHost();
+    PartitionOwner owner = Objects.requireNonNull(host.findOwner(partitionId));
+    long ageMs =
+        owner.getTimeMs()
+            - owner.getGraph().getSources().getActivityMs(owner.getGraph().findHandle(0, "M0"));
+    return fixture.world.getTimeNs() / MS - ageMs;
+  }
 
-/** Waits for an owner, and returns its owner time minus the true time. */
+  /** Waits for an owner, and returns its owner time minus the true time. */
   private long measureOffsetMs() {
     cluster.waitUntil(
         "the partition has an owner", 10_000 * MS, () -> cluster.findOwner(PARTITION_ID) != null);

@@ -4,6 +4,7 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.SiteMove;
@@ -59,6 +60,10 @@ final class SiteLossFixture {
 
   CompletableFuture<ClusterMap> startMove(String site, String destination) {
     return new SiteMove(cluster.createAdminClient("c"), getMap(), site, destination).moveSite();
+  }
+
+  MembershipEditor createMembershipEditor() {
+    return new MembershipEditor(cluster.createAdminClient("c"), getMap(), message -> {});
   }
 
   Backup writeBackup(Map<String, byte[]> files) {

@@ -12,6 +12,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,22 @@ final class StandbyFaultTest {
                 .copy()
                 .completeUnixMs())
         .isBetween(startUnixMs - 2_000, startUnixMs);
+  }
+
+  @Test
+  void nodesThatReplaceTheHoldersOfALostSiteGetItsCopy() {
+    fixture.destroySite("a");
+    // The nodes b-10 to b-12 sort before the holders, and become the only candidates.
+    cluster.waitForResult(
+        fixture
+            .createMembershipEditor()
+            .addNodes(
+                cluster.addNodes("b", 9).stream().skip(6).map(SimulatedNode::getInfo).toList()));
+    for (String name : List.of("b-2", "b-3")) {
+      cluster.waitForResult(fixture.createMembershipEditor().removeNode(name));
+      cluster.getNode(name).kill();
+    }
+    assertThat(cluster.waitForResult(fixture.startTakeover("a")).hostSite()).isEqualTo("b");
   }
 
   /** To a holder that starts, a later time in its file is the same as a slow clock. */

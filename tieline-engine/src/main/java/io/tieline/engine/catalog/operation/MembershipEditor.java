@@ -4,6 +4,8 @@ import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.admin.StandbyLayout;
+import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -54,7 +56,7 @@ public final class MembershipEditor {
       throw new IllegalArgumentException("the cluster has no node named '" + nodeName + "'");
     }
     if (site.isHosted()) {
-      return admin.readSite(site);
+      return admin.updateSite(site, current -> setDraining(current, nodeName, true));
     }
     Function<SiteMap, CompletableFuture<SiteMap>> waiter =
         known ->
@@ -73,6 +75,7 @@ public final class MembershipEditor {
   /** Drains the node and takes it out of the map. */
   public CompletableFuture<SiteMap> removeNode(String nodeName) {
     return drainNode(nodeName)
+        .thenCompose(drained -> waitForStandbyHandover(nodeName).thenApply(ignored -> drained))
         .thenCompose(drained ->
             admin.updateSite(
                 drained,
@@ -103,16 +106,50 @@ public final class MembershipEditor {
                 site.drainingNodes().stream().filter(name -> !name.equals(node.name())).toList());
   }
 
+  /** Completes once another candidate has each standby copy of the node, or if the node is down. */
+  private CompletableFuture<?> waitForStandbyHandover(String nodeName) {
+    NodeInfo node = Objects.requireNonNull(map.findNode(nodeName));
+    return AdminClient.runForEach(
+        map.getSites(),
+        site ->
+            admin.retryStep(
+                "remove node " + nodeName, attempt -> checkStandbyHandover(node, site)));
+  }
+
+  private CompletableFuture<Boolean> checkStandbyHandover(NodeInfo node, SiteMap site) {
+    List<NodeInfo> others =
+        StandbyLayout.listCandidates(map, site).stream()
+            .filter(other -> !other.name().equals(node.name()))
+            .toList();
+    return StandbyReport.collectReports(admin, others.isEmpty() ? List.of() : List.of(node), site)
+        .thenCompose(own ->
+            StandbyReport.findNewest(own).isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : StandbyReport.collectReports(admin, others, site)
+                    .thenApply(reports -> {
+                      if (reports.stream().allMatch(own.getFirst()::hasNewerCopyThan)) {
+                        throw new AdminException(
+                            "no other node has its standby copy of site " + site.name() + " yet");
+                      }
+                      return true;
+                    }));
+  }
+
+  private static SiteMap setDraining(SiteMap site, String nodeName, boolean draining) {
+    return site.withNodes(
+        site.nodes(),
+        Stream.concat(site.drainingNodes().stream(), Stream.of(nodeName))
+            .filter(name -> draining || !name.equals(nodeName))
+            .toList());
+  }
+
   private static UnaryOperator<SiteMap> markDraining(String nodeName) {
     return site -> {
       if (checkLoaded(site).findNodeIndex(nodeName) < 0) {
         throw new IllegalArgumentException(
             "site " + site.name() + " has no node named '" + nodeName + "'");
       }
-      SiteMap marked =
-          site.withNodes(
-              site.nodes(),
-              Stream.concat(site.drainingNodes().stream(), Stream.of(nodeName)).toList());
+      SiteMap marked = setDraining(site, nodeName, true);
       int remainingCount = marked.nodes().size() - marked.drainingNodes().size();
       if (remainingCount < ReplicaPolicy.MIN_REPLICA_COUNT
           && site.listGroups().stream().anyMatch(group -> group.replicas().contains(nodeName))) {
@@ -172,14 +209,15 @@ public final class MembershipEditor {
 
   private static SiteMap replaceIdleNode(
       SiteMap site, String nodeName, Stream<NodeInfo> replacement) {
-    return site.withEpoch(
-        site.epoch()
-            .withIdleNodes(
-                Stream.concat(
-                        site.epoch().idleNodes().stream()
-                            .filter(node -> !node.name().equals(nodeName)),
-                        replacement)
-                    .toList()));
+    return setDraining(site, nodeName, false)
+        .withEpoch(
+            site.epoch()
+                .withIdleNodes(
+                    Stream.concat(
+                            site.epoch().idleNodes().stream()
+                                .filter(node -> !node.name().equals(nodeName)),
+                            replacement)
+                        .toList()));
   }
 
   private static SiteMap checkLoaded(SiteMap site) {

@@ -12,7 +12,10 @@ import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Writes a {@link Backup} of a running cluster. All of its checkpoints have the same topology. */
+/**
+ * Writes a {@link Backup} of a running cluster. All of its checkpoints have the same topology and
+ * settings.
+ */
 public final class BackupWriter {
   private static final int NODES_PER_LANE = 3;
   private static final long RETRY_DELAY_NS = 500_000_000;
@@ -50,6 +53,7 @@ public final class BackupWriter {
                             map.getSites(),
                             site -> client.captureSite(site.getIndex(), 0, countLanes(site))))
                     .thenCompose(this::checkTopology)
+                    .thenCompose(copies -> checkSettings().thenApply(ignored -> copies))
                     .thenCompose(copies ->
                         AdminClient.runForEach(
                             map.getSites(),
@@ -82,6 +86,20 @@ public final class BackupWriter {
     return unchanged
         ? CompletableFuture.completedFuture(copies)
         : CompletableFuture.failedFuture(new AdminException("a topology change is in progress"));
+  }
+
+  /** A restored partition with a later revision than its map would ignore the next change. */
+  private CompletableFuture<?> checkSettings() {
+    return AdminClient.runForEach(
+        map.getSites(),
+        known ->
+            admin
+                .readSite(known)
+                .thenAccept(site -> {
+                  if (!site.settings().changes().equals(known.settings().changes())) {
+                    throw new AdminException("a setting changed during the copy");
+                  }
+                }));
   }
 
   private CompletableFuture<SiteCopy> downloadCopy(LocatedCopy located, int laneCount) {

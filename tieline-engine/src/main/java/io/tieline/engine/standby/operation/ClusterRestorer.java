@@ -57,7 +57,7 @@ public final class ClusterRestorer {
                         statuses.stream()
                             .filter(status -> status.mapVersions().clusterId() != 0)
                             .findFirst()
-                            .map(member -> readCommittedMap(member.node()))
+                            .map(member -> readCommittedMap(member.node(), statuses))
                             .orElseGet(this::stageAndCommit)))
         .thenCompose(map -> seeder.activateSites(map, map.getSites()))
         .thenCompose(
@@ -78,7 +78,8 @@ public final class ClusterRestorer {
     return backup.copies().getFirst().id();
   }
 
-  private CompletableFuture<ClusterMap> readCommittedMap(NodeInfo member) {
+  private CompletableFuture<ClusterMap> readCommittedMap(
+      NodeInfo member, List<NodeStatus> statuses) {
     return admin
         .getMap(member.endpoint())
         .thenApply(map -> {
@@ -89,8 +90,24 @@ public final class ClusterRestorer {
                     + member.name()
                     + " already belongs to a cluster; nothing was changed. A restore needs nodes with empty data directories");
           }
+          if (hasChanged(map, statuses)) {
+            throw new IllegalArgumentException(
+                "an earlier command has restored this backup on these nodes, and their cluster has changed since; nothing was restored now. A restore needs nodes with empty data directories");
+          }
+
           return map;
         });
+  }
+
+  private boolean hasChanged(ClusterMap map, List<NodeStatus> statuses) {
+    return map.getSettingsRevision() != backup.map().getSettingsRevision()
+        || map.getSites().stream()
+            .anyMatch(site ->
+                !site.summary()
+                    .hasSameDigests(backup.map().getSites().get(site.getIndex()).summary()))
+        || statuses.stream()
+            .flatMap(status -> status.replicas().stream())
+            .anyMatch(replica -> replica.eventCount() > 0);
   }
 
   private CompletableFuture<ClusterMap> stageAndCommit() {

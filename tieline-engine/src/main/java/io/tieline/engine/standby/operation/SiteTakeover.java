@@ -63,11 +63,16 @@ public final class SiteTakeover {
   /** Keeps the map's version above those that the lost catalog may have reached. */
   private static final long VERSION_MARGIN = 1 << 20;
 
+  private static final long ATTESTATION_INTERVAL_NS = 2_000_000_000L;
+
   private final AdminClient admin;
   private final ClusterMap knownMap;
   private final SiteMap knownSite;
   private final @Nullable Backup backup;
   private final SiteSeeder seeder;
+
+  /** Completes with the newest map once no probe has reached the site. */
+  private final CompletableFuture<ClusterMap> silentSiteMap = new CompletableFuture<>();
 
   /** Uses {@code backup} in place of the standby's copy, unless it is null. */
   public SiteTakeover(AdminClient admin, ClusterMap map, String siteName, @Nullable Backup backup) {
@@ -84,19 +89,23 @@ public final class SiteTakeover {
   /** Changes nothing. Fails with {@link IllegalStateException} if the takeover is refused. */
   public CompletableFuture<Result> describeTakeover() {
     return admin
-        .retryStep("plan the takeover of site " + knownSite.name(), attempt -> createPlan(false))
+        .retryStep("plan the takeover of site " + knownSite.name(), attempt -> createPlan())
         .thenApply(Plan::result);
   }
 
   /** Completes once every group of the site has an owner. Fails like {@link #describeTakeover}. */
+  @SuppressWarnings("FutureReturnValueIgnored")
   public CompletableFuture<Result> takeOverSite() {
-    return admin
-        .retryStep(
-            "take over site " + knownSite.name(),
-            attempt ->
-                createPlan(true)
-                    .thenCompose(plan -> plan.staging().get().thenApply(ignored -> plan)))
-        .thenCompose(this::commitPlan);
+    CompletableFuture<Result> takeover =
+        admin
+            .retryStep(
+                "take over site " + knownSite.name(),
+                attempt ->
+                    createPlan()
+                        .thenCompose(plan -> plan.staging().get().thenApply(ignored -> plan)))
+            .thenCompose(this::commitPlan);
+    silentSiteMap.thenAccept(map -> attestLoss(map, takeover));
+    return takeover;
   }
 
   private CompletableFuture<Result> commitPlan(Plan plan) {
@@ -129,7 +138,7 @@ public final class SiteTakeover {
                 false));
   }
 
-  private CompletableFuture<Plan> createPlan(boolean confirmed) {
+  private CompletableFuture<Plan> createPlan() {
     return ClusterSurvey.collectSurvey(
             admin, knownMap, node -> knownSite.isHosted() || !knownSite.nodes().contains(node))
         .thenCompose(survey -> {
@@ -141,9 +150,7 @@ public final class SiteTakeover {
                   return CompletableFuture.completedFuture(
                       planRepetition(survey.map(), site, contact.get()));
                 }
-                if (confirmed && !site.isHosted()) {
-                  attestLoss(survey, site);
-                }
+                silentSiteMap.complete(survey.map());
                 long requestUnixMs = admin.getLoop().getWallClockMs();
                 return StandbyReport.collectVerifiedReports(admin, reachableNodes, site)
                     .thenApply(reports -> selectCopy(survey, site, reports, requestUnixMs));
@@ -151,19 +158,25 @@ public final class SiteTakeover {
         });
   }
 
-  /** The host's elections may wait for the lost site, if that is the host's own standby. */
+  /**
+   * The host's elections may wait for the lost site, if that is the host's own standby. A node
+   * forgets the attestation at a restart, so it is repeated until {@code takeover} is done.
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void attestLoss(ClusterSurvey survey, SiteMap site) {
-    StandbyLayout.findStandbySite(survey.map(), site).stream()
-        .flatMap(host -> survey.listReachableNodes(host.name()).stream())
-        .forEach(node ->
-            admin
-                .pushMap(node.endpoint(), survey.map())
-                .thenCompose(ignored ->
-                    admin.call(
-                        node.endpoint(),
-                        NodeDirectory.ATTEST_LOSS_METHOD,
-                        new WireWriter().writeString(site.name()))));
+  private void attestLoss(ClusterMap map, CompletableFuture<?> takeover) {
+    SiteMap site = ClusterSurvey.getSite(map, knownSite.name());
+    if (takeover.isDone() || site.isHosted()) {
+      return;
+    }
+    WireWriter request = new WireWriter().writeString(site.name());
+    for (NodeInfo node :
+        StandbyLayout.findStandbySite(map, site).map(SiteMap::nodes).orElse(List.of())) {
+      admin
+          .pushMap(node.endpoint(), map)
+          .thenCompose(
+              ignored -> admin.call(node.endpoint(), NodeDirectory.ATTEST_LOSS_METHOD, request));
+    }
+    admin.waitForDuration(ATTESTATION_INTERVAL_NS).thenRun(() -> attestLoss(map, takeover));
   }
 
   /** Refuses the takeover of a running site, unless a takeover has placed it where it runs. */

@@ -1,0 +1,76 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.ClusterRestorer;
+import io.tieline.grid.GridApplication;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.raft.ReplicationLimits;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups and restores beside other commands. */
+final class BackupTest {
+  private final SiteLossFixture fixture = new SiteLossFixture(1);
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100, 150})
+  void theCheckpointsOfABackupHaveTheSettingsOfItsMap(int delayMs) {
+    AdminClient admin = cluster.createAdminClient("a");
+    ClusterMap map = fixture.getMap();
+    fixture.world.schedule(
+        delayMs * MS,
+        () -> {
+          var unused =
+              admin.changeSettings(
+                  map, map.getSites().getFirst(), Map.of("silent_after_ms", "9000"));
+        });
+    Backup backup = fixture.writeBackup(new HashMap<>());
+    SiteCopy copy = backup.copies().getFirst();
+    CheckpointInfo checkpoint = copy.listPartitionCheckpoints().getLast();
+    PartitionState state = cluster.getNode("a-1").getNode().getPartitionHost().createState();
+    state.restoreSnapshot(
+        checkpoint.index(),
+        new WireReader(backup.storage().readFile(checkpoint.getFileNameIn(copy.id()))));
+    assertThat(Objects.requireNonNull(state.getGraph()).getSettings().silentAfterMs())
+        .isEqualTo(backup.map().getSettings().silentAfterMs());
+  }
+
+  @Test
+  void aRestoreIsNotRepeatedOnceItsClusterHasChanged() {
+    Backup backup = fixture.writeBackup(new HashMap<>());
+    SimulatedCluster restored =
+        new SimulatedCluster(
+            new SimulatedWorld(2), new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
+    List<NodeInfo> nodes =
+        GridDraft.SITES.stream()
+            .map(site -> restored.addNodes(site, 1).getFirst().getInfo())
+            .toList();
+    AdminClient admin = restored.createAdminClient("a");
+    restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster());
+    ClusterMap map =
+        restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster());
+    restored.waitForResult(
+        admin.changeSettings(map, map.getSites().getFirst(), Map.of("silent_after_ms", "9000")));
+    assertThatThrownBy(() ->
+            restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster()))
+        .hasMessageContaining("nothing was restored");
+  }
+}
