@@ -1,113 +1,122 @@
 package io.tieline.connectors;
 
-import io.tieline.client.EventWriter;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns consumer lag into feed marks. It takes a mark and then asks the brokers for the topic's
- * partitions and end offsets; once those are read, all that Kafka had at the mark is written. The
+ * Turns the samples of one topic into feed marks, and tells current records from a backlog. The
  * consumer's own lag figure would not do: it stays at zero when the brokers are cut off.
+ *
+ * <p>This feed may have meters whose records are in a partition that another process reads. It
+ * therefore waits for that partition's committed offset too, until the offset names another feed.
+ * An offset names a feed once that has been current for the silence timeout, in which every meter
+ * that reports has joined it.
  */
 final class KafkaLagMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLagMonitor.class);
-  private static final long QUERY_INTERVAL_NS = 50_000_000L;
-  private static final int QUERY_TIMEOUT_MS = 1000;
-  private static final int MAX_QUERY_COUNT = 32;
+  private static final String FEED_KEY = " feed=";
+  private static final int MAX_SAMPLE_COUNT = 64;
+  private static final long WARNING_DELAY_NS = 5_000_000_000L;
 
-  /** {@code groupOffsets} is empty unless other processes have to read some of the partitions. */
-  private record Answer(
-      KafkaTopic topic,
-      Map<TopicPartition, ListOffsetsResultInfo> endOffsets,
-      Map<TopicPartition, OffsetAndMetadata> groupOffsets) {
-    long getEndOffset(TopicPartition partition) {
-      return Objects.requireNonNull(endOffsets.get(partition)).offset();
-    }
-  }
-
-  private record Query(long mark, CompletableFuture<Answer> answer) {}
-
-  private final Admin admin;
   private final KafkaSource.Options options;
-  private final MessageSink sink;
-  private final ArrayDeque<Query> queries = new ArrayDeque<>();
+  private final String feedTag;
+  private final long silentAfterMs;
+  private final long silentAfterNs;
+
+  /** The samples whose marks are not confirmed, oldest first. */
+  private final List<KafkaProbe.Sample> pendingSamples = new ArrayList<>();
+
+  /** By mark: samples that span the silence timeout. */
+  private final NavigableMap<Long, KafkaProbe.Sample> recentSamples = new TreeMap<>();
+
+  private final Map<TopicPartition, Long> firstCurrentMarks = new HashMap<>();
+  private final Set<TopicPartition> taggedPartitions = new HashSet<>();
   private final Set<TopicPartition> reportedPartitions = new HashSet<>();
-  private long nextQueryMark = Long.MIN_VALUE;
-  private volatile @Nullable KafkaTopic newestTopic;
+  private Map<TopicPartition, OffsetAndMetadata> groupOffsets = Map.of();
 
-  KafkaLagMonitor(Admin admin, KafkaSource.Options options, MessageSink sink) {
-    this.admin = admin;
+  KafkaLagMonitor(KafkaSource.Options options, String feed, long silentAfterMs) {
     this.options = options;
-    this.sink = sink;
+    this.silentAfterMs = silentAfterMs;
+    silentAfterNs = TimeUnit.MILLISECONDS.toNanos(silentAfterMs);
+    feedTag = FEED_KEY + SourceNames.computeHash(feed);
   }
 
-  /** Returns the topic as the brokers last described it; null before their first answer. */
-  @Nullable KafkaTopic getTopic() {
-    return newestTopic;
-  }
-
-  /** Asks the brokers again if that is due. */
-  void sendQuery() {
-    long mark = EventWriter.createFeedMark();
-    if (mark >= nextQueryMark) {
-      nextQueryMark = mark + QUERY_INTERVAL_NS;
-      // The description is needed even if the queue is full: a recreated topic never drains it.
-      CompletableFuture<KafkaTopic> topic = describeTopic();
-      queries.removeIf(query -> query.answer().isCompletedExceptionally());
-      if (queries.size() < MAX_QUERY_COUNT) {
-        queries.add(new Query(mark, topic.thenCompose(this::listOffsets)));
+  void addSample(KafkaProbe.Sample sample) {
+    if (pendingSamples.size() == MAX_SAMPLE_COUNT) {
+      for (int index = MAX_SAMPLE_COUNT - 1; index > 0; index -= 2) {
+        pendingSamples.remove(index);
       }
+    }
+    pendingSamples.add(sample);
+    recentSamples.headMap(sample.mark() - silentAfterNs).clear();
+    if (recentSamples.higherKey(sample.mark() - silentAfterNs / MAX_SAMPLE_COUNT) == null) {
+      recentSamples.put(sample.mark(), sample);
     }
   }
 
-  /** {@code positions} has, for each assigned partition, the offset below which all is written. */
-  void advanceFeed(KafkaTopic topic, Map<TopicPartition, Long> positions) {
-    while (!queries.isEmpty() && queries.element().answer().state() == Future.State.SUCCESS) {
-      Answer answer = queries.element().answer().resultNow();
-      List<TopicPartition> partitions = answer.topic().partitions();
-      if (!answer.topic().isSameLog(topic)
-          || !partitions.stream().allMatch(partition -> hasReader(partition, answer))) {
-        queries.remove();
-      } else if (partitions.stream()
-          .filter(options::selectsPartition)
-          .allMatch(partition ->
-              positions.getOrDefault(partition, -1L) >= answer.getEndOffset(partition))) {
-        sink.advanceFeed(queries.remove().mark());
-      } else {
-        return;
-      }
+  /** {@code offsets} are the group's for this topic and cluster. */
+  void setGroupOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    groupOffsets = offsets;
+  }
+
+  /** Records that this process continues {@code partition} from {@code committed}. */
+  void continuePartition(TopicPartition partition, OffsetAndMetadata committed) {
+    if (committed.metadata().contains(feedTag)) {
+      taggedPartitions.add(partition);
     }
   }
 
-  /** Once another process has read a partition, that process's feed covers its sources. */
-  private boolean hasReader(TopicPartition partition, Answer answer) {
-    if (options.selectsPartition(partition)
-        || answer.getEndOffset(partition) == 0
-        || answer.topic().acceptsOffset(answer.groupOffsets().get(partition))) {
+  /** Returns whether {@code partition} may have records of this feed's meters. */
+  boolean dependsOnPartition(TopicPartition partition) {
+    OffsetAndMetadata offset = groupOffsets.get(partition);
+    return options.selectsPartition(partition)
+        || offset == null
+        || !offset.metadata().contains(FEED_KEY)
+        || offset.metadata().contains(feedTag);
+  }
+
+  /**
+   * Returns the newest mark, not returned before, whose records are all written.
+   *
+   * @param positions for each assigned partition, the offset below which all is written
+   */
+  OptionalLong pollFeedMark(Map<TopicPartition, Long> positions) {
+    for (int index = pendingSamples.size() - 1; index >= 0; index--) {
+      KafkaProbe.Sample sample = pendingSamples.get(index);
+      if (sample.endOffsets().entrySet().stream()
+          .allMatch(end ->
+              options.selectsPartition(end.getKey())
+                  ? positions.getOrDefault(end.getKey(), -1L) >= end.getValue()
+                  : checkOtherPartition(end.getKey(), end.getValue(), sample.mark()))) {
+        pendingSamples.subList(0, index + 1).clear();
+        return OptionalLong.of(sample.mark());
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  private boolean checkOtherPartition(TopicPartition partition, long endOffset, long mark) {
+    OffsetAndMetadata offset = groupOffsets.get(partition);
+    if (!dependsOnPartition(partition) || (offset == null ? 0 : offset.offset()) >= endOffset) {
       return true;
     }
-    if (reportedPartitions.add(partition)) {
+    if (pendingSamples.getLast().mark() - mark > WARNING_DELAY_NS
+        && reportedPartitions.add(partition)) {
       LOGGER.warn(
           "{} has records that no source of the group {} has read; this feed is behind until one does",
           partition,
@@ -116,44 +125,39 @@ final class KafkaLagMonitor {
     return false;
   }
 
-  private CompletableFuture<KafkaTopic> describeTopic() {
-    return convertFuture(
-            admin
-                .describeTopics(
-                    List.of(options.topic()),
-                    new DescribeTopicsOptions().timeoutMs(QUERY_TIMEOUT_MS))
-                .allTopicNames())
-        .thenApply(descriptions -> {
-          KafkaTopic topic =
-              KafkaTopic.create(
-                  Objects.requireNonNull(descriptions.get(options.topic())),
-                  sink.getSettings().clusterId());
-          newestTopic = topic;
-          return topic;
-        });
+  /**
+   * Returns a test of whether a record is younger than the silence timeout. The samples prove that
+   * without a producer's clock; the record's timestamp counts only where they cannot.
+   */
+  Predicate<ConsumerRecord<?, ?>> createCurrentFilter(
+      TopicPartition partition, long nowMark, long nowUnixMs) {
+    long firstCurrentOffset =
+        recentSamples.tailMap(nowMark - silentAfterNs).values().stream()
+            .map(sample -> sample.endOffsets().get(partition))
+            .filter(Objects::nonNull)
+            .min(Long::compare)
+            .orElse(Long.MAX_VALUE);
+    return record ->
+        record.offset() >= firstCurrentOffset
+            || Math.abs(nowUnixMs - record.timestamp()) <= silentAfterMs;
   }
 
-  private CompletableFuture<Answer> listOffsets(KafkaTopic topic) {
-    Map<TopicPartition, OffsetSpec> request =
-        topic.partitions().stream()
-            .collect(Collectors.toMap(Function.identity(), key -> OffsetSpec.latest()));
-    // The last stable offset would omit the committed records behind an open transaction.
-    ListOffsetsOptions highWatermark =
-        new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs(QUERY_TIMEOUT_MS);
-    CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> groupOffsets =
-        topic.partitions().stream().allMatch(options::selectsPartition)
-            ? CompletableFuture.completedFuture(Map.of())
-            : convertFuture(
-                admin
-                    .listConsumerGroupOffsets(
-                        options.group(),
-                        new ListConsumerGroupOffsetsOptions().timeoutMs(QUERY_TIMEOUT_MS))
-                    .partitionsToOffsetAndMetadata());
-    return convertFuture(admin.listOffsets(request, highWatermark).all())
-        .thenCombine(groupOffsets, (ends, offsets) -> new Answer(topic, ends, offsets));
+  /** Returns this feed's part of the metadata of {@code offset}, below which all has a result. */
+  String formatMetadata(TopicPartition partition, long offset) {
+    for (KafkaProbe.Sample sample : recentSamples.reversed().values()) {
+      if (sample.endOffsets().getOrDefault(partition, Long.MAX_VALUE) <= offset) {
+        long firstMark = firstCurrentMarks.computeIfAbsent(partition, key -> sample.mark());
+        if (sample.mark() - firstMark >= silentAfterNs) {
+          taggedPartitions.add(partition);
+        }
+        break;
+      }
+    }
+    return taggedPartitions.contains(partition) ? feedTag : "";
   }
 
-  private static <T> CompletableFuture<T> convertFuture(KafkaFuture<T> future) {
-    return future.toCompletionStage().toCompletableFuture();
+  /** Returns whether other feeds need not wait for the offsets of {@code partitions}. */
+  boolean hasTagged(Set<TopicPartition> partitions) {
+    return taggedPartitions.containsAll(partitions);
   }
 }

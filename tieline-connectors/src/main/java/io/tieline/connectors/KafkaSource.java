@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.tieline.client.EventWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -9,21 +10,18 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +46,23 @@ public final class KafkaSource implements Source {
       List<Integer> partitions,
       String group,
       Map<String, String> properties) {
+    /**
+     * Returns a name for the records that these options select. It asks the brokers for the topic's
+     * id, because different clusters can have the same address, and one cluster has several.
+     */
+    public String createFeedName() throws IOException, InterruptedException {
+      Uuid topicId = KafkaClients.describeTopic(this).topicId();
+      String numbers =
+          partitions.stream()
+              .sorted()
+              .distinct()
+              .map(String::valueOf)
+              .collect(Collectors.joining(","));
+      return SourceNames.createFeedName(
+          "kafka/" + topic + (numbers.isEmpty() ? "" : "/" + numbers),
+          group + "/" + (Uuid.ZERO_UUID.equals(topicId) ? bootstrapServers : topicId.toString()));
+    }
+
     boolean selectsPartition(TopicPartition partition) {
       return partitions.isEmpty() || partitions.contains(partition.partition());
     }
@@ -57,9 +72,14 @@ public final class KafkaSource implements Source {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
   private static final long COMMIT_INTERVAL_NS = 500_000_000L;
+
+  /** Applies while the feeds of other processes wait for this one's offsets. */
+  private static final long SHORT_COMMIT_INTERVAL_NS = 100_000_000L;
+
+  /** Kafka expires an offset that is not committed again. */
+  private static final long IDLE_COMMIT_INTERVAL_NS = 20_000_000_000L;
 
   private final Options options;
   private final MessageSink sink;
@@ -76,7 +96,10 @@ public final class KafkaSource implements Source {
   private final NavigableMap<Long, RunStart> unansweredRuns = new ConcurrentSkipListMap<>();
 
   private @Nullable KafkaTopic topic;
+  private KafkaLagMonitor monitor;
   private long nextRunNumber;
+  private long nextCommitNs = System.nanoTime();
+  private long committedNs;
   private Map<TopicPartition, OffsetAndMetadata> committedOffsets = Map.of();
   private boolean committing;
   private volatile boolean stopped;
@@ -84,7 +107,12 @@ public final class KafkaSource implements Source {
   public KafkaSource(Options options, MessageSink sink) {
     this.options = options;
     this.sink = sink;
-    replayer = new LossReplayer(sink, this::createReplayConsumer);
+    replayer = new LossReplayer(sink, () -> KafkaClients.createConsumer(options));
+    monitor = createMonitor(options, sink);
+  }
+
+  private static KafkaLagMonitor createMonitor(Options options, MessageSink sink) {
+    return new KafkaLagMonitor(options, sink.getFeed(), sink.getSettings().silentAfterMs());
   }
 
   @Override
@@ -92,34 +120,23 @@ public final class KafkaSource implements Source {
     try {
       copyTopic();
     } catch (KafkaException exception) {
-      throw SourceFailures.createFailure(
-          "read the Kafka topic '" + options.topic() + "' at " + options.bootstrapServers(),
-          exception);
+      throw KafkaClients.createFailure(options, exception);
     }
   }
 
   private void copyTopic() throws IOException, InterruptedException {
-    Map<String, Object> properties = createCommonProperties();
-    KafkaConsumer<byte[], byte[]> consumer = createConsumer(properties);
-    Admin admin = Admin.create(properties);
-    try {
-      try {
-        checkPartitions(consumer);
-      } catch (TimeoutException exception) {
-        throw new IOException(
-            "no Kafka broker answered at "
-                + options.bootstrapServers()
-                + "; check the address, and security.protocol if the broker needs TLS or SASL",
-            exception);
-      }
-      copyRecords(consumer, new KafkaLagMonitor(admin, options, sink));
+    KafkaClients.describeTopic(options);
+    KafkaConsumer<byte[], byte[]> consumer = KafkaClients.createConsumer(options);
+    try (KafkaConnections connections =
+            new KafkaConnections(KafkaClients.createCommonProperties(options));
+        GroupOffsetPoller groupOffsets = new GroupOffsetPoller(options)) {
+      copyRecords(consumer, connections, groupOffsets);
       sink.flushEvents();
       consumer.commitSync(findSafeOffsets(), STOP_TIMEOUT);
     } catch (TimeoutException exception) {
       LOGGER.warn(
           "the last offsets are not committed, so the next start reads those records again");
     } finally {
-      admin.close(Duration.ZERO);
       replayer.close();
       consumer.close(CloseOptions.timeout(STOP_TIMEOUT));
     }
@@ -128,44 +145,6 @@ public final class KafkaSource implements Source {
   @Override
   public void stop() {
     stopped = true;
-  }
-
-  private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> commonProperties) {
-    Map<String, Object> properties = new HashMap<>(commonProperties);
-    properties.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-    properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 5000);
-    properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
-    properties.put(ConsumerConfig.GROUP_ID_CONFIG, options.group());
-    properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
-    properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-    return new KafkaConsumer<>(
-        properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-  }
-
-  private Map<String, Object> createCommonProperties() {
-    Map<String, Object> properties = new HashMap<>(options.properties());
-    properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers());
-    return properties;
-  }
-
-  private KafkaConsumer<byte[], byte[]> createReplayConsumer() {
-    Map<String, Object> properties = createCommonProperties();
-    properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-    return createConsumer(properties);
-  }
-
-  private void checkPartitions(KafkaConsumer<byte[], byte[]> consumer) {
-    int count = consumer.partitionsFor(options.topic(), START_TIMEOUT).size();
-    if (count == 0
-        || options.partitions().stream().anyMatch(number -> number < 0 || number >= count)) {
-      throw new IllegalArgumentException(
-          "the Kafka topic '"
-              + options.topic()
-              + (count == 0
-                  ? "' does not exist"
-                  : "' lacks one of the partitions " + options.partitions()));
-    }
   }
 
   /** Follows added partitions and a recreated topic. A timeout changes nothing. */
@@ -185,6 +164,8 @@ public final class KafkaSource implements Source {
       positions.clear();
       nextOffsets.clear();
       unansweredRuns.clear();
+      replayer.close();
+      monitor = createMonitor(options, sink);
     }
     Set<TopicPartition> formerPartitions = consumer.assignment();
     consumer.assign(partitions);
@@ -196,8 +177,10 @@ public final class KafkaSource implements Source {
       }
       boolean continues = offset != null && !recreated && described.acceptsOffset(offset);
       replayer.addPartition(partition, continues ? offset : null);
-      if (continues) {
+      if (offset != null && continues) {
         consumer.seek(partition, offset);
+        nextOffsets.put(partition, offset);
+        monitor.continuePartition(partition, offset);
       } else if (offset != null || recreated) {
         LOGGER.warn(
             "reading {} from its start: the offset of the group {} belongs to another cluster or to a deleted topic",
@@ -208,9 +191,17 @@ public final class KafkaSource implements Source {
     }
   }
 
-  private void copyRecords(KafkaConsumer<byte[], byte[]> consumer, KafkaLagMonitor monitor)
+  private void copyRecords(
+      KafkaConsumer<byte[], byte[]> consumer,
+      KafkaConnections connections,
+      GroupOffsetPoller groupOffsets)
       throws IOException, InterruptedException {
-    long nextCommitNs = System.nanoTime();
+    KafkaProbe probe =
+        new KafkaProbe(
+            connections,
+            connections.getBootstrapBrokers(),
+            options.topic(),
+            EventWriter.createFeedMark());
     while (!stopped) {
       boolean accepting = sink.resendRefusedEvents();
       if (accepting) {
@@ -218,39 +209,57 @@ public final class KafkaSource implements Source {
       } else {
         consumer.pause(consumer.assignment());
       }
-      monitor.sendQuery();
-      KafkaTopic described = monitor.getTopic();
+      connections.pollResponses();
+      KafkaProbe.Sample sample = probe.finishRound();
+      probe.startRound(EventWriter.createFeedMark(), monitor::dependsOnPartition, positions);
+      KafkaTopic described = probe.getTopic(sink.getSettings().clusterId());
       if (described == null) {
+        // A consumer logs each fetch from a deleted topic, and repeats it without a delay.
         Thread.sleep(POLL_TIMEOUT);
         continue;
       }
-      try {
-        if (!described.equals(topic)) {
-          assignPartitions(consumer, described);
+      pollRecords(consumer, described);
+      if (described.equals(topic)) {
+        groupOffsets.pollOffsets(described).ifPresent(monitor::setGroupOffsets);
+        if (sample != null) {
+          monitor.addSample(sample);
         }
-        ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-        for (TopicPartition partition : records.partitions()) {
-          writeRecords(partition, records.records(partition));
+        if (accepting) {
+          monitor.pollFeedMark(positions).ifPresent(sink::advanceFeed);
+          replayer.replayRecords(positions);
         }
+      }
+    }
+  }
 
-        updateNextOffsets(records);
-        // A position also passes transaction markers and aborted records, which a poll omits.
-        for (TopicPartition partition : consumer.assignment()) {
-          positions.put(partition, consumer.position(partition, Duration.ZERO));
-        }
-        if (System.nanoTime() - nextCommitNs >= 0) {
-          nextCommitNs = System.nanoTime() + COMMIT_INTERVAL_NS;
-          commitOffsets(consumer);
-        }
-      } catch (TimeoutException exception) {
-        LOGGER.debug("the brokers have not answered yet", exception);
-      } catch (InvalidOffsetException exception) {
-        resetPositions(consumer, exception);
+  private void pollRecords(KafkaConsumer<byte[], byte[]> consumer, KafkaTopic described)
+      throws IOException, InterruptedException {
+    try {
+      if (!described.equals(topic)) {
+        assignPartitions(consumer, described);
       }
-      if (accepting && topic != null) {
-        monitor.advanceFeed(topic, positions);
-        replayer.replayRecords(positions);
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+      for (TopicPartition partition : records.partitions()) {
+        writeRecords(partition, records.records(partition));
       }
+      updateNextOffsets(records);
+      // A position also passes transaction markers and aborted records, which a poll omits.
+      for (TopicPartition partition : consumer.assignment()) {
+        KafkaClients.findPosition(consumer, partition)
+            .ifPresent(position -> {
+              positions.put(partition, position);
+              // Without an offset, a later process could not tell that retention deleted records.
+              nextOffsets.computeIfAbsent(partition, key -> new OffsetAndMetadata(position));
+            });
+      }
+      commitOffsets(consumer);
+    } catch (TimeoutException exception) {
+      LOGGER.debug("the brokers have not answered yet", exception);
+    } catch (InvalidOffsetException exception) {
+      positions.keySet().removeAll(exception.partitions());
+      nextOffsets.keySet().removeAll(exception.partitions());
+      KafkaClients.resetPositions(consumer, exception)
+          .forEach((partition, offset) -> replayer.getReplay(partition).rewindTo(offset));
     }
   }
 
@@ -265,22 +274,6 @@ public final class KafkaSource implements Source {
         });
   }
 
-  /** Kafka's own reset would skip the records that retention has deleted without a warning. */
-  private void resetPositions(
-      KafkaConsumer<byte[], byte[]> consumer, InvalidOffsetException cause) {
-    positions.keySet().removeAll(cause.partitions());
-    nextOffsets.keySet().removeAll(cause.partitions());
-    consumer.seekToBeginning(cause.partitions());
-    if (cause instanceof OffsetOutOfRangeException outOfRange) {
-      LOGGER.warn(
-          "Kafka no longer has the offsets {}, so records may be missing; continuing at the first record that may be unread",
-          outOfRange.offsetOutOfRangePartitions());
-    }
-    if (cause instanceof LogTruncationException truncation) {
-      truncation.divergentOffsets().forEach(consumer::seek);
-    }
-  }
-
   private void writeRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records)
       throws IOException, InterruptedException {
     long runNumber = nextRunNumber++;
@@ -288,27 +281,62 @@ public final class KafkaSource implements Source {
     unansweredRuns.put(
         runNumber,
         new RunStart(partition, new OffsetAndMetadata(first.offset(), first.leaderEpoch(), "")));
-    Delivery delivery = new Delivery(() -> unansweredRuns.remove(runNumber));
+    long startOffset = first.offset();
+    long endOffset = records.getLast().offset() + 1;
+    PartitionReplay replay = replayer.getReplay(partition);
+    Delivery delivery =
+        Delivery.forReplayableMessages(
+            () -> unansweredRuns.remove(runNumber),
+            id -> replay.deferEvent(id, startOffset, endOffset));
+    Predicate<ConsumerRecord<?, ?>> currentFilter =
+        monitor.createCurrentFilter(
+            partition, EventWriter.createFeedMark(), System.currentTimeMillis());
     for (ConsumerRecord<byte[], byte[]> record : records) {
       long offset = record.offset();
       if (record.value() != null) {
-        sink.writeMessage(record.value(), true, delivery, () -> partition + " offset " + offset);
+        sink.writeMessage(
+            record.value(),
+            currentFilter.test(record),
+            delivery,
+            () -> partition + " offset " + offset);
       }
     }
     delivery.removeReference();
+    positions.put(partition, endOffset);
   }
 
   private Map<TopicPartition, OffsetAndMetadata> findSafeOffsets() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(nextOffsets);
-    unansweredRuns.reversed().values().forEach(run -> offsets.put(run.partition(), run.offset()));
-    offsets.replaceAll((partition, offset) ->
-        replayer.markOffset(partition, Objects.requireNonNull(topic).tagOffset(offset)));
+    for (RunStart run : unansweredRuns.values()) {
+      offsets.computeIfPresent(
+          run.partition(),
+          (partition, offset) -> run.offset().offset() < offset.offset() ? run.offset() : offset);
+    }
+    offsets.replaceAll((partition, answered) -> {
+      PartitionReplay replay = replayer.getReplay(partition);
+      OffsetAndMetadata safe =
+          replay.getFirstRefusedOffset() < answered.offset()
+              ? new OffsetAndMetadata(replay.getFirstRefusedOffset(), answered.leaderEpoch(), "")
+              : answered;
+      return Objects.requireNonNull(topic)
+          .tagOffset(
+              safe,
+              monitor.formatMetadata(partition, safe.offset())
+                  + replay.markOffset(System.currentTimeMillis(), safe.offset()));
+    });
     return offsets;
   }
 
   private void commitOffsets(KafkaConsumer<byte[], byte[]> consumer) {
+    long nowNs = System.nanoTime();
+    if (nowNs - nextCommitNs < 0) {
+      return;
+    }
+    boolean awaited = !options.partitions().isEmpty() && !monitor.hasTagged(consumer.assignment());
+    nextCommitNs = nowNs + (awaited ? SHORT_COMMIT_INTERVAL_NS : COMMIT_INTERVAL_NS);
     Map<TopicPartition, OffsetAndMetadata> offsets = findSafeOffsets();
-    if (committing || offsets.equals(committedOffsets)) {
+    if (committing
+        || (offsets.equals(committedOffsets) && nowNs - committedNs < IDLE_COMMIT_INTERVAL_NS)) {
       return;
     }
     committing = true;
@@ -318,6 +346,7 @@ public final class KafkaSource implements Source {
           committing = false;
           if (failure == null) {
             committedOffsets = offsets;
+            committedNs = nowNs;
           } else {
             LOGGER.warn(
                 "committing offsets for the group {} failed and will be repeated: {}",

@@ -1,38 +1,32 @@
 package io.tieline.connectors;
 
-import java.util.List;
-import org.apache.kafka.clients.admin.TopicDescription;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A topic at one time, as one cluster reads it.
- *
- * @param offsetTag the metadata of committed offsets. It names the cluster and the topic's id,
- *     which changes when the topic is recreated
+ * A topic at one time, as the cluster {@code clusterId} reads it. Its {@code id} changes when it is
+ * recreated. The metadata of a committed offset starts with both ids.
  */
-record KafkaTopic(String offsetTag, List<TopicPartition> partitions) {
-  static KafkaTopic create(TopicDescription description, long clusterId) {
-    return new KafkaTopic(
-        "tieline cluster=" + Long.toHexString(clusterId) + " topic=" + description.topicId(),
-        description.partitions().stream()
-            .map(partition -> new TopicPartition(description.name(), partition.partition()))
-            .toList());
-  }
-
+record KafkaTopic(long clusterId, Uuid id, Set<TopicPartition> partitions) {
   boolean isSameLog(KafkaTopic other) {
-    return offsetTag.equals(other.offsetTag);
+    return id.equals(other.id);
   }
 
   /** An offset without metadata was set by an operator, and is accepted as well. */
   boolean acceptsOffset(@Nullable OffsetAndMetadata offset) {
     return offset != null
-        && (offset.metadata().isEmpty()
-            || OffsetHistory.removeHistory(offset.metadata()).equals(offsetTag));
+        && (offset.metadata().isEmpty() || offset.metadata().startsWith(formatOffsetTag()));
   }
 
-  OffsetAndMetadata tagOffset(OffsetAndMetadata offset) {
-    return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), offsetTag);
+  OffsetAndMetadata tagOffset(OffsetAndMetadata offset, String metadataSuffix) {
+    return new OffsetAndMetadata(
+        offset.offset(), offset.leaderEpoch(), formatOffsetTag() + metadataSuffix);
+  }
+
+  private String formatOffsetTag() {
+    return "tieline cluster=" + Long.toHexString(clusterId) + " topic=" + id;
   }
 }

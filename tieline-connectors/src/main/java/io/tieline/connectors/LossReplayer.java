@@ -3,27 +3,29 @@ package io.tieline.connectors;
 import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes again, as backfill, the records whose events a takeover may have lost. It has a consumer
- * of its own, so current records do not wait behind the replay. The source's thread calls every
- * method.
+ * Writes the passes of each {@link PartitionReplay} as backfill. It has a consumer of its own, so
+ * current records do not wait behind them. The source's thread calls every method.
  */
 final class LossReplayer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LossReplayer.class);
@@ -33,20 +35,13 @@ final class LossReplayer implements AutoCloseable {
 
   private final MessageSink sink;
   private final Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory;
-  private final Map<TopicPartition, OffsetHistory> histories = new HashMap<>();
+  private final Map<TopicPartition, PartitionReplay> replays = new HashMap<>();
 
-  /** The first offset and the end of each running replay. */
-  private final Map<TopicPartition, Range> ranges = new HashMap<>();
+  /** For each poll with unanswered events: the partitions that they are from. */
+  private final List<Set<TopicPartition>> pendingPolls = new ArrayList<>();
 
-  private final AtomicInteger pendingPollCount = new AtomicInteger();
   private @Nullable KafkaConsumer<byte[], byte[]> consumer;
 
-  private record Range(long startOffset, long endOffset) {}
-
-  /**
-   * A consumer from {@code consumerFactory} must continue at the earliest record if an offset is
-   * deleted.
-   */
   LossReplayer(MessageSink sink, Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory) {
     this.sink = sink;
     this.consumerFactory = consumerFactory;
@@ -57,99 +52,92 @@ final class LossReplayer implements AutoCloseable {
    * its start.
    */
   void addPartition(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
-    ranges.remove(partition);
-    histories.put(
+    replays.put(
         partition,
-        new OffsetHistory(committed == null ? "" : committed.metadata(), sink.listLosses()));
+        new PartitionReplay(
+            partition, committed == null ? "" : committed.metadata(), sink.listLosses()));
   }
 
-  /**
-   * Records that every record below {@code offset} has its result, and adds the history to its
-   * metadata.
-   */
-  OffsetAndMetadata markOffset(TopicPartition partition, OffsetAndMetadata offset) {
-    OffsetHistory history = Objects.requireNonNull(histories.get(partition));
-    long nowUnixMs = System.currentTimeMillis();
-    history.addMark(nowUnixMs, offset.offset());
-    return new OffsetAndMetadata(
-        offset.offset(),
-        offset.leaderEpoch(),
-        offset.metadata() + history.formatMetadata(nowUnixMs));
+  PartitionReplay getReplay(TopicPartition partition) {
+    return Objects.requireNonNull(replays.get(partition));
   }
 
-  /**
-   * Starts the replay of each new loss, up to the source's {@code positions}, and continues running
-   * ones.
-   */
+  /** Starts the passes that are due, up to the source's {@code positions}, and continues others. */
   void replayRecords(Map<TopicPartition, Long> positions) throws IOException, InterruptedException {
     List<SiteEpoch.Loss> losses = sink.listLosses();
-    positions.forEach((partition, position) ->
-        Objects.requireNonNull(histories.get(partition))
-            .startReplay(losses)
-            .ifPresent(offset -> startRange(partition, offset, position)));
+    long topologyRevision = sink.getTopologyRevision();
+    long nowUnixMs = System.currentTimeMillis();
+    positions.forEach((partition, position) -> {
+      PartitionReplay replay = getReplay(partition);
+      replay.addLosses(losses, position, nowUnixMs);
+      ReplayRange range = replay.startPass(position, topologyRevision, nowUnixMs);
+      if (range != null) {
+        seekPartition(partition, range.startOffset());
+      }
+    });
     KafkaConsumer<byte[], byte[]> running = consumer;
-    if (running == null || pendingPollCount.get() >= MAX_PENDING_POLL_COUNT) {
-      return;
-    }
-    if (!ranges.isEmpty()) {
-      writeRecords(running.poll(Duration.ZERO));
-      ranges
-          .entrySet()
-          .removeIf(entry -> hasReached(running, entry.getKey(), entry.getValue().endOffset()));
-      running.pause(
-          running.assignment().stream()
-              .filter(partition -> !ranges.containsKey(partition))
-              .toList());
-    } else if (pendingPollCount.get() == 0) {
-      LOGGER.info("the replay is complete");
-      histories.values().forEach(OffsetHistory::finishReplay);
-      close();
+    if (running != null) {
+      try {
+        continuePasses(running);
+      } catch (InvalidOffsetException exception) {
+        KafkaClients.resetPositions(running, exception);
+      }
     }
   }
 
-  private void startRange(TopicPartition partition, long startOffset, long endOffset) {
+  private void seekPartition(TopicPartition partition, long offset) {
     if (consumer == null) {
       consumer = consumerFactory.get();
     }
-    Range range =
-        ranges.merge(
-            partition,
-            new Range(startOffset, endOffset),
-            (running, added) -> new Range(Math.min(running.startOffset(), startOffset), endOffset));
-    LOGGER.warn(
-        "a site has been taken over, so {} is replayed from offset {} to {}",
-        partition,
-        range.startOffset(),
-        endOffset);
-    consumer.assign(ranges.keySet());
-    consumer.seek(partition, range.startOffset());
+    Set<TopicPartition> partitions = new HashSet<>(consumer.assignment());
+    partitions.add(partition);
+    consumer.assign(partitions);
+    consumer.seek(partition, offset);
     consumer.resume(List.of(partition));
+  }
+
+  private void continuePasses(KafkaConsumer<byte[], byte[]> running)
+      throws IOException, InterruptedException {
+    pendingPolls.removeIf(Set::isEmpty);
+    boolean complete = true;
+    for (TopicPartition partition : running.assignment()) {
+      ReplayRange range = getReplay(partition).getRunningRange();
+      complete &= range == null;
+      if (range != null
+          && KafkaClients.findPosition(running, partition).orElse(-1) >= range.endOffset()) {
+        running.pause(List.of(partition));
+        if (pendingPolls.stream().noneMatch(partitions -> partitions.contains(partition))) {
+          getReplay(partition).finishPass();
+        }
+      }
+    }
+    if (complete) {
+      LOGGER.info("the replay is complete");
+      close();
+    } else if (pendingPolls.size() < MAX_PENDING_POLL_COUNT) {
+      writeRecords(running.poll(Duration.ZERO));
+    }
   }
 
   private void writeRecords(ConsumerRecords<byte[], byte[]> records)
       throws IOException, InterruptedException {
-    pendingPollCount.incrementAndGet();
-    Delivery delivery = new Delivery(pendingPollCount::decrementAndGet);
+    Set<TopicPartition> pendingPartitions = ConcurrentHashMap.newKeySet();
+    pendingPartitions.addAll(records.partitions());
+    pendingPolls.add(pendingPartitions);
     for (TopicPartition partition : records.partitions()) {
-      Range range = ranges.get(partition);
+      PartitionReplay replay = getReplay(partition);
+      ReplayRange range = replay.getRunningRange();
+      Delivery delivery =
+          Delivery.forReplay(() -> pendingPartitions.remove(partition), replay.getUnknownIds());
       for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
         long offset = record.offset();
         // A later record must arrive as a current one.
         if (range != null && offset < range.endOffset() && record.value() != null) {
-          sink.replayMessage(record.value(), delivery, () -> partition + " offset " + offset);
+          sink.replayMessage(
+              record.value(), range.ids(), delivery, () -> partition + " offset " + offset);
         }
       }
-    }
-    delivery.removeReference();
-  }
-
-  private static boolean hasReached(
-      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, long offset) {
-    try {
-      return consumer.position(partition, Duration.ZERO) >= offset;
-    } catch (TimeoutException exception) {
-      LOGGER.debug("the position of {} is not known yet", partition, exception);
-      return false;
+      delivery.removeReference();
     }
   }
 

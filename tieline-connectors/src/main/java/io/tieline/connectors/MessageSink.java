@@ -13,6 +13,7 @@ import io.tieline.formats.MalformedInputException;
 import io.tieline.formats.TagTable;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.SiteEpoch;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.runtime.ControlCharacters;
 import java.io.IOException;
@@ -22,11 +23,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,17 +39,12 @@ public final class MessageSink implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageSink.class);
   private static final long LOG_INTERVAL_NS = 1_000_000_000L;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
 
-  private record PendingEvent(
-      String id,
-      long generation,
-      long sequence,
-      long timestampMs,
-      long[] fields,
-      boolean current,
-      Delivery delivery,
-      Supplier<String> origin) {}
+  /** A refused event takes about a tenth of this. */
+  private static final int HEAP_BYTES_PER_REFUSED_EVENT = 2_048;
 
+  private final String feed;
   private final EventSchema schema;
   private final EventLayout layout;
   private final EventFormat format;
@@ -61,7 +56,13 @@ public final class MessageSink implements AutoCloseable {
   private final Set<String> ignoredNames = new HashSet<>();
 
   private final TagTable<PendingEvent> pendingEvents = new TagTable<>();
-  private final Queue<PendingEvent> refusedEvents = new ConcurrentLinkedQueue<>();
+  private final RefusedEvents refusedEvents =
+      new RefusedEvents(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REFUSED_EVENT,
+              1,
+              Integer.MAX_VALUE));
+  private final AtomicLong pendingBacklogCount = new AtomicLong();
   private final AtomicLong messageCount = new AtomicLong();
   private final AtomicLong savedCount = new AtomicLong();
   private final AtomicLong duplicateCount = new AtomicLong();
@@ -69,6 +70,14 @@ public final class MessageSink implements AutoCloseable {
   private final AtomicLong missingCount = new AtomicLong();
   private final AtomicLong warningCount = new AtomicLong();
   private volatile long nextLogNs = System.nanoTime();
+
+  /** When an event of a backlog was last written or answered. */
+  private volatile long backlogProgressNs;
+
+  private long nextEventNumber;
+  private long nextResendNs = System.nanoTime();
+  private long requestedFeedMark = Long.MIN_VALUE;
+  private boolean paused;
 
   /**
    * Opens the writers of {@code feed}.
@@ -79,6 +88,7 @@ public final class MessageSink implements AutoCloseable {
   public MessageSink(TielineClient client, String type, EventFormat format, String feed)
       throws InterruptedException {
     this.client = client;
+    this.feed = feed;
     settings = client.getMap().getSettings();
     ActorSchema sourceType = settings.selectSourceType(type);
     schema = Objects.requireNonNull(sourceType.events());
@@ -100,6 +110,20 @@ public final class MessageSink implements AutoCloseable {
         .toList();
   }
 
+  String getFeed() {
+    return feed;
+  }
+
+  /** Returns a number from 0 up that differs after a topology change has started or finished. */
+  long getTopologyRevision() {
+    long revision = 0;
+    for (SiteMap site : client.getMap().getSites()) {
+      revision =
+          1_000_003 * revision + 2 * site.topologyVersion() + (site.topologyStable() ? 1 : 0);
+    }
+    return revision & Long.MAX_VALUE;
+  }
+
   public SourceCounts getCounts() {
     return new SourceCounts(
         messageCount.get(),
@@ -116,16 +140,13 @@ public final class MessageSink implements AutoCloseable {
   void writeMessage(byte[] payload, boolean current, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
     messageCount.incrementAndGet();
-    writeEvents(payload, current, delivery, origin, this::reportGap);
+    writeEvents(payload, current, delivery, origin, id -> true);
   }
 
-  /**
-   * Writes a message again, as backfill. A replay has no order among partitions, so its gaps mean
-   * nothing.
-   */
-  void replayMessage(byte[] payload, Delivery delivery, Supplier<String> origin)
+  /** Writes a message's events of {@code ids} again, as backfill. */
+  void replayMessage(byte[] payload, IdFilter ids, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
-    writeEvents(payload, false, delivery, origin, event -> {});
+    writeEvents(payload, false, delivery, origin, ids::mayContain);
   }
 
   private void writeEvents(
@@ -133,7 +154,7 @@ public final class MessageSink implements AutoCloseable {
       boolean current,
       Delivery delivery,
       Supplier<String> origin,
-      Consumer<PendingEvent> observer)
+      Predicate<String> idFilter)
       throws IOException, InterruptedException {
     long lineNumber = 1;
     try {
@@ -141,30 +162,46 @@ public final class MessageSink implements AutoCloseable {
       while (reader.readEvent()) {
         lineNumber = reader.getLineNumber();
         String error = reader.getError();
-        if (error == null) {
-          delivery.addReference();
-          PendingEvent event =
+        String id = reader.getId();
+        if (error != null) {
+          rejectInvalidEvent(delivery, origin, "line " + lineNumber + ": " + error);
+        } else if (idFilter.test(id)) {
+          addEvent(
               new PendingEvent(
-                  reader.getId(),
+                  nextEventNumber++,
+                  id,
                   reader.getGeneration(),
                   reader.getSequence(),
                   reader.getTimestampMs(),
                   reader.getFields().clone(),
                   current,
                   delivery,
-                  origin);
-          observer.accept(event);
-          writeEvent(event);
-        } else {
-          recordRejection(origin, "line " + lineNumber + ": " + error);
+                  origin));
         }
       }
       reader.getIgnoredNames().forEach(this::reportIgnoredName);
     } catch (MalformedInputException exception) {
       for (long count = Math.max(1, countRowsAfter(payload, lineNumber)); count > 0; count--) {
-        recordRejection(origin, String.valueOf(exception.getMessage()));
+        rejectInvalidEvent(delivery, origin, String.valueOf(exception.getMessage()));
       }
     }
+  }
+
+  /** The invalid events of a replayed message were counted when it was first read. */
+  private void rejectInvalidEvent(Delivery delivery, Supplier<String> origin, String cause) {
+    if (!delivery.isReplay()) {
+      recordRejection(origin, cause);
+    }
+  }
+
+  private void addEvent(PendingEvent event) throws InterruptedException {
+    Delivery delivery = event.delivery();
+    delivery.addReference();
+    // Kafka reports deleted records itself, and has no order among partitions.
+    if (!delivery.isReplay() && delivery.deferralListener == null) {
+      reportGap(event);
+    }
+    writeEvent(event);
   }
 
   private void reportGap(PendingEvent event) {
@@ -198,6 +235,10 @@ public final class MessageSink implements AutoCloseable {
   }
 
   private void writeEvent(PendingEvent event) throws InterruptedException {
+    if (event.isFromBacklog()) {
+      backlogProgressNs = System.nanoTime();
+      pendingBacklogCount.incrementAndGet();
+    }
     (event.current() ? writer : backfillWriter)
         .write(
             event.id(),
@@ -209,41 +250,61 @@ public final class MessageSink implements AutoCloseable {
   }
 
   /**
-   * Writes again the events that the client's buffer refused, and returns whether there were none.
-   * Until then the source must take no new messages, which bounds its memory during a long cut.
+   * Writes again the events that the client's buffer refused, if that is due. Returns whether the
+   * source may take new messages, which bounds its memory during a long cut.
    */
   boolean resendRefusedEvents() throws InterruptedException {
-    int count = refusedEvents.size();
-    for (int index = 0; index < count; index++) {
-      writeEvent(refusedEvents.remove());
+    long startNs = System.nanoTime();
+    if (startNs - nextResendNs >= 0) {
+      // Resent events may be refused again, so a pause lasts until the next resend.
+      paused = refusedEvents.isFull();
+      for (PendingEvent event : refusedEvents.removeEvents()) {
+        writeEvent(event);
+      }
+      if (!paused) {
+        writer.advanceFeed(requestedFeedMark);
+      }
+      long endNs = System.nanoTime();
+      nextResendNs = endNs + Math.max(RESEND_INTERVAL.toNanos(), endNs - startNs);
     }
-    if (count > 0) {
-      flushWriters(Duration.ofMillis(200));
-    }
-    return count == 0;
+    return !paused && !refusedEvents.isFull();
   }
 
-  /** States that every message which the broker had at {@code mark} has been written. */
+  /**
+   * States that every message which the broker had at {@code mark} has been written. The client
+   * does not hold a feed back for backfill, so this does for a backlog, unless that has been
+   * stalled for so long that its meters are silent.
+   */
   void advanceFeed(long mark) {
+    if (pendingBacklogCount.get() > 0
+        && System.nanoTime() - backlogProgressNs
+            < TimeUnit.MILLISECONDS.toNanos(settings.silentAfterMs())) {
+      return;
+    }
+    requestedFeedMark = mark;
     if (refusedEvents.isEmpty()) {
       writer.advanceFeed(mark);
     }
   }
 
   void flushEvents() throws InterruptedException {
-    flushWriters(FLUSH_TIMEOUT);
-  }
-
-  private void flushWriters(Duration timeout) throws InterruptedException {
-    writer.flush(timeout);
-    backfillWriter.flush(timeout);
+    writer.flush(FLUSH_TIMEOUT);
+    backfillWriter.flush(FLUSH_TIMEOUT);
   }
 
   private void onResult(long tag, EventResult result) {
     PendingEvent event = pendingEvents.removeEvent(tag);
+    if (event.isFromBacklog()) {
+      backlogProgressNs = System.nanoTime();
+      pendingBacklogCount.decrementAndGet();
+    }
     if (result.isRetryable()) {
-      refusedEvents.add(event);
+      refusedEvents.addEvent(event);
       return;
+    }
+    IdFilter unknownIds = event.delivery().unknownIds;
+    if (unknownIds != null && result == EventResult.UNKNOWN_SOURCE) {
+      unknownIds.addId(event.id());
     }
     if (result.isAcknowledged()) {
       (result == EventResult.SAVED ? savedCount : duplicateCount).incrementAndGet();

@@ -24,10 +24,12 @@ import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5Subscription;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
 import io.tieline.runtime.ControlCharacters;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +78,23 @@ public final class MqttSource implements Source {
                   + "' is shared, so readings could wait at another member while their views look fresh; give each source its own topics");
         }
       }
+    }
+
+    /** Returns a name for the session. A loopback address is another broker on each machine. */
+    public String createFeedName() throws IOException {
+      String host = broker.getHost().toLowerCase(Locale.ROOT);
+      if (InetAddress.getByName(host).isLoopbackAddress()) {
+        host += " of " + SourceNames.getLocalHostName();
+      }
+      return SourceNames.createFeedName("mqtt/" + clientId, host + ":" + getPort());
+    }
+
+    boolean isSecure() {
+      return broker.getScheme().equals("mqtts");
+    }
+
+    int getPort() {
+      return broker.getPort() >= 0 ? broker.getPort() : isSecure() ? 8883 : 1883;
     }
 
     @Override
@@ -145,6 +164,8 @@ public final class MqttSource implements Source {
             handleMessage(message);
           }
           publishMark(client);
+        } else {
+          Thread.sleep(RECEIVE_TIMEOUT_MS);
         }
       }
     } finally {
@@ -168,17 +189,15 @@ public final class MqttSource implements Source {
   }
 
   private Mqtt5BlockingClient createClient() throws IOException {
-    boolean secure = options.broker().getScheme().equals("mqtts");
-    int port = options.broker().getPort();
     Mqtt5ClientBuilder builder =
         Mqtt5Client.builder()
             .identifier(options.clientId())
             .serverHost(options.broker().getHost())
-            .serverPort(port >= 0 ? port : secure ? 8883 : 1883)
+            .serverPort(options.getPort())
             .addConnectedListener(this::checkSession)
             .addConnectedListener(context -> connectedDrained = inbox.isDrained())
             .addDisconnectedListener(this::reconnectClient);
-    if (secure) {
+    if (options.isSecure()) {
       builder = builder.sslConfig(options.tls().loadConfiguration());
     }
     if (!options.username().isEmpty()) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
@@ -166,7 +167,13 @@ class KafkaSourceTest extends SourceTestBase {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
       checkOffsetOfAnotherCluster(admin);
       checkAddedPartition(admin);
+      checkEmptyPartition(admin);
+      String feed = createOptions(List.of(0), Map.of()).createFeedName();
+      assertThat(feed)
+          .isEqualTo(createOptions(List.of(0), Map.of()).createFeedName())
+          .isNotEqualTo(createOptions(List.of(0, 1), Map.of()).createFeedName());
       checkRecreatedTopic(admin);
+      assertThat(createOptions(List.of(0), Map.of()).createFeedName()).isNotEqualTo(feed);
     }
   }
 
@@ -212,21 +219,14 @@ class KafkaSourceTest extends SourceTestBase {
 
   private void checkOffsetOfAnotherCluster(Admin admin) throws Exception {
     long offset = sendReadings(0);
+    Uuid topicId = KafkaClients.describeTopic(createOptions(List.of(), Map.of())).topicId();
     admin
         .alterConsumerGroupOffsets(
             "test",
             Map.of(
                 new TopicPartition(TOPIC, 0),
-                KafkaTopic.create(
-                        admin
-                            .describeTopics(List.of(TOPIC))
-                            .allTopicNames()
-                            .get()
-                            .values()
-                            .iterator()
-                            .next(),
-                        7)
-                    .tagOffset(new OffsetAndMetadata(offset + 1))))
+                new KafkaTopic(7, topicId, Set.of())
+                    .tagOffset(new OffsetAndMetadata(offset + 1), "")))
         .all()
         .get();
     RunningSource source = new RunningSource(this::createSource);
@@ -245,6 +245,16 @@ class KafkaSourceTest extends SourceTestBase {
     waitForReadings();
     second.stop();
     first.stop();
+  }
+
+  /** Without an offset, nothing would reveal that retention has deleted unread records. */
+  private void checkEmptyPartition(Admin admin) throws Exception {
+    admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(4))).all().get();
+    RunningSource source = startSource("broker", List.of(), Map.of());
+    waitUntil(() ->
+        assertThat(admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get())
+            .containsKey(new TopicPartition(TOPIC, 3)));
+    source.stop();
   }
 
   /** The new log has grown past the source's position by the time that the source continues. */
@@ -285,9 +295,13 @@ class KafkaSourceTest extends SourceTestBase {
 
   private RunningSource startSource(
       String feed, List<Integer> partitions, Map<String, String> properties) throws Exception {
-    KafkaSource.Options options =
-        new KafkaSource.Options(address, TOPIC, partitions, "test", properties);
-    return new RunningSource(feed, sink -> new KafkaSource(options, sink));
+    return new RunningSource(
+        feed, sink -> new KafkaSource(createOptions(partitions, properties), sink));
+  }
+
+  private KafkaSource.Options createOptions(
+      List<Integer> partitions, Map<String, String> properties) {
+    return new KafkaSource.Options(address, TOPIC, partitions, "test", properties);
   }
 
   /** Blocks a consumer that has received records while a test holds the lock. */

@@ -51,6 +51,47 @@ final class OffsetHistoryTest {
   }
 
   @Test
+  void aLossSoonAfterAReplayIncludesTheReplayedRecords() {
+    OffsetHistory history = createHistory();
+    assertThat(history.startReplay(List.of(LOSS))).hasValue(980);
+    history.addMark(1_210_000, 1_210);
+    history.finishReplay();
+    history.addMark(1_230_000, 1_230);
+    List<SiteEpoch.Loss> losses = List.of(LOSS, new SiteEpoch.Loss(1_225_000, 1_600_000));
+
+    assertThat(new OffsetHistory(history.formatMetadata(1_512_000), losses).startReplay(losses))
+        .hasValue(980);
+    assertThat(history.startReplay(losses)).hasValue(980);
+  }
+
+  @Test
+  void aLossLongAfterAReplayExcludesTheReplayedRecords() {
+    OffsetHistory history = createHistory();
+    assertThat(history.startReplay(List.of(LOSS))).isPresent();
+    history.finishReplay();
+    history.addMark(1_230_000, 1_230);
+    assertThat(history.startReplay(List.of(LOSS, new SiteEpoch.Loss(1_250_000, 1_600_000))))
+        .hasValue(1_230);
+  }
+
+  @Test
+  void aLaterProcessReplaysAnEarlierLossThatItsPredecessorDidNotKnow() {
+    OffsetHistory history = createHistory();
+    assertThat(history.startReplay(List.of(LOSS))).isPresent();
+    history.finishReplay();
+    List<SiteEpoch.Loss> losses = List.of(LOSS, new SiteEpoch.Loss(900_000, 1_100_000));
+    assertThat(new OffsetHistory(history.formatMetadata(1_000_000), losses).startReplay(losses))
+        .hasValue(700);
+  }
+
+  @Test
+  void readsMetadataWithoutAListOfLosses() {
+    OffsetHistory history = new OffsetHistory("tag replayed=1200000 mark=5:7", List.of(LOSS));
+    assertThat(history.startReplay(List.of(LOSS))).isEmpty();
+    assertThat(history.startReplay(List.of(new SiteEpoch.Loss(990_000, 1_200_001)))).hasValue(7);
+  }
+
+  @Test
   void aNewGroupReplaysNoEarlierLoss() {
     assertThat(new OffsetHistory("", List.of(LOSS)).startReplay(List.of(LOSS))).isEmpty();
   }

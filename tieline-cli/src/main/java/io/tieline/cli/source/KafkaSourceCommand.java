@@ -2,6 +2,7 @@ package io.tieline.cli.source;
 
 import io.tieline.cli.OutputOptions;
 import io.tieline.connectors.KafkaSource;
+import io.tieline.protocol.cluster.ClusterSettings;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
   @Option(
       names = "--feed",
       description =
-          "The feed's name. Default: kafka/GROUP/TOPIC, with tieline for the default group, then the lowest of --partitions.")
+          "The feed's name. Default: kafka/TOPIC, then --partitions, then a hash of the topic's id and the group.")
   private @Nullable String feed;
 
   @Option(
@@ -62,23 +63,20 @@ final class KafkaSourceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Map<String, String> properties = readProperties();
-    String suffix =
-        partitions.stream().min(Integer::compare).map(lowest -> "/" + lowest).orElse("");
     return source.runSource(
-        settings ->
-            feed != null
-                ? feed
-                : "kafka/" + (group != null ? group : "tieline") + "/" + topic + suffix,
+        settings -> feed != null ? feed : createOptions(settings, properties).createFeedName(),
         output,
-        sink ->
-            new KafkaSource(
-                new KafkaSource.Options(
-                    bootstrapServers,
-                    topic,
-                    partitions,
-                    group != null ? group : source.createConsumerName(sink.getSettings()),
-                    properties),
-                sink));
+        sink -> new KafkaSource(createOptions(sink.getSettings(), properties), sink));
+  }
+
+  private KafkaSource.Options createOptions(
+      ClusterSettings settings, Map<String, String> properties) {
+    return new KafkaSource.Options(
+        bootstrapServers,
+        topic,
+        partitions,
+        group != null ? group : source.createConsumerName(settings),
+        properties);
   }
 
   private Map<String, String> readProperties() throws IOException {

@@ -64,24 +64,27 @@ final class MqttSourceCommand implements Callable<Integer> {
       description = "The unencrypted PEM key of that certificate.")
   private @Nullable Path privateKeyFile;
 
-  @Option(names = "--feed", description = "The feed's name. Default: mqtt/CLIENT_ID.")
+  @Option(
+      names = "--feed",
+      description =
+          "The feed's name. Default: mqtt/CLIENT_ID, then a hash of the broker's address.")
   private @Nullable String feed;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String password = System.getenv().getOrDefault("TIELINE_MQTT_PASSWORD", "");
-    MqttTls tls = new MqttTls(brokerCaFile, certificateFile, privateKeyFile);
     return source.runSource(
-        settings -> feed != null ? feed : "mqtt/" + getClientId(settings),
+        settings -> feed != null ? feed : createOptions(settings).createFeedName(),
         output,
-        sink ->
-            new MqttSource(
-                new MqttSource.Options(
-                    broker, topicFilters, getClientId(sink.getSettings()), username, password, tls),
-                sink));
+        sink -> new MqttSource(createOptions(sink.getSettings()), sink));
   }
 
-  private String getClientId(ClusterSettings settings) {
-    return clientId != null ? clientId : source.createConsumerName(settings);
+  private MqttSource.Options createOptions(ClusterSettings settings) {
+    return new MqttSource.Options(
+        broker,
+        topicFilters,
+        clientId != null ? clientId : source.createConsumerName(settings),
+        username,
+        System.getenv().getOrDefault("TIELINE_MQTT_PASSWORD", ""),
+        new MqttTls(brokerCaFile, certificateFile, privateKeyFile));
   }
 }

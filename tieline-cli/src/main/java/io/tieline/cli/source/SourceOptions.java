@@ -7,19 +7,22 @@ import io.tieline.client.TielineClient;
 import io.tieline.connectors.MessageSink;
 import io.tieline.connectors.Source;
 import io.tieline.connectors.SourceCounts;
+import io.tieline.connectors.SourceNames;
 import io.tieline.formats.EventFormat;
 import io.tieline.protocol.cluster.ClusterSettings;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that all sources share, and their life cycle. */
 final class SourceOptions {
+  interface FeedNameFactory {
+    String createFeedName(ClusterSettings settings) throws IOException, InterruptedException;
+  }
+
   private static final long STOP_TIMEOUT_SECONDS = 20;
 
   @Mixin private ConnectionOptions connection;
@@ -40,21 +43,17 @@ final class SourceOptions {
   String createConsumerName(ClusterSettings settings) {
     String purpose =
         settings.clusterId() + "/" + settings.selectSourceType(type).name() + "/" + format.name();
-    CRC32C checksum = new CRC32C();
-    checksum.update(purpose.getBytes(StandardCharsets.UTF_8));
-    return "tieline-%08x".formatted(checksum.getValue());
+    return "tieline-" + SourceNames.computeHash(purpose);
   }
 
   /** Runs a source until the process gets SIGINT or SIGTERM, then prints its counts. */
-  int runSource(
-      Function<ClusterSettings, String> feed,
-      OutputOptions output,
-      Function<MessageSink, Source> factory)
+  int runSource(FeedNameFactory feed, OutputOptions output, Function<MessageSink, Source> factory)
       throws IOException, InterruptedException {
     CountDownLatch finished = new CountDownLatch(1);
     try (TielineClient client = JsonClient.connectClient(connection, "ingest");
         MessageSink sink =
-            new MessageSink(client, type, format, feed.apply(client.getMap().getSettings()))) {
+            new MessageSink(
+                client, type, format, feed.createFeedName(client.getMap().getSettings()))) {
       Source source = factory.apply(sink);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopSource(source, finished)));
       source.run();

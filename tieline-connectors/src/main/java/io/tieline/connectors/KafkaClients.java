@@ -1,0 +1,132 @@
+package io.tieline.connectors;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates the Kafka clients of a source. */
+final class KafkaClients {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaClients.class);
+  private static final int START_TIMEOUT_MS = 15_000;
+
+  private KafkaClients() {}
+
+  static Map<String, Object> createCommonProperties(KafkaSource.Options options) {
+    Map<String, Object> properties = new HashMap<>(options.properties());
+    properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers());
+    return properties;
+  }
+
+  /** The consumer throws {@code InvalidOffsetException} instead of skipping records. */
+  static KafkaConsumer<byte[], byte[]> createConsumer(KafkaSource.Options options) {
+    return new KafkaConsumer<>(
+        createConsumerProperties(options),
+        new ByteArrayDeserializer(),
+        new ByteArrayDeserializer());
+  }
+
+  static Map<String, Object> createConsumerProperties(KafkaSource.Options options) {
+    Map<String, Object> properties = createCommonProperties(options);
+    properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 5000);
+    properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
+    properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    properties.put(ConsumerConfig.GROUP_ID_CONFIG, options.group());
+    properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+    properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    return properties;
+  }
+
+  /** Throws {@link IllegalArgumentException} if the topic or a selected partition is missing. */
+  static TopicDescription describeTopic(KafkaSource.Options options)
+      throws IOException, InterruptedException {
+    String subject = "the Kafka topic '" + options.topic() + "'";
+    try (Admin admin = Admin.create(createCommonProperties(options))) {
+      TopicDescription description =
+          Objects.requireNonNull(
+              admin
+                  .describeTopics(
+                      List.of(options.topic()),
+                      new DescribeTopicsOptions().timeoutMs(START_TIMEOUT_MS))
+                  .allTopicNames()
+                  .get()
+                  .get(options.topic()));
+      int count = description.partitions().size();
+      if (options.partitions().stream().anyMatch(number -> number < 0 || number >= count)) {
+        throw new IllegalArgumentException(
+            subject + " lacks one of the partitions " + options.partitions());
+      }
+      return description;
+    } catch (ExecutionException | KafkaException exception) {
+      if (exception.getCause() instanceof UnknownTopicOrPartitionException) {
+        throw new IllegalArgumentException(subject + " does not exist", exception);
+      }
+      if (exception.getCause() instanceof TimeoutException) {
+        throw new IOException(
+            "no Kafka broker answered at "
+                + options.bootstrapServers()
+                + "; check the address, and security.protocol if the broker needs TLS or SASL",
+            exception);
+      }
+      throw createFailure(options, exception);
+    }
+  }
+
+  static IOException createFailure(KafkaSource.Options options, Exception cause) {
+    return SourceFailures.createFailure(
+        "read the Kafka topic '" + options.topic() + "' at " + options.bootstrapServers(), cause);
+  }
+
+  /** Returns nothing while the consumer waits for a broker to find or validate the position. */
+  static OptionalLong findPosition(Consumer<?, ?> consumer, TopicPartition partition) {
+    try {
+      return OptionalLong.of(consumer.position(partition, Duration.ZERO));
+    } catch (TimeoutException exception) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /**
+   * Moves {@code consumer} to the first records that may be unread, and returns a lower bound on
+   * each new position. Kafka's own reset would skip deleted records without a warning.
+   */
+  static Map<TopicPartition, Long> resetPositions(
+      Consumer<?, ?> consumer, InvalidOffsetException cause) {
+    Map<TopicPartition, Long> positions = new HashMap<>();
+    cause.partitions().forEach(partition -> positions.put(partition, 0L));
+    consumer.seekToBeginning(cause.partitions());
+    if (cause instanceof OffsetOutOfRangeException outOfRange) {
+      LOGGER.warn(
+          "Kafka no longer has the offsets {}, so records may be missing; continuing at the first record that may be unread",
+          outOfRange.offsetOutOfRangePartitions());
+    }
+    if (cause instanceof LogTruncationException truncation) {
+      truncation.divergentOffsets().forEach(consumer::seek);
+      truncation
+          .divergentOffsets()
+          .forEach((partition, offset) -> positions.put(partition, offset.offset()));
+    }
+    return positions;
+  }
+}

@@ -1,0 +1,172 @@
+package io.tieline.connectors;
+
+import io.tieline.protocol.cluster.SiteEpoch;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which records of one Kafka partition are written again, one pass at a time.
+ *
+ * <p>A pass follows a takeover, or events that the client refused. A lost site may have added
+ * meters that its successor lacks until an operator repeats the change. So the unknown meters of a
+ * pass get another after each topology change, for a day.
+ */
+final class PartitionReplay {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplay.class);
+  private static final long RETRY_PERIOD_MS = TimeUnit.DAYS.toMillis(1);
+  private static final Pattern RETRY_METADATA =
+      Pattern.compile(" retry=([0-9]{1,18}):([0-9]{1,18}):([0-9]{1,18}):(\\S+)");
+
+  private final TopicPartition partition;
+  private final OffsetHistory history;
+  private @Nullable ReplayRange lostRange;
+  private @Nullable ReplayRange refusedRange;
+  private @Nullable ReplayRange runningRange;
+
+  /** The first offset of the refused events that the running pass writes. */
+  private long runningRefusedOffset = Long.MAX_VALUE;
+
+  private IdFilter unknownIds = new IdFilter();
+  private long runningTopologyRevision;
+
+  private @Nullable ReplayRange retryRange;
+  private @Nullable ReplayRange runningRetryRange;
+  private long retryTopologyRevision = -1;
+  private long retryEndUnixMs;
+
+  /** See {@link OffsetHistory#OffsetHistory}. */
+  PartitionReplay(TopicPartition partition, String metadata, List<SiteEpoch.Loss> knownLosses) {
+    this.partition = partition;
+    history = new OffsetHistory(metadata, knownLosses);
+    Matcher matcher = RETRY_METADATA.matcher(metadata);
+    if (matcher.find()) {
+      retryEndUnixMs = Long.parseLong(matcher.group(1));
+      retryRange =
+          new ReplayRange(
+              Long.parseLong(matcher.group(2)),
+              Long.parseLong(matcher.group(3)),
+              IdFilter.parse(matcher.group(4)));
+    }
+  }
+
+  /** Queues a pass up to {@code position} for those of {@code losses} that are new. */
+  void addLosses(List<SiteEpoch.Loss> losses, long position, long nowUnixMs) {
+    OptionalLong startOffset = history.startReplay(losses);
+    if (startOffset.isPresent()) {
+      lostRange =
+          new ReplayRange(startOffset.getAsLong(), position, IdFilter.createFull())
+              .mergeWith(lostRange);
+      retryEndUnixMs = nowUnixMs + RETRY_PERIOD_MS;
+      LOGGER.warn(
+          "a site has been taken over, so {} is replayed from offset {} to {}",
+          partition,
+          lostRange.startOffset(),
+          position);
+    }
+  }
+
+  /** Queues a pass for a refused event of {@code id} that is between the offsets. */
+  void deferEvent(String id, long startOffset, long endOffset) {
+    if (refusedRange == null
+        || startOffset < refusedRange.startOffset()
+        || endOffset > refusedRange.endOffset()) {
+      refusedRange =
+          new ReplayRange(startOffset, endOffset, new IdFilter()).mergeWith(refusedRange);
+    }
+    refusedRange.ids().addId(id);
+  }
+
+  /**
+   * Starts the pass that is due, and returns its range; null if there is none or one is running.
+   *
+   * @param topologyRevision not negative; it differs after each change of the topology
+   */
+  @Nullable ReplayRange startPass(long position, long topologyRevision, long nowUnixMs) {
+    if (runningRange != null) {
+      return null;
+    }
+    ReplayRange range = refusedRange == null ? lostRange : refusedRange.mergeWith(lostRange);
+    if (retryRange != null && topologyRevision != retryTopologyRevision) {
+      range = retryRange.mergeWith(range);
+      runningRetryRange = retryRange;
+      retryRange = null;
+    } else if (nowUnixMs > retryEndUnixMs) {
+      retryRange = null;
+    }
+    if (range != null) {
+      runningRange = range.truncateTo(position);
+      runningRefusedOffset = getFirstRefusedOffset();
+      runningTopologyRevision = topologyRevision;
+      unknownIds = new IdFilter();
+      lostRange = null;
+      refusedRange = null;
+      history.limitMarks(runningRange.startOffset());
+    }
+    return runningRange;
+  }
+
+  @Nullable ReplayRange getRunningRange() {
+    return runningRange;
+  }
+
+  /** Returns the set to which the running pass adds the ids that the topology lacks. */
+  IdFilter getUnknownIds() {
+    return unknownIds;
+  }
+
+  /** Records that every event of the running pass has its result. */
+  void finishPass() {
+    ReplayRange range = Objects.requireNonNull(runningRange);
+    if (!unknownIds.isEmpty()) {
+      retryRange =
+          new ReplayRange(range.startOffset(), range.endOffset(), unknownIds).mergeWith(retryRange);
+      retryTopologyRevision = runningTopologyRevision;
+    }
+    runningRange = null;
+    runningRetryRange = null;
+    runningRefusedOffset = Long.MAX_VALUE;
+    if (lostRange == null) {
+      history.finishReplay();
+    }
+  }
+
+  /** Returns the offset that no commit may pass, or {@link Long#MAX_VALUE}. */
+  long getFirstRefusedOffset() {
+    return Math.min(
+        runningRefusedOffset, refusedRange == null ? Long.MAX_VALUE : refusedRange.startOffset());
+  }
+
+  /** Records that the source reads again from {@code offset}, where the records may be others. */
+  void rewindTo(long offset) {
+    history.lowerMarks(offset);
+    if (runningRange != null) {
+      runningRange = runningRange.truncateTo(offset);
+    }
+  }
+
+  /** Records that every record below {@code offset} has its result, and returns its metadata. */
+  String markOffset(long nowUnixMs, long offset) {
+    history.addMark(nowUnixMs, offset);
+    // A later process must repeat a retry that this one has only started.
+    ReplayRange range = runningRetryRange == null ? retryRange : runningRetryRange;
+    return history.formatMetadata(nowUnixMs)
+        + (range == null
+            ? ""
+            : " retry="
+                + retryEndUnixMs
+                + ":"
+                + range.startOffset()
+                + ":"
+                + range.endOffset()
+                + ":"
+                + range.ids());
+  }
+}

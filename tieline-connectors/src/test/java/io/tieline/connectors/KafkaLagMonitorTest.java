@@ -1,0 +1,100 @@
+package io.tieline.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+
+final class KafkaLagMonitorTest {
+  private static final long SECOND_NS = 1_000_000_000L;
+  private static final TopicPartition FIRST = new TopicPartition("readings", 0);
+  private static final TopicPartition SECOND = new TopicPartition("readings", 1);
+
+  private final KafkaLagMonitor monitor = createMonitor("first", 0);
+
+  private static KafkaLagMonitor createMonitor(String feed, Integer... partitions) {
+    return new KafkaLagMonitor(
+        new KafkaSource.Options("", "readings", List.of(partitions), "group", Map.of()),
+        feed,
+        6_000);
+  }
+
+  private static void addSample(
+      KafkaLagMonitor monitor, long second, long firstEnd, long secondEnd) {
+    monitor.addSample(
+        new KafkaProbe.Sample(second * SECOND_NS, Map.of(FIRST, firstEnd, SECOND, secondEnd)));
+  }
+
+  /** Returns offset 10 of partition 1, as {@code reader} commits it after being current so long. */
+  private static Map<TopicPartition, OffsetAndMetadata> createOffsets(
+      KafkaLagMonitor reader, int durationSeconds) {
+    String metadata = "";
+    for (int second = 0; second <= durationSeconds; second++) {
+      addSample(reader, second, 10, 10);
+      metadata = reader.formatMetadata(SECOND, 10);
+    }
+    return Map.of(SECOND, new OffsetAndMetadata(10, metadata));
+  }
+
+  private boolean isCurrent(long offset, long timestampAgeMs, long nowSecond) {
+    long nowUnixMs = 1_000_000_000;
+    return monitor
+        .createCurrentFilter(FIRST, nowSecond * SECOND_NS, nowUnixMs)
+        .test(
+            new ConsumerRecord<>(
+                "readings",
+                0,
+                offset,
+                nowUnixMs - timestampAgeMs,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                "",
+                "",
+                new RecordHeaders(),
+                Optional.empty()));
+  }
+
+  @Test
+  void aRecordIsCurrentOnlyIfASampleOrItsTimestampShowsThat() {
+    assertThat(isCurrent(4, 10_000, 100)).isFalse();
+    addSample(monitor, 100, 5, 0);
+    assertThat(isCurrent(4, 10_000, 100)).isFalse();
+    assertThat(isCurrent(4, 3_000, 100)).as("written during a short restart").isTrue();
+    assertThat(isCurrent(5, 3_600_000, 101)).as("the producer's clock is wrong").isTrue();
+    assertThat(isCurrent(5, 7_000, 107)).isFalse();
+  }
+
+  @Test
+  void waitsForAPartitionThatTheSameFeedReadBefore() {
+    monitor.setGroupOffsets(createOffsets(createMonitor("first", 0, 1), 60));
+    addSample(monitor, 100, 10, 10);
+    addSample(monitor, 101, 10, 11);
+    assertThat(monitor.pollFeedMark(Map.of(FIRST, 10L))).hasValue(100 * SECOND_NS);
+  }
+
+  @Test
+  void waitsForAnotherFeedOnlyUntilTheMetersHaveJoinedIt() {
+    addSample(monitor, 100, 10, 11);
+    monitor.setGroupOffsets(createOffsets(createMonitor("second", 1), 5));
+    assertThat(monitor.pollFeedMark(Map.of(FIRST, 10L))).isEmpty();
+    monitor.setGroupOffsets(createOffsets(createMonitor("second", 1), 6));
+    assertThat(monitor.pollFeedMark(Map.of(FIRST, 10L))).hasValue(100 * SECOND_NS);
+  }
+
+  @Test
+  void samplesOfADiscardedLogDoNotBlockLaterOnes() {
+    for (int second = 0; second < 200; second++) {
+      addSample(monitor, second, 3_000, 0);
+    }
+    addSample(monitor, 200, 20, 0);
+    assertThat(monitor.pollFeedMark(Map.of(FIRST, 20L))).hasValue(200 * SECOND_NS);
+  }
+}
