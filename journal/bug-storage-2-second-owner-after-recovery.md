@@ -11,6 +11,7 @@ known-8 (four missing voters that start together) and known-9 (a disk image of t
   or all three, of the voters and former voters.
 - Unless every member answers, such an election waits for 1 s after the start, in which a recovered member replaces the old logs.
 - A replica that had a leader after the recovery reports that when it is discarded, and `cluster status` shows the loss.
+- `remove-node` takes a former voter out of its groups, and waits for that. The first version of the fix left it there, so three remaining nodes never resumed.
 - The command warns whenever three nodes of the site are silent, since any of them may have become a voter.
 
 **Cost.** If two of five nodes are dead and not removed, and the other three lose power, the site waits for a fourth node or for `force-recover`. A recovered

@@ -1,4 +1,5 @@
 package io.tieline.engine.catalog.operation;
+import io.tieline.protocol.admin.ReplicaStatus;
 
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.AdminClient;
@@ -53,7 +54,7 @@ public final class MembershipEditor {
     NodeInfo node = map.findNode(nodeName);
     SiteMap site = node == null ? null : map.findSite(node.site());
     if (site == null) {
-      throw new IllegalArgumentException("the cluster has no node named '" + nodeName + "'");
+      throw new IllegalArgumentException("the cluster has no node named '" + nodeName + "'; it may have been removed already");
     }
     if (site.isHosted()) {
       return admin.updateSite(site, current -> setDraining(current, nodeName, true));
@@ -172,8 +173,7 @@ public final class MembershipEditor {
     return admin
         .readSite(known)
         .thenCompose(site ->
-            ClusterStatus.collectSite(admin, site)
-                .thenApply(status -> {
+            ClusterStatus.collectSite(admin, site).thenCombine(listGroupsWithLearner(site, nodeName), (status, learnerGroupIds) -> {
                   if (!site.isHosted()
                       && site.findNodeIndex(nodeName) >= 0
                       && !site.drainingNodes().contains(nodeName)) {
@@ -186,7 +186,7 @@ public final class MembershipEditor {
                           .filter(group ->
                               group.owner() == null
                                   || group.replicas().contains(nodeName)
-                                  || group.voters().contains(nodeName))
+                                  || group.voters().contains(nodeName) || learnerGroupIds.contains(group.id()))
                           .map(ClusterStatus.Group::id)
                           .toList();
                   if (groupIds.isEmpty()) {
@@ -207,7 +207,12 @@ public final class MembershipEditor {
                 }));
   }
 
-  private static SiteMap replaceIdleNode(
+  /** After a power loss, an election may need a learner that was a voter. */
+private CompletableFuture<List<Integer>> listGroupsWithLearner(SiteMap site, String nodeName) {
+return AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint())).thenApply(statuses ->
+ statuses.stream().flatMap(status -> status.replicas().stream()).filter(replica -> replica.owner() && replica.learners().contains(nodeName)).map(ReplicaStatus::groupId).toList()); }
+
+private static SiteMap replaceIdleNode(
       SiteMap site, String nodeName, Stream<NodeInfo> replacement) {
     return setDraining(site, nodeName, false)
         .withEpoch(

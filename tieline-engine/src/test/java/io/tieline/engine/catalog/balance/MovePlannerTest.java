@@ -129,7 +129,7 @@ class MovePlannerTest {
                       0,
                       group.replicas().getFirst().equals(node.name()),
                       true,
-                      NAMES,
+                      NAMES, List.of(),
                       "",
                       "",
                       0,
