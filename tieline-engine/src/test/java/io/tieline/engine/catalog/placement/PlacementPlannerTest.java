@@ -83,7 +83,7 @@ final class PlacementPlannerTest {
     "AABC, 1, 3",
     "AABBCC, 2, 5",
     "AAAAABBBBBCCCCC, 2, 15",
-    "AAAAAAAABC, 3, 8",
+    "AAAAAAAABC, 1, 5",
     "AAAAAABBCC, 2, 8",
     "AAAAABBBBB, 3, 10",
     "AAAAA, 5, 5"
