@@ -6,6 +6,7 @@ import io.tieline.raft.storage.RecoveredGroup;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -425,6 +426,15 @@ final class RaftGroup implements Replica {
     return barrierState;
   }
 
+  /** Includes those whose removal is not committed. */
+  private List<String> listLearners() {
+    return Stream.concat(
+            log.getConfiguration().getLearners().stream(),
+            log.getConfigurationAt(log.getCommitIndex()).getLearners().stream()
+                .filter(name -> !log.getConfiguration().hasMember(name)))
+        .toList();
+  }
+
   GroupStatus getStatus() {
     return new GroupStatus(
         groupId,
@@ -434,7 +444,7 @@ final class RaftGroup implements Replica {
         getTerm(),
         metadata.recoveryId(),
         getVoters(),
-        log.getConfiguration().getLearners(),
+        listLearners(),
         log.getLastPosition().term(),
         log.getLastIndex(),
         log.getCommitIndex(),

@@ -152,7 +152,8 @@ final class StatusReporter {
         epoch,
         status.leading() && problem.isEmpty(),
         status.joined(),
-        status.voters(), status.learners(),
+        status.voters(),
+        status.learners(),
         Stream.of(problem, status.waitReason(), partitions.findTopologyProblem(status.groupId()))
             .filter(reason -> !reason.isEmpty())
             .findFirst()

@@ -22,7 +22,8 @@ public record ReplicaStatus(
     long epoch,
     boolean owner,
     boolean joined,
-    List<String> voters, List<String> learners,
+    List<String> voters,
+    List<String> learners,
     String waitReason,
     String applicationVersion,
     long sourceCount,
@@ -34,7 +35,8 @@ public record ReplicaStatus(
         input.readVarLong(),
         input.readBoolean(),
         input.readBoolean(),
-        input.readList(WireReader::readString), input.readList(WireReader::readString),
+        input.readList(WireReader::readString),
+        input.readList(WireReader::readString),
         input.readString(),
         input.readString(),
         input.readVarLong(),
@@ -48,7 +50,8 @@ public record ReplicaStatus(
         .writeVarLong(epoch)
         .writeBoolean(owner)
         .writeBoolean(joined)
-        .writeList(voters, WireWriter::writeString).writeList(learners, WireWriter::writeString)
+        .writeList(voters, WireWriter::writeString)
+        .writeList(learners, WireWriter::writeString)
         .writeString(waitReason)
         .writeString(applicationVersion)
         .writeVarLong(sourceCount)

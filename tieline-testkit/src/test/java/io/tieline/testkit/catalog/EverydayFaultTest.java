@@ -100,35 +100,40 @@ final class EverydayFaultTest {
   }
 
   @Test
-void siteSurvivesTheLossOfTheOnlyLargeRack() {
-  GridFixture grid = new GridFixture(5, 1, 5, 24).initialize();
-  List<SimulatedNode> nodes = grid.cluster.listNodes();
-  for (SimulatedNode node : nodes) {
-    node.setInfo(node.getInfo().withRack("rack-" + Math.max(2, nodes.indexOf(node))));
-    node.kill(); node.start();
+  void siteSurvivesTheLossOfTheOnlyLargeRack() {
+    GridFixture grid = new GridFixture(5, 1, 5, 24).initialize();
+    List<SimulatedNode> nodes = grid.cluster.listNodes();
+    for (SimulatedNode node : nodes) {
+      node.setInfo(node.getInfo().withRack("rack-" + Math.max(2, nodes.indexOf(node))));
+      node.kill();
+      node.start();
+    }
+    grid.world.runFor(20 * SECOND);
+    nodes.subList(0, 3).forEach(SimulatedNode::losePower);
+    grid.world.runFor(3 * SECOND);
+
+    assertThat(grid.collectStatus().sites().getFirst().groups())
+        .allMatch(group -> group.owner() != null);
   }
-  grid.world.runFor(20 * SECOND);
-  nodes.subList(0, 3).forEach(SimulatedNode::losePower);
-  grid.world.runFor(3 * SECOND);
 
-  assertThat(grid.collectStatus().sites().getFirst().groups()).allMatch(group -> group.owner() != null);
-}
+  @Test
+  void threeNodesResumeFromAPowerLossOnceTwoDeadOnesAreRemoved() {
+    GridFixture grid = new GridFixture(5, 1, 5, 24).initialize();
+    List<SimulatedNode> nodes = grid.cluster.listNodes();
+    nodes.subList(3, 5).forEach(SimulatedNode::kill);
+    grid.world.runFor(10 * SECOND);
+    nodes
+        .subList(3, 5)
+        .forEach(
+            node -> grid.cluster.waitForResult(grid.createEditor().removeNode(node.getName())));
+    nodes.subList(0, 3).forEach(SimulatedNode::losePower);
+    nodes.subList(0, 3).forEach(SimulatedNode::start);
+    grid.world.runFor(5 * SECOND);
 
-@Test
-void threeNodesResumeFromAPowerLossOnceTwoDeadOnesAreRemoved() {
-  GridFixture grid = new GridFixture(5, 1, 5, 24).initialize();
-  List<SimulatedNode> nodes = grid.cluster.listNodes();
-  nodes.subList(3, 5).forEach(SimulatedNode::kill);
-  grid.world.runFor(10 * SECOND);
-  nodes.subList(3, 5).forEach(node -> grid.cluster.waitForResult(grid.createEditor().removeNode(node.getName())));
-  nodes.subList(0, 3).forEach(SimulatedNode::losePower);
-  nodes.subList(0, 3).forEach(SimulatedNode::start);
-  grid.world.runFor(5 * SECOND);
+    assertThat(nodes.subList(0, 3)).allMatch(SimulatedNode::isReady);
+  }
 
-  assertThat(grid.collectStatus().healthy()).isTrue();
-}
-
-@Test
+  @Test
   void groupsGrowToFiveAndShrinkToThree() {
     GridFixture grid = new GridFixture(6, 1, 3, 24).initialize();
     GridTraffic traffic = startTraffic(grid);

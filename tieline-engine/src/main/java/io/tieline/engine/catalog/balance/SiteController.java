@@ -209,7 +209,9 @@ public final class SiteController {
       if (transferring) {
         targets.add(preferred);
       }
-      if (transferring || !termObserver.hasTargetVoters(group) || !group.replicas().containsAll(owner.replica().learners())) {
+      if (transferring
+          || !termObserver.hasTargetVoters(group)
+          || !group.replicas().containsAll(owner.replica().learners())) {
         List<String> voters = termObserver.listTargetVoters(group);
         WireWriter body =
             MapCodec.writePartition(

@@ -1,10 +1,10 @@
 package io.tieline.engine.catalog.operation;
-import io.tieline.protocol.admin.ReplicaStatus;
 
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -54,7 +54,8 @@ public final class MembershipEditor {
     NodeInfo node = map.findNode(nodeName);
     SiteMap site = node == null ? null : map.findSite(node.site());
     if (site == null) {
-      throw new IllegalArgumentException("the cluster has no node named '" + nodeName + "'; it may have been removed already");
+      throw new IllegalArgumentException(
+          "the cluster has no node named '" + nodeName + "'; it may have been removed already");
     }
     if (site.isHosted()) {
       return admin.updateSite(site, current -> setDraining(current, nodeName, true));
@@ -173,46 +174,60 @@ public final class MembershipEditor {
     return admin
         .readSite(known)
         .thenCompose(site ->
-            ClusterStatus.collectSite(admin, site).thenCombine(listGroupsWithLearner(site, nodeName), (status, learnerGroupIds) -> {
-                  if (!site.isHosted()
-                      && site.findNodeIndex(nodeName) >= 0
-                      && !site.drainingNodes().contains(nodeName)) {
-                    throw new IllegalStateException(
-                        "node " + nodeName + " was added again during its drain");
-                  }
-                  // Only an owner knows its voters, so a group without one may still need the node.
-                  List<Integer> groupIds =
-                      status.groups().stream()
-                          .filter(group ->
-                              group.owner() == null
-                                  || group.replicas().contains(nodeName)
-                                  || group.voters().contains(nodeName) || learnerGroupIds.contains(group.id()))
-                          .map(ClusterStatus.Group::id)
-                          .toList();
-                  if (groupIds.isEmpty()) {
-                    return site;
-                  }
-                  String progress =
-                      "node "
-                          + nodeName
-                          + " may still be a member of "
-                          + groupIds.size()
-                          + " groups";
-                  if (!progress.equals(lastProgress)) {
-                    lastProgress = progress;
-                    progressListener.accept(progress);
-                  }
-                  throw new AdminException(
-                      progress + " " + groupIds + "; the drain continues, see 'cluster status'");
-                }));
+            ClusterStatus.collectSite(admin, site)
+                .thenCombine(
+                    listGroupsWithLearner(site, nodeName),
+                    (status, learnerGroupIds) -> {
+                      if (!site.isHosted()
+                          && site.findNodeIndex(nodeName) >= 0
+                          && !site.drainingNodes().contains(nodeName)) {
+                        throw new IllegalStateException(
+                            "node " + nodeName + " was added again during its drain");
+                      }
+                      // Only an owner knows its voters, so a group without one may still need the
+                      // node.
+                      List<Integer> groupIds =
+                          status.groups().stream()
+                              .filter(group ->
+                                  group.owner() == null
+                                      || group.replicas().contains(nodeName)
+                                      || group.voters().contains(nodeName)
+                                      || learnerGroupIds.contains(group.id()))
+                              .map(ClusterStatus.Group::id)
+                              .toList();
+                      if (groupIds.isEmpty()) {
+                        return site;
+                      }
+                      String progress =
+                          "node "
+                              + nodeName
+                              + " may still be a member of "
+                              + groupIds.size()
+                              + " groups";
+                      if (!progress.equals(lastProgress)) {
+                        lastProgress = progress;
+                        progressListener.accept(progress);
+                      }
+                      throw new AdminException(
+                          progress
+                              + " "
+                              + groupIds
+                              + "; the drain continues, see 'cluster status'");
+                    }));
   }
 
   /** After a power loss, an election may need a learner that was a voter. */
-private CompletableFuture<List<Integer>> listGroupsWithLearner(SiteMap site, String nodeName) {
-return AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint())).thenApply(statuses ->
- statuses.stream().flatMap(status -> status.replicas().stream()).filter(replica -> replica.owner() && replica.learners().contains(nodeName)).map(ReplicaStatus::groupId).toList()); }
+  private CompletableFuture<List<Integer>> listGroupsWithLearner(SiteMap site, String nodeName) {
+    return AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint()))
+        .thenApply(statuses ->
+            statuses.stream()
+                .flatMap(status -> status.replicas().stream())
+                .filter(replica -> replica.owner() && replica.learners().contains(nodeName))
+                .map(ReplicaStatus::groupId)
+                .toList());
+  }
 
-private static SiteMap replaceIdleNode(
+  private static SiteMap replaceIdleNode(
       SiteMap site, String nodeName, Stream<NodeInfo> replacement) {
     return setDraining(site, nodeName, false)
         .withEpoch(

@@ -36,16 +36,30 @@ public final class ReplicaPolicy {
     nodes.forEach(node -> nodesByName.put(node.name(), node));
     List<NodeInfo> usableNodes =
         nodes.stream().filter(node -> !drainingNodes.contains(node.name())).toList();
-Map<String, Long> rackSizes = usableNodes.stream().collect(Collectors.groupingBy(NodeInfo::rack, Collectors.counting()));
-// Beside two racks of one node each, a third would hold three of five replicas.
-boolean limitedByRacks = countPlaceable(rackSizes, 1) >= MIN_REPLICA_COUNT && countPlaceable(rackSizes, MAX_REPLICA_COUNT / 2) < MAX_REPLICA_COUNT;
-replicaCount = usableNodes.size() >= MAX_REPLICA_COUNT && !limitedByRacks ? MAX_REPLICA_COUNT : Math.min(MIN_REPLICA_COUNT, usableNodes.size());
-maxCountPerRack = IntStream.rangeClosed(Math.max(1, replicaCount / 2), replicaCount).filter(limit -> countPlaceable(rackSizes, limit) >= replicaCount).findFirst().orElse(1);
-}
+    Map<String, Long> rackSizes =
+        usableNodes.stream().collect(Collectors.groupingBy(NodeInfo::rack, Collectors.counting()));
+    // Beside two racks of one node each, a third would hold three of five replicas.
+    boolean limitedByRacks =
+        countPlaceable(rackSizes, 1) >= MIN_REPLICA_COUNT
+            && countPlaceable(rackSizes, MAX_REPLICA_COUNT / 2) < MAX_REPLICA_COUNT;
+    replicaCount =
+        usableNodes.size() >= MAX_REPLICA_COUNT && !limitedByRacks
+            ? MAX_REPLICA_COUNT
+            : Math.min(MIN_REPLICA_COUNT, usableNodes.size());
+    maxCountPerRack =
+        IntStream.rangeClosed(Math.max(1, replicaCount / 2), replicaCount)
+            .filter(limit -> countPlaceable(rackSizes, limit) >= replicaCount)
+            .findFirst()
+            .orElse(1);
+  }
 
-/** Returns how many replicas of a group fit if each named rack holds at most {@code limit}. */
-private static long countPlaceable(Map<String, Long> rackSizes, int limit) {
-return rackSizes.entrySet().stream().mapToLong(rack -> rack.getKey().isEmpty() ? rack.getValue() : Math.min(limit, rack.getValue())).sum(); }
+  /** Returns how many replicas of a group fit if each named rack holds at most {@code limit}. */
+  private static long countPlaceable(Map<String, Long> rackSizes, int limit) {
+    return rackSizes.entrySet().stream()
+        .mapToLong(
+            rack -> rack.getKey().isEmpty() ? rack.getValue() : Math.min(limit, rack.getValue()))
+        .sum();
+  }
 
   public int getReplicaCount() {
     return replicaCount;
