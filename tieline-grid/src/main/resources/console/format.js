@@ -42,6 +42,7 @@ export function formatField(field, value) {
   if (field.endsWith("_va")) return formatQuantity(value, "VA");
   if (field.endsWith("_mv")) return `${(value / 1000).toFixed(1)} V`;
   if (field.endsWith("_percent")) return `${formatCount(value)}%`;
+  if (field.endsWith("_age_ms")) return formatDuration(value);
   if (field.endsWith("_ms")) return formatTime(value);
   return field === "sequence" ? String(value) : formatCount(value);
 }
@@ -55,7 +56,7 @@ const IRREGULAR_LABELS = {
 
 /** Turns `held_meter_count` into "Held meters", and `power_w` into "Power". @param {string} field */
 export function formatLabel(field) {
-  const words = formatWords(field.replace(/_count$/, "s").replace(/_(w|wh|va|mv|percent|unix_ms)$/, ""));
+  const words = formatWords(field.replace(/_count$/, "s").replace(/_(w|wh|va|mv|percent|unix_ms|ms)$/, ""));
   return IRREGULAR_LABELS[field] ?? words[0].toUpperCase() + words.slice(1);
 }
 

@@ -1,5 +1,7 @@
 package io.tieline.api;
 
+import java.util.List;
+
 /**
  * An actor type that folds events into its row. The engine validates events, removes duplicates and
  * detects silence, so each saved event is applied to the row exactly once on each replica.
@@ -46,5 +48,10 @@ public non-sealed interface SourceType extends ActorType {
    */
   default boolean isKnownZero(Row row) {
     return false;
+  }
+
+  /** Returns the fields that {@link #applyEvent} sets with {@link CarriedField#applyValue}. */
+  default List<CarriedField> getCarriedFields() {
+    return List.of();
   }
 }

@@ -46,7 +46,7 @@ final class CommandDispatcher {
   private final Replica replica;
   private final ActorGraph graph;
   private final RuleBook book;
-  private final long clusterId;
+  private final RuleContext context;
   private final Supplier<WebhookSender> sender;
   private final Timer timer;
   private Map<String, Delivery> deliveries = new HashMap<>();
@@ -57,7 +57,7 @@ final class CommandDispatcher {
     if (predecessor != null) {
       deliveries = predecessor.deliveries;
     }
-    clusterId = context.getClusterId();
+    this.context = context;
     this.book = book;
     loop = context.loop();
     replica = context.replica();
@@ -81,7 +81,7 @@ final class CommandDispatcher {
     Map<String, Delivery> previous = deliveries;
     deliveries = new HashMap<>();
     for (RuleState state : book.getRules()) {
-      if (!state.rule.armed() || state.isSuspended(clusterId)) {
+      if (!state.rule.armed() || state.isSuspended(context.getClusterId())) {
         continue;
       }
       sender.get().prepareWebhook(state.rule);

@@ -60,6 +60,14 @@ final class FrozenValues {
   /** The time since the newest of the scanned owners started. */
   long ownerAgeMs = Long.MAX_VALUE / 2;
 
+  /** The weight and number of the live sources whose watched value is, or may be, old. */
+  long oldWeight;
+
+  long oldCount;
+
+  /** The silence timeout of the partition that scanned first. */
+  long silentAfterMs;
+
   /** One for each part of the sources; empty for an unknown one. */
   final List<WeightHistory> histories = new ArrayList<>();
 
@@ -109,6 +117,9 @@ final class FrozenValues {
         .writeSignedVarLong(replacedAgeMs)
         .writeVarLong(outageAgeMs)
         .writeVarLong(ownerAgeMs)
+        .writeVarLong(oldWeight)
+        .writeVarLong(oldCount)
+        .writeVarLong(silentAfterMs)
         .writeList(histories, (writer, history) -> history.write(writer))
         .writeList(
             getIntervals(),
@@ -129,6 +140,13 @@ final class FrozenValues {
     replacedAgeMs = Math.max(replacedAgeMs, (int) input.readSignedVarLong());
     outageAgeMs = Math.min(outageAgeMs, input.readVarLong());
     ownerAgeMs = Math.min(ownerAgeMs, input.readVarLong());
+    oldWeight = addWeights(oldWeight, input.readVarLong());
+    oldCount += input.readVarLong();
+    if (input.readVarLong() != silentAfterMs) {
+      // One partition is about to change its timeout, and with it the times of its held sources.
+      oldWeight = MAX_WEIGHT;
+      oldCount++;
+    }
     histories.addAll(input.readList(WeightHistory::read));
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       Interval interval =

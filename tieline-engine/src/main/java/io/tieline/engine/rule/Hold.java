@@ -54,6 +54,10 @@ final class Hold {
       this.countMargin = countMargin;
     }
 
+    boolean needsSources(long weight, long sourceCount) {
+      return weight > weightMargin - heldWeight || sourceCount > countMargin - heldCount;
+    }
+
     void extendTo(long timeMs, long newWeightMargin, long newCountMargin) {
       endMs = Math.max(endMs, timeMs);
       versionMs = endMs;
@@ -193,6 +197,17 @@ final class Hold {
     return failureMs;
   }
 
+  /**
+   * Returns whether the last sample, or one that ends after {@code timeMs}, needs the old values.
+   */
+  boolean needsOldValues(FrozenValues values, long timeMs) {
+    return values.oldCount > 0
+        && samples.stream()
+            .anyMatch(sample ->
+                (sample.endMs > timeMs || sample == samples.getLast())
+                    && sample.needsSources(values.oldWeight, values.oldCount));
+  }
+
   /** Returns the held intervals of {@code values} that no earlier owner has subtracted. */
   FrozenValues removeInheritedSources(FrozenValues values, long scanMs) {
     return inheritedSources == null ? values : inheritedSources.removeFrom(values, scanMs);
@@ -294,8 +309,7 @@ final class Hold {
     for (Sample sample : samples) {
       if ((sample.endMs > fromMs || sample.startMs == fromMs)
           && sample.startMs <= endMs
-          && (weight > sample.weightMargin - sample.heldWeight
-              || sourceCount > sample.countMargin - sample.heldCount)) {
+          && sample.needsSources(weight, sourceCount)) {
         return false;
       }
     }

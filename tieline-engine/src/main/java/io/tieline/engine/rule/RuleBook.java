@@ -36,6 +36,9 @@ public final class RuleBook {
   /** The rate at which the clock's lower bound on sequences rises, as for versions. */
   private static final long SEQUENCES_PER_SECOND = 1 << 20;
 
+  /** Exceeds the lead over the clock of the sequences of format version 2, which were versions. */
+  static final long SEQUENCE_OFFSET = 1L << 50;
+
   /** An imported rule that waits for the activation, with the command that it is delivering. */
   private record Arrival(RuleState state, @Nullable Decision command) {
     void write(WireWriter output, long baseMs) {
@@ -216,10 +219,17 @@ public final class RuleBook {
     String id = idPrefix + index;
     if (formatVersion > 1) {
       blocked = input.readBoolean();
-      // The clock also covers a rule that is removed and then added in another partition.
+      long nonce = input.readLong();
+      // Only the clock outlasts lost entries, and a rule's removal and addition in another
+      // partition.
       long clockSequence = wallClockMs * SEQUENCES_PER_SECOND / 1_000;
-      sequence = Math.max(Math.max(version, clockSequence), audit.getLastSequence() + 1);
-      id = idPrefix + sequence + "-" + HexFormat.of().toHexDigits(input.readLong());
+      sequence =
+          Math.max(
+              input.hasRemaining()
+                  ? clockSequence + input.readVarLong()
+                  : Math.max(version, clockSequence),
+              audit.getLastSequence() + 1);
+      id = idPrefix + sequence + "-" + HexFormat.of().toHexDigits(nonce);
     }
     Outcome outcome = blocked ? Outcome.BLOCKED : rule.armed() ? Outcome.PENDING : Outcome.SHADOW;
     if (!blocked) {

@@ -68,7 +68,11 @@ final class RuleEntries {
     WireWriter output = startEntry(EntryType.RULE_DECISION).writeString(state.rule.name());
     output.writeVarLong(state.revision).writeVarLong(partitionId);
     evidence.write(output.writeVarLong(action.ordinal()).writeVarLong(wallClockMs));
-    return output.writeBoolean(blocked).writeLong(nonce).toByteArray();
+    return output
+        .writeBoolean(blocked)
+        .writeLong(nonce)
+        .writeVarLong(RuleBook.SEQUENCE_OFFSET)
+        .toByteArray();
   }
 
   static byte[] encodeDelivery(Decision command, Outcome outcome) {

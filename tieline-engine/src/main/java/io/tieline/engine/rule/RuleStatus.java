@@ -46,7 +46,9 @@ public record RuleStatus(
     /** The last scan failed, so the hold cannot be confirmed. */
     SCAN_FAILED,
     /** The rule is armed, and has not been applied since its cluster was restored. */
-    RESTORED_FROM_BACKUP
+    RESTORED_FROM_BACKUP,
+    /** The condition needs values of live sources that are old, or may be delayed. */
+    DEPENDS_ON_OLD
   }
 
   void write(WireWriter output) {

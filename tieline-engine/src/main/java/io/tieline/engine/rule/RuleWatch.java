@@ -1,6 +1,8 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorType;
+import io.tieline.api.CarriedField;
+import io.tieline.api.SourceType;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.rule.Decision.Evidence;
 import io.tieline.engine.rule.RuleStatus.Phase;
@@ -46,6 +48,10 @@ final class RuleWatch {
   private final int slot;
   private final Condition shedCondition;
   private final Condition restoreCondition;
+
+  /** The watched field, if it is a carried field of a source. */
+  private final List<CarriedField> carriedFields;
+
   private final long holdMs;
   private final long sampleMs;
   private final long[] row = new long[RowLayout.MAX_LENGTH];
@@ -82,6 +88,11 @@ final class RuleWatch {
 
   private boolean scanning;
   private boolean scanFailed;
+
+  /** Whether the hold has had no scan yet, or its last one found old values. */
+  private boolean mayHaveOldValues = true;
+
+  private boolean needsOldValues;
   private long nextScanMs;
   private long nextRecordingRequestMs;
 
@@ -104,6 +115,12 @@ final class RuleWatch {
     ActorType type = graph.getType(settings.findTypeIndex(state.rule.view().type()));
     shedCondition = Condition.create(state.rule, Action.SHED, type);
     restoreCondition = Condition.create(state.rule, Action.RESTORE, type);
+    carriedFields =
+        type instanceof SourceType source
+            ? source.getCarriedFields().stream()
+                .filter(carried -> carried.field() == shedCondition.field())
+                .toList()
+            : List.of();
     holdMs = ClockDrift.getUpperBound(state.rule.holdMs());
     sampleMs = Math.ceilDiv(settings.silentAfterMs(), SAMPLE_COUNT);
     phaseStartMs = context.owner().getTimeMs();
@@ -121,6 +138,12 @@ final class RuleWatch {
       topologyVersion = predecessor.topologyVersion;
     } else if (state.hold != null) {
       hold = state.hold.createCopy();
+    }
+    // A lower timeout dates sources as held at times at which the samples count them as live.
+    if (hold != null
+        && hold.subtractedSources != null
+        && hold.subtractedSources.silentAfterMs() > settings.silentAfterMs()) {
+      hold = null;
     }
   }
 
@@ -201,13 +224,19 @@ final class RuleWatch {
     if (condition.computeCountMargin(row, state.rule.maxHeldPercent()) < 0) {
       return Reason.TOO_MANY_HELD;
     }
+    for (CarriedField carried : carriedFields) {
+      if (action != Action.NONE
+          && !carried.isCurrent(field -> row[RowLayout.FIRST_FIELD + field])) {
+        return Reason.DEPENDS_ON_OLD;
+      }
+    }
     return action == Action.NONE || condition.isMetBy(condition.getLiveValue(row))
         ? Reason.NONE
         : Reason.DEPENDS_ON_HELD;
   }
 
   private void continueHold(long nowMs) {
-    blockRecorded = false;
+    blockRecorded &= hold != null && needsOldValues;
     if (holdMs == 0) {
       return;
     }
@@ -230,6 +259,8 @@ final class RuleWatch {
       confirmedNs = NEVER;
       subtractor.startHold();
       scanFailed = false;
+      mayHaveOldValues = true;
+      needsOldValues = false;
     } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
       heldChange =
           new HeldChange(
@@ -262,12 +293,16 @@ final class RuleWatch {
         || blockReason == Reason.RESTORED_FROM_BACKUP) {
       return;
     }
+    if ((hold == null ? blockReason != Reason.NONE : needsOldValues)
+        && !blockRecorded
+        && nowMs >= nextBlockRecordMs) {
+      blockRecorded = proposeDecision(true);
+      nextBlockRecordMs = nowMs + MIN_BLOCKED_INTERVAL_MS;
+    }
     if (blockReason != Reason.NONE) {
-      if (hold == null && !blockRecorded && nowMs >= nextBlockRecordMs) {
-        blockRecorded = proposeDecision(true);
-        nextBlockRecordMs = nowMs + MIN_BLOCKED_INTERVAL_MS;
-      }
-    } else if (hold == null || (proof.timeNs() >= confirmedNs && repeatConfirmation(hold))) {
+      return;
+    }
+    if (hold == null || (proof.timeNs() >= confirmedNs && repeatConfirmation(hold))) {
       finished = proposeDecision(false);
     } else if (!scanning && confirmedNs == NEVER && nowMs >= nextScanMs && needsScan(hold)) {
       startScan(hold, nowMs);
@@ -279,6 +314,7 @@ final class RuleWatch {
 
   private boolean needsScan(Hold current) {
     return heldChange != null
+        || mayHaveOldValues
         || current.getElapsedMs() >= holdMs
         || getCondition(action).kind() == Condition.Kind.LIVE_EXTREME;
   }
@@ -326,6 +362,15 @@ final class RuleWatch {
     HeldDeltas deltas = current.action == Action.SHED ? shedDeltas : restoreDeltas;
     restartAfterFailure(
         current, subtractor.subtractScan(current, getCondition(current.action), deltas, scan));
+    boolean neededOldValues = needsOldValues;
+    // The samples before a change of the held sources may not contain the old values.
+    needsOldValues =
+        current.needsOldValues(
+            values, mayHaveOldValues && change == null ? confirmingScanMs : NEVER);
+    mayHaveOldValues = values.oldCount > 0;
+    if (needsOldValues || neededOldValues) {
+      current.restartAt(scan.endMs());
+    }
     confirmedNs = current.isConfirmed(values, scanMs, holdMs) ? context.loop().getNowNs() : NEVER;
     confirmingValues = values;
     confirmingScanMs = scanMs;
@@ -371,6 +416,9 @@ final class RuleWatch {
   private Reason getReason() {
     if (state.moving) {
       return Reason.VIEW_MOVING;
+    }
+    if (blockReason == Reason.NONE && hold != null && needsOldValues) {
+      return Reason.DEPENDS_ON_OLD;
     }
     return blockReason == Reason.NONE && scanFailed && hold != null && hold.getElapsedMs() >= holdMs
         ? Reason.SCAN_FAILED

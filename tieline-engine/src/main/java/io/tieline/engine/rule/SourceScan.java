@@ -1,5 +1,7 @@
 package io.tieline.engine.rule;
 
+import io.tieline.api.ActorSchema;
+import io.tieline.api.CarriedField;
 import io.tieline.api.Row;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Finds when each source that a walk visits was last confirmed. It reads only what an event stores
@@ -23,7 +26,8 @@ import org.agrona.collections.IntHashSet;
  *
  * <p>A source is confirmed up to its last current event and its feed's proof, whichever is earlier.
  * One that need not report, because its type is not held while silent or it is a known zero, is
- * confirmed by its feed alone.
+ * confirmed by its feed alone. An event confirms no {@link CarriedField} that it omits, and nothing
+ * if it may be delayed.
  */
 final class SourceScan implements GraphWalk.Visitor {
   /** How long a scan may be overdue before a hold's samples are too old for it. */
@@ -40,6 +44,11 @@ final class SourceScan implements GraphWalk.Visitor {
 
   /** The live sources that each meet a condition on an extreme. */
   final IntHashSet matchingHandles = new IntHashSet();
+
+  /**
+   * By handle, the owner time of each carried value that meets, or recently met, such a condition.
+   */
+  final Long2LongHashMap carriedSinceMs = new Long2LongHashMap(Long.MIN_VALUE);
 
   /** Whether a {@link WeightRecorder} can compute the weight of the visited sources. */
   boolean recordable = true;
@@ -64,6 +73,7 @@ final class SourceScan implements GraphWalk.Visitor {
     this.condition = condition;
     graph = owner.getGraph();
     weigher = new SourceWeigher(condition, List.of());
+    values.silentAfterMs = graph.getSettings().silentAfterMs();
     retentionMs = getRetentionMs(graph.getSettings());
     ageStepMs = Math.ceilDiv(graph.getSettings().silentAfterMs(), AGE_STEP_COUNT);
   }
@@ -143,6 +153,34 @@ final class SourceScan implements GraphWalk.Visitor {
     if (!held && weight > 0 && condition.kind() == Condition.Kind.LIVE_EXTREME) {
       matchingHandles.add(handle);
     }
+    boolean old =
+        periodic
+            ? sources.mayBeDelayed(handle)
+            : type.isHeldWhileSilent() && mayHaveLostEvents(handle);
+    for (CarriedField carried : type.getCarriedFields()) {
+      long ageMs = fields.get(carried.ageField());
+      if (ageMs == 0
+          || fields.get(carried.field()) == ActorSchema.NULL
+          || !weigher.dependsOnField(type, row, carried)) {
+        continue;
+      }
+      long valueAgeMs = eventAgeMs + (ageMs < 0 ? 2 * retentionMs : ageMs);
+      if (condition.kind() == Condition.Kind.LIVE_EXTREME && valueAgeMs < 2 * retentionMs) {
+        carriedSinceMs.put(handle, nowMs - valueAgeMs);
+      }
+      if (carried.isCurrent(fields)) {
+        frozenAgeMs = Math.max(frozenAgeMs, roundAge(valueAgeMs));
+      } else if (weight > 0 || condition.kind() == Condition.Kind.BLOCKED_BY_HELD) {
+        old = true;
+      } else {
+        addExpiredValue(type, carried, eventAgeMs, valueAgeMs);
+      }
+    }
+    if (old && !held) {
+      frozenAgeMs = roundAge(2 * retentionMs);
+      values.oldWeight = FrozenValues.addWeights(values.oldWeight, weight);
+      values.oldCount++;
+    }
     FrozenValues.Interval interval = values.addSources(frozenAgeMs, heldAgeMs, weight, 1);
     interval.silentCount += silentCount;
     if (held && feedId != FeedTable.NO_FEED) {
@@ -152,6 +190,31 @@ final class SourceScan implements GraphWalk.Visitor {
         interval.addRestoredSources(roundAge(restoredAgeMs), weight, 1);
       }
     }
+  }
+
+  /** Adds a value that the view counted until the first event after its highest age. */
+  private void addExpiredValue(
+      SourceType type, CarriedField carried, long eventAgeMs, long valueAgeMs) {
+    long expiryAgeMs =
+        Math.max(eventAgeMs, valueAgeMs - carried.maxAgeMs() - graph.getSettings().silentAfterMs());
+    if (expiryAgeMs < retentionMs && valueAgeMs < 2 * retentionMs) {
+      values.addSources(
+          roundAge(valueAgeMs),
+          roundAge(expiryAgeMs),
+          weigher.computeCurrentWeight(type, row, carried),
+          0);
+      recordable &= !condition.isOnSum();
+    }
+  }
+
+  /**
+   * Old disks or a standby copy may lack the events after a known zero. Its source would then
+   * report again within the silence timeout.
+   */
+  private boolean mayHaveLostEvents(int handle) {
+    long restartMs = graph.getSources().getLastRestartMs();
+    return graph.getSources().getActivityMs(handle) < restartMs
+        && nowMs < restartMs + graph.getSettings().silentAfterMs();
   }
 
   private int roundAge(long ageMs) {

@@ -5,6 +5,7 @@ import static io.tieline.api.ActorSchema.NULL;
 import io.tieline.api.Accumulator;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Aggregation;
+import io.tieline.api.CarriedField;
 import io.tieline.api.Input;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
@@ -19,6 +20,7 @@ import java.util.List;
  */
 final class SourceWeigher {
   private final Condition condition;
+  private final long[] changedRow = new long[RowLayout.MAX_LENGTH];
 
   /** From the source's view up to the last one that does not inherit the field. */
   private final List<PartialRow> rows = new ArrayList<>();
@@ -55,6 +57,33 @@ final class SourceWeigher {
     }
     long difference = liveValue - computeContribution(heldSource);
     return Math.max(0, condition.above() ? difference : -difference);
+  }
+
+  /** Returns the weight that the source would have if the value of {@code carried} were current. */
+  long computeCurrentWeight(SourceType type, long[] row, CarriedField carried) {
+    return computeWeight(type, replaceField(row, carried.ageField(), 0), false);
+  }
+
+  /** Returns whether the value of {@code carried} can favor the condition. */
+  boolean dependsOnField(SourceType type, long[] row, CarriedField carried) {
+    if (condition.kind() != Condition.Kind.BLOCKED_BY_HELD) {
+      long weight = computeCurrentWeight(type, row, carried);
+      return weight == FrozenValues.MAX_WEIGHT
+          || weight > computeWeight(type, replaceField(row, carried.field(), NULL), false);
+    }
+    if (rows.isEmpty()) {
+      return carried.field() == condition.field();
+    }
+    return computeContribution(new InputRow(type.getSchema(), row, false, false, false))
+        != computeContribution(
+            new InputRow(
+                type.getSchema(), replaceField(row, carried.field(), NULL), false, false, false));
+  }
+
+  private long[] replaceField(long[] row, int field, long value) {
+    System.arraycopy(row, 0, changedRow, 0, changedRow.length);
+    changedRow[RowLayout.FIRST_FIELD + field] = value;
+    return changedRow;
   }
 
   /** Returns whether the field is the sum of {@link #computeViewWeight} over the sources' views. */

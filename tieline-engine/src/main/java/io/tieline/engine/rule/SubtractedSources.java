@@ -14,8 +14,10 @@ import java.util.Comparator;
  * @param endMs it found none that turned held after this time
  * @param weight the weight of those that it found between the two times
  * @param sourceCount their number
+ * @param silentAfterMs the silence timeout by which the scan dated them
  */
-record SubtractedSources(long completeMs, long endMs, long weight, long sourceCount) {
+record SubtractedSources(
+    long completeMs, long endMs, long weight, long sourceCount, long silentAfterMs) {
   /** The staleness timeout divided by this covers the rounding of ages and a new owner's time. */
   private static final int TOLERANCE_DIVISOR = 4;
 
@@ -32,7 +34,8 @@ record SubtractedSources(long completeMs, long endMs, long weight, long sourceCo
         sourceCount += interval.sourceCount;
       }
     }
-    return new SubtractedSources(completeMs, scan.startMs() + toleranceMs, weight, sourceCount);
+    return new SubtractedSources(
+        completeMs, scan.startMs() + toleranceMs, weight, sourceCount, settings.silentAfterMs());
   }
 
   /** Returns the held intervals of a scan that started at {@code scanMs}, without these sources. */
@@ -68,13 +71,14 @@ record SubtractedSources(long completeMs, long endMs, long weight, long sourceCo
   /** Writes the times relative to {@code baseMs}. */
   void write(WireWriter output, long baseMs) {
     output.writeSignedVarLong(baseMs - completeMs).writeSignedVarLong(baseMs - endMs);
-    output.writeVarLong(weight).writeVarLong(sourceCount);
+    output.writeVarLong(weight).writeVarLong(sourceCount).writeVarLong(silentAfterMs);
   }
 
   static SubtractedSources read(WireReader input, long baseMs) {
     return new SubtractedSources(
         baseMs - input.readSignedVarLong(),
         baseMs - input.readSignedVarLong(),
+        input.readVarLong(),
         input.readVarLong(),
         input.readVarLong());
   }

@@ -3,6 +3,7 @@ package io.tieline.grid.actors;
 import static io.tieline.api.ActorSchema.NULL;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.api.CarriedField;
 import io.tieline.api.Event;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
@@ -20,6 +21,17 @@ final class MeterType implements SourceType {
   static final int VOLTAGE_MV = 3;
   static final int ENERGY_WH = 4;
   static final int READING_COUNT = 5;
+  static final int VOLTAGE_AGE_MS = 6;
+  static final int ENERGY_AGE_MS = 7;
+
+  /** The default silence timeout. */
+  private static final long MAX_VALUE_AGE_MS = 6_000;
+
+  static final CarriedField VOLTAGE =
+      new CarriedField(VOLTAGE_MV, VOLTAGE_AGE_MS, MAX_VALUE_AGE_MS);
+  private static final CarriedField ENERGY =
+      new CarriedField(ENERGY_WH, ENERGY_AGE_MS, MAX_VALUE_AGE_MS);
+  private static final List<CarriedField> CARRIED_FIELDS = List.of(VOLTAGE, ENERGY);
 
   /** The voltage that a meter reports when it loses supply. */
   static final long LAST_GASP_VOLTAGE_MV = 0;
@@ -38,7 +50,14 @@ final class MeterType implements SourceType {
       new ActorSchema(
           GridTypes.METER,
           List.of(
-              "sequence", "timestamp_ms", "power_w", "voltage_mv", "energy_wh", "reading_count"),
+              "sequence",
+              "timestamp_ms",
+              "power_w",
+              "voltage_mv",
+              "energy_wh",
+              "reading_count",
+              "voltage_age_ms",
+              "energy_age_ms"),
           LinkPriority.LOW,
           false,
           new EventSchema(
@@ -62,8 +81,8 @@ final class MeterType implements SourceType {
 
   @Override
   public void initializeRow(MutableRow row) {
-    for (int field = SEQUENCE; field < READING_COUNT; field++) {
-      row.set(field, NULL);
+    for (int field = SEQUENCE; field <= ENERGY_AGE_MS; field++) {
+      row.set(field, field == READING_COUNT ? 0 : NULL);
     }
   }
 
@@ -80,23 +99,32 @@ final class MeterType implements SourceType {
 
   @Override
   public void applyEvent(Event event, MutableRow row) {
+    long previousTimestampMs = row.get(TIMESTAMP_MS);
     row.set(SEQUENCE, event.getSequence());
     row.set(TIMESTAMP_MS, event.getTimestampMs());
     row.set(POWER_W, event.get(EVENT_POWER_W));
     long voltageMv = event.get(EVENT_VOLTAGE_MV);
-    // A reading after a last gasp shows that the supply is back, even if it has no voltage.
-    if (voltageMv != NULL || row.get(VOLTAGE_MV) == LAST_GASP_VOLTAGE_MV) {
-      row.set(VOLTAGE_MV, voltageMv);
+    VOLTAGE.applyValue(row, voltageMv, previousTimestampMs, event.getTimestampMs());
+    if (voltageMv == NULL) {
+      endLastGasp(row);
     }
-    long energyWh = event.get(EVENT_ENERGY_WH);
-    if (energyWh != NULL) {
-      row.set(ENERGY_WH, energyWh);
-    }
+    ENERGY.applyValue(row, event.get(EVENT_ENERGY_WH), previousTimestampMs, event.getTimestampMs());
     countReading(row);
   }
 
   @Override
+  public List<CarriedField> getCarriedFields() {
+    return CARRIED_FIELDS;
+  }
+
+  @Override
   public void applyLateEvent(Event event, MutableRow row) {
+    if (VOLTAGE.applyLateValue(
+        row, event.get(EVENT_VOLTAGE_MV), event.getTimestampMs(), row.get(TIMESTAMP_MS))) {
+      endLastGasp(row);
+    }
+    ENERGY.applyLateValue(
+        row, event.get(EVENT_ENERGY_WH), event.getTimestampMs(), row.get(TIMESTAMP_MS));
     countReading(row);
   }
 
@@ -108,6 +136,13 @@ final class MeterType implements SourceType {
   @Override
   public boolean isKnownZero(Row row) {
     return row.get(VOLTAGE_MV) == LAST_GASP_VOLTAGE_MV && row.get(POWER_W) == 0;
+  }
+
+  /** A reading after a last gasp shows that the supply is back, even if it has no voltage. */
+  private static void endLastGasp(MutableRow row) {
+    if (row.get(VOLTAGE_MV) == LAST_GASP_VOLTAGE_MV) {
+      row.set(VOLTAGE_MV, NULL);
+    }
   }
 
   private static void countReading(MutableRow row) {

@@ -40,7 +40,7 @@ final class TransformerType extends GridViewType {
     if (voltageMv == MeterType.LAST_GASP_VOLTAGE_MV) {
       accumulator.addToSum(DEENERGIZED_METER_COUNT, 1);
       accumulator.addToSum(DARK_METER_COUNT, 1);
-    } else if (!meter.isHeld()) {
+    } else if (!meter.isHeld() && MeterType.VOLTAGE.isCurrent(meter)) {
       accumulator.addToMinimum(MIN_VOLTAGE_MV, voltageMv);
       accumulator.addToMaximum(MAX_VOLTAGE_MV, voltageMv);
     }

@@ -10,6 +10,7 @@ import io.tieline.engine.rule.RuleBook;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
+import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -137,5 +138,25 @@ final class CommandDeliveryTest {
     cluster.waitForResult(fixture.startTopologyChange());
     assertThat(cluster.waitForResult(fixture.createAdministration().readAudit(1)).ruleCount())
         .isEqualTo(rules.size());
+  }
+
+  @Test
+  void sequencesRiseAfterARollbackThatLosesTopologyChanges() {
+    RuleFixture oneSite = new RuleFixture(new GridApplication(), List.of("a"));
+    RuleFixture.Gateway gateway = oneSite.startGateway(0, 40, 0, "");
+    oneSite.applyPowerRule("transformer/T0", 0);
+    List<Map<String, byte[]>> images = oneSite.captureImages("a");
+    for (oneSite.addedMeterCount = 1; oneSite.addedMeterCount < 3; oneSite.addedMeterCount++) {
+      oneSite.cluster.waitForResult(oneSite.startTopologyChange());
+    }
+    gateway.powerW = 200;
+    oneSite.waitForCommand();
+    gateway.running = false;
+    oneSite.rollBackSite("a", images);
+    oneSite.startGateway(0, 40, 200, "", false, 0);
+    oneSite.waitForCommand();
+    assertThat(oneSite.commands.getLast().sequence())
+        .isGreaterThan(oneSite.commands.getFirst().sequence())
+        .isLessThan(1L << 53);
   }
 }

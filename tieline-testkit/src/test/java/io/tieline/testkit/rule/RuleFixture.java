@@ -53,7 +53,13 @@ final class RuleFixture {
   final class Gateway {
     long powerW;
     long voltageMv = 230_000;
+    long energyWh = ActorSchema.NULL;
+
+    /** Only every reading with a sequence that is a multiple of this has a voltage. */
+    int voltageStride = 1;
+
     long periodMs = 200;
+    long sequence;
     long timestampAgeMs;
     boolean hasSequences = true;
     boolean running = true;
@@ -67,7 +73,7 @@ final class RuleFixture {
     private final int firstMeter;
     private final int endMeter;
     private final String feed;
-    private long sequence;
+
     private @Nullable FeedToken token;
 
     private Gateway(int firstMeter, int endMeter, String feed) {
@@ -104,7 +110,9 @@ final class RuleFixture {
             0,
             hasSequences ? sequence : ActorSchema.NULL,
             client.getLoop().getWallClockMs() - timestampAgeMs,
-            new long[] {powerW, voltageMv, ActorSchema.NULL},
+            new long[] {
+              powerW, sequence % voltageStride == 0 ? voltageMv : ActorSchema.NULL, energyWh
+            },
             0);
       }
       client
@@ -131,6 +139,7 @@ final class RuleFixture {
             application,
             16 << 10,
             ReplicationLimits.DEFAULT);
+    sites[3] = siteNames.contains("b") ? "b" : "a";
     siteNames.forEach(site -> cluster.addNodes(site, 3));
     cluster.initialize(buildGraph(), Map.of(), definition -> definition);
     cluster.addNodeStartListener(node ->
@@ -237,5 +246,18 @@ final class RuleFixture {
 
   List<Action> listActions() {
     return commands.stream().map(Decision::action).toList();
+  }
+
+  List<Map<String, byte[]>> captureImages(String site) {
+    return cluster.listNodes(site).stream().map(node -> node.getDisk().captureImage()).toList();
+  }
+
+  void rollBackSite(String site, List<Map<String, byte[]>> images) {
+    List<SimulatedNode> nodes = cluster.listNodes(site);
+    nodes.forEach(SimulatedNode::kill);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getDisk().restoreImage(images.get(index));
+    }
+    nodes.forEach(SimulatedNode::start);
   }
 }

@@ -151,12 +151,12 @@ public final class EventApplier {
     }
   }
 
-  private static void refuseEvents(ApplyBuffers buffers, BitSet implausibleEvents) {
+  private void refuseEvents(ApplyBuffers buffers, BitSet implausibleEvents) {
     for (int index = 0; index < buffers.stage.getCount(); index++) {
       if (implausibleEvents.get(buffers.stage.getBatchIndex(index))) {
-        buffers.refuseEvent(index, EventResult.IMPLAUSIBLE_VALUE.ordinal());
+        updater.refuseInvalidEvent(index, EventResult.IMPLAUSIBLE_VALUE.ordinal());
       } else if (buffers.stageResults[index] != SAVED) {
-        buffers.refuseEvent(index, buffers.stageResults[index]);
+        updater.refuseInvalidEvent(index, buffers.stageResults[index]);
       }
     }
   }

@@ -61,7 +61,16 @@ final class SourceClock {
 
   private static final long[] COARSE_TICKS_MS = {10_000, 60_000};
 
+  /** A clock that is further behind was reset to its epoch, or does not count Unix milliseconds. */
+  private static final long MAX_DELAY_MS = 20 * 365 * 86_400_000L;
+
   long baselineMs;
+
+  /**
+   * The part of the baseline that can be a constant delay as well as an error of the clock; 0
+   * unless it exceeds {@link #MAX_LAG_MS}. The source is live, but confirms no rule's hold.
+   */
+  long possibleDelayMs;
 
   /** How far the baseline has recently fallen. It decays at the steady rate. */
   long fallMs;
@@ -86,6 +95,12 @@ final class SourceClock {
   private long timestampMs;
   private boolean numbered;
 
+  /** {@link #baselineMs}, {@link #referenceTimeMs} and {@link #setBack} before the last event. */
+  private long formerBaselineMs;
+
+  private long formerReferenceTimeMs;
+  private boolean wasSetBack;
+
   void setTime(long timeMs, long wallClockMs) {
     this.timeMs = timeMs;
     this.wallClockMs = wallClockMs;
@@ -99,6 +114,9 @@ final class SourceClock {
   void recordEvent(long timestampMs, long stepMs, boolean numbered) {
     this.timestampMs = timestampMs;
     this.numbered = numbered;
+    formerBaselineMs = baselineMs;
+    formerReferenceTimeMs = referenceTimeMs;
+    wasSetBack = setBack;
     boolean current = true;
     if (baselineMs == NO_BASELINE) {
       adoptOffset();
@@ -113,6 +131,32 @@ final class SourceClock {
     }
     setBack &= !current;
     delayed = !current || (!numbered && timestampMs < wallClockMs - MAX_AGE_MS);
+  }
+
+  /**
+   * Updates {@link #possibleDelayMs} after {@link #recordEvent}.
+   *
+   * @param activityMs the owner time of the last current event before this one
+   * @param confirmedByFeed whether the event came from a feed that is not lost
+   */
+  void updatePossibleDelay(long stepMs, long activityMs, boolean confirmedByFeed) {
+    long ageMs = wallClockMs - timestampMs;
+    if (formerBaselineMs == NO_BASELINE) {
+      possibleDelayMs = ageMs - MAX_AGE_MS + MAX_LAG_MS;
+    } else if (baselineMs < formerBaselineMs) {
+      possibleDelayMs -= formerBaselineMs - baselineMs;
+    } else if (baselineMs - formerBaselineMs > MAX_LAG_MS) {
+      // The first event with the new offset was measured after the last current one.
+      long gapMs = Math.max(0, formerReferenceTimeMs - activityMs);
+      possibleDelayMs +=
+          wasSetBack && gapMs <= MAX_AGE_MS ? 0 : Math.min(gapMs, baselineMs - formerBaselineMs);
+    }
+    possibleDelayMs = Math.min(possibleDelayMs, ageMs);
+    boolean stopped =
+        !delayed && rate == Rate.STOPPED && getLagMs() > MAX_LAG_MS && !isWithinCoarseTick(stepMs);
+    if (possibleDelayMs <= MAX_LAG_MS || ageMs > MAX_DELAY_MS || stopped || confirmedByFeed) {
+      possibleDelayMs = 0;
+    }
   }
 
   /** Returns whether the event after a current one is current. */

@@ -20,7 +20,7 @@ import java.util.Arrays;
  * of the baseline. Any other source has {@link SourceTable#HAS_CLOCK_RECORD} and a record.
  */
 final class SourceClocks {
-  private static final int RECORD_LENGTH = 4;
+  private static final int RECORD_LENGTH = 5;
 
   private static final int BASELINE_MS = 0;
   private static final int REFERENCE_TIME_MS = 1;
@@ -28,6 +28,14 @@ final class SourceClocks {
 
   /** The clock's rate in bits 0-1, {@link #SET_BACK}, and its fall above. */
   private static final int FLAGS_AND_FALL_MS = 3;
+
+  private static final int POSSIBLE_DELAY_MS = 4;
+
+  /**
+   * No baseline has this value. A stored record with a possible delay starts with it and that
+   * delay.
+   */
+  private static final long POSSIBLE_DELAY_MARKER = NO_BASELINE + 1;
 
   private static final int RATE_MASK = 3;
   private static final int SET_BACK = 4;
@@ -57,19 +65,24 @@ final class SourceClocks {
   /** The length of the last outage by the wall clock, less corrections, and its end. */
   private long outageMs;
 
-  private long outageEndMs;
+  long outageEndMs;
 
   /** How far the wall clock has stepped forward since that end. */
   private long wallClockLeadMs;
 
   private long timeMs;
   private boolean backfill;
+  private boolean excludesDelay;
 
   SourceClocks(SourceTable sources) {
     this.sources = sources;
   }
 
-  void startBatch(long timeMs, long wallClockMs, boolean backfill) {
+  /**
+   * {@code excludesDelay} is whether a constant offset of the events is known to be a clock error.
+   */
+  void startBatch(long timeMs, long wallClockMs, boolean backfill, boolean excludesDelay) {
+    this.excludesDelay = excludesDelay;
     this.timeMs = timeMs;
     this.backfill = backfill;
     tracking = true;
@@ -168,12 +181,15 @@ final class SourceClocks {
       return NOT_CURRENT | storeRecord(handle);
     }
     clock.recordEvent(timestampMs, timestampMs - previousTimestampMs, hasSequence);
+    clock.updatePossibleDelay(
+        timestampMs - previousTimestampMs, source.getActivityMs(), excludesDelay);
     if (clock.delayed) {
       return NOT_CURRENT | DELAYED | storeRecord(handle);
     }
     long lagMs = clock.getReferenceLagMs();
     // A row has a lag or a fall. A fall within the jitter is dropped once the offset has risen.
     if (clock.rate == Rate.RUNNING
+        && clock.possibleDelayMs == 0
         && lagMs <= MAX_LAG_MS
         && clock.fallMs <= (lagMs == 0 ? MAX_LAG_MS : SourceClock.MAX_JITTER_MS)
         && source.getHeadTimestampMs() == timestampMs) {
@@ -207,6 +223,10 @@ final class SourceClocks {
     sources.loader.loadedSum = sum;
   }
 
+  boolean mayBeDelayed(int handle) {
+    return hasRecord(handle) && records[handle * RECORD_LENGTH + POSSIBLE_DELAY_MS] > 0;
+  }
+
   private boolean hasRecord(int handle) {
     return (sources.getMetadata(handle) & HAS_CLOCK_RECORD) != 0;
   }
@@ -221,6 +241,7 @@ final class SourceClocks {
       clock.referenceTimeMs = records[offset + REFERENCE_TIME_MS];
       clock.referenceTimestampMs = records[offset + REFERENCE_TIMESTAMP_MS];
       clock.fallMs = flags >>> FALL_SHIFT;
+      clock.possibleDelayMs = records[offset + POSSIBLE_DELAY_MS];
       clock.rate = Rate.VALUES[(int) flags & RATE_MASK];
       clock.setBack = (flags & SET_BACK) != 0;
       return;
@@ -234,12 +255,14 @@ final class SourceClocks {
     clock.fallMs = Math.max(0, -source.getLagMs());
     clock.rate = Rate.RUNNING;
     clock.setBack = false;
+    clock.possibleDelayMs = 0;
   }
 
   /** Stores {@link #clock}. Returns the flag that the caller must set in the source's status. */
   private long storeRecord(int handle) {
     int offset = allocateRecord(handle);
     records[offset + BASELINE_MS] = clock.baselineMs;
+    records[offset + POSSIBLE_DELAY_MS] = clock.possibleDelayMs;
     records[offset + REFERENCE_TIME_MS] = clock.referenceTimeMs;
     records[offset + REFERENCE_TIMESTAMP_MS] = clock.referenceTimestampMs;
     records[offset + FLAGS_AND_FALL_MS] =
@@ -275,21 +298,31 @@ final class SourceClocks {
   /** Writes a record, unless it is empty, with its owner times relative to {@code originMs}. */
   static void writeRecord(WireWriter output, long[] record, long originMs) {
     if (record.length > 0) {
+      if (record[POSSIBLE_DELAY_MS] > 0) {
+        output.writeSignedVarLong(POSSIBLE_DELAY_MARKER).writeVarLong(record[POSSIBLE_DELAY_MS]);
+      }
       long baselineMs = record[BASELINE_MS];
       output.writeSignedVarLong(baselineMs == NO_BASELINE ? NO_BASELINE : baselineMs - originMs);
       output.writeSignedVarLong(record[REFERENCE_TIME_MS] - originMs);
       output.writeSignedVarLong(record[REFERENCE_TIMESTAMP_MS]);
+
       output.writeVarLong(record[FLAGS_AND_FALL_MS]);
     }
   }
 
   static long[] readRecord(WireReader input, long originMs) {
     long baselineMs = input.readSignedVarLong();
+    long possibleDelayMs = 0;
+    if (baselineMs == POSSIBLE_DELAY_MARKER) {
+      possibleDelayMs = input.readVarLong();
+      baselineMs = input.readSignedVarLong();
+    }
     return new long[] {
       baselineMs == NO_BASELINE ? NO_BASELINE : baselineMs + originMs,
       input.readSignedVarLong() + originMs,
       input.readSignedVarLong(),
-      input.readVarLong()
+      input.readVarLong(),
+      possibleDelayMs
     };
   }
 

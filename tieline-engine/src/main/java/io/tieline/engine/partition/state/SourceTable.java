@@ -175,6 +175,16 @@ public final class SourceTable {
     return rows[handle * stride + ACTIVITY] >> LAG_BITS;
   }
 
+  /** Returns the owner time at which the replicas last all restarted; 0 if they never have. */
+  public long getLastRestartMs() {
+    return clocks.outageEndMs;
+  }
+
+  /** Returns whether the offset of the timestamps may be a constant delay. */
+  public boolean mayBeDelayed(int handle) {
+    return clocks.mayBeDelayed(handle);
+  }
+
   public boolean isSilent(int handle) {
     return (getMetadata(handle) & SILENT) != 0;
   }

@@ -11,6 +11,8 @@ import io.tieline.engine.sequence.SequenceOutcome;
 import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventStage;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Folds the events of a stage into their sources' rows and views, in order.
@@ -28,6 +30,11 @@ final class SourceUpdater {
   private static final int GROUP_VIEW_COUNT = 16;
 
   private static final int NO_VIEW = -1;
+
+  private record InvalidEvent(int handle, long timestampMs) {}
+
+  /** Those of the stage that is about to be applied. */
+  private final List<InvalidEvent> invalidEvents = new ArrayList<>();
 
   private final ActorGraph graph;
   private final SourceTable sources;
@@ -68,7 +75,11 @@ final class SourceUpdater {
     eventFieldCount = graph.types.getEventFieldCount(typeIndex);
     sources.sequences.startBatch(graph.getWallClockMs(), backfill, formatVersion);
     if (formatVersion > 1) {
-      clocks.startBatch(graph.getTimeMs(), graph.getWallClockMs(), backfill);
+      boolean hasLiveFeed =
+          SourceTable.extractFeedId(status) != FeedTable.NO_FEED
+              && (status & SourceTable.NOT_LIVE_MASK) == 0;
+      clocks.startBatch(
+          graph.getTimeMs(), graph.getWallClockMs(), backfill, hasLiveFeed || formatVersion < 3);
     }
   }
 
@@ -94,10 +105,38 @@ final class SourceUpdater {
       }
       start = end;
     }
+    for (InvalidEvent event : invalidEvents) {
+      if (event.timestampMs() >= source.moveTo(event.handle()).getHeadTimestampMs()) {
+        endKnownZero(event.handle());
+      }
+    }
+    invalidEvents.clear();
     for (int index = 0; index < count && graph.observer.observesSources(); index++) {
       if (values[index] >= 0) {
         graph.observer.onSourceChanged((int) values[index]);
       }
+    }
+  }
+
+  /** Call this before {@link #applyStage}. */
+  void refuseInvalidEvent(int index, int resultOrdinal) {
+    long[] values = buffers.stage.values;
+    if (sources.hasHandle(values[EventStage.HANDLES + index])) {
+      invalidEvents.add(
+          new InvalidEvent(
+              (int) values[EventStage.HANDLES + index], values[EventStage.TIMESTAMPS + index]));
+    }
+    buffers.refuseEvent(index, resultOrdinal);
+  }
+
+  /** A rejected event shows that the silence which a known zero announced may have ended. */
+  private void endKnownZero(int handle) {
+    if (formatVersion > 2
+        && !backfill
+        && SourceTable.acceptsEvents(source.moveTo(handle).getMetadata(), typeIndex)
+        && !sources.isNotCurrent(handle)
+        && graph.types.getSourceType(typeIndex).isKnownZero(source)) {
+      graph.statuses.markNotCurrent(handle, version);
     }
   }
 
@@ -253,6 +292,9 @@ final class SourceUpdater {
             new StagedEvidence(event, type, source, clocks.estimateClockMs(handle, source)));
     if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
       buffers.refuseEvent(index, outcome.getResult().ordinal());
+      if (!outcome.getResult().isAcknowledged()) {
+        endKnownZero(handle);
+      }
       return;
     }
     evaluator.retractSource(source, version);

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.api.CarriedField;
 import io.tieline.api.SourceType;
 import io.tieline.engine.partition.state.Flyweights.StagedEvent;
 import io.tieline.engine.sequence.EventEvidence;
@@ -20,6 +21,9 @@ record StagedEvidence(StagedEvent event, SourceType type, SourceCursor source, l
     RowCopy afterLate = new RowCopy(source);
     type.applyEvent(event, afterNewest);
     type.applyLateEvent(event, afterLate);
+    for (CarriedField carried : type.getCarriedFields()) {
+      afterNewest.set(carried.ageField(), afterLate.get(carried.ageField()));
+    }
     return Arrays.equals(afterNewest.fields, afterLate.fields);
   }
 

@@ -1,0 +1,246 @@
+package io.tieline.testkit.rule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.engine.rule.Action;
+import io.tieline.protocol.cluster.ClusterMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Old values of sources that are live must cause no command, and current ones must. */
+final class OldValueRuleTest {
+  private static final long DAY_MS = 86_400_000;
+
+  private final RuleFixture fixture = new RuleFixture();
+
+  private RuleFixture.Gateway startWithoutVoltage(int meter) {
+    RuleFixture.Gateway gateway = fixture.startGateway(meter, meter + 1, 10, "");
+    gateway.voltageMv = ActorSchema.NULL;
+    return gateway;
+  }
+
+  private void sendSag(RuleFixture.Gateway gateway) {
+    gateway.voltageMv = 190_000;
+    gateway.stopAfterReading(10);
+    gateway.voltageMv = ActorSchema.NULL;
+    fixture.runFor(200);
+    gateway.running = true;
+  }
+
+  private void applyVoltageRule(long holdMs) {
+    fixture.applyRule(RuleFixture.REGION, "min_voltage_mv", 207_000, 215_000, holdMs);
+  }
+
+  private List<String> listReasons() {
+    return fixture
+        .cluster
+        .waitForResult(fixture.createAdministration().listRules())
+        .rules()
+        .stream()
+        .map(status -> status.reason().name())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "region/R1, min_voltage_mv, 0",
+    "region/R1, min_voltage_mv, 3000",
+    "meter/M39, voltage_mv, 0",
+    "meter/M39, voltage_mv, 3000"
+  })
+  void aBackfilledVoltageDoesNotTurnLive(String view, String field, long holdMs) {
+    fixture.startGateway(0, 39, 10, "");
+    RuleFixture.Gateway gateway = startWithoutVoltage(39);
+    fixture.applyRule(view, field, 207_000, 215_000, holdMs);
+    gateway.running = false;
+    fixture.runFor(20_000);
+    gateway.backfill = true;
+    gateway.timestampAgeMs = 15_000;
+    sendSag(gateway);
+    gateway.backfill = false;
+    gateway.timestampAgeMs = 0;
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+    gateway.voltageMv = 190_000;
+    assertThat(fixture.waitForCommand()).isBetween(holdMs, holdMs + 1_500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"region/R1, min_voltage_mv", "meter/M39, voltage_mv"})
+  void onlyReadingsWithAVoltageConfirmASag(String view, String field) {
+    fixture.startGateway(0, 39, 10, "");
+    RuleFixture.Gateway gateway = startWithoutVoltage(39);
+    fixture.applyRule(view, field, 207_000, 215_000, 2_000);
+    sendSag(gateway);
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+    gateway.voltageMv = 190_000;
+    gateway.voltageStride = 20;
+    assertThat(fixture.waitForCommand()).isBetween(4_000L, 9_000L);
+  }
+
+  @Test
+  void anExpiredVoltageIsNoPartOfAHold() {
+    fixture.startGateway(1, 39, 10, "");
+    RuleFixture.Gateway first = startWithoutVoltage(39);
+    RuleFixture.Gateway second = startWithoutVoltage(0);
+    applyVoltageRule(8_000);
+    sendSag(first);
+    fixture.runFor(4_000);
+    second.voltageMv = 190_000;
+    assertThat(fixture.waitForCommand()).isBetween(8_000L, 10_500L);
+  }
+
+  @Test
+  void anExpiredVoltageThatWasNotNeededDoesNotRestartAHold() {
+    fixture.startGateway(1, 39, 10, "");
+    RuleFixture.Gateway first = startWithoutVoltage(39);
+    RuleFixture.Gateway second = startWithoutVoltage(0);
+    applyVoltageRule(15_000);
+    second.voltageMv = 190_000;
+    fixture.runFor(3_000);
+    sendSag(first);
+    assertThat(fixture.waitForCommand()).isBetween(11_500L, 13_500L);
+  }
+
+  @Test
+  void anOldEnergyDoesNotPassAHold() {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, "");
+    gateway.energyWh = 1;
+    fixture.runFor(1_000);
+    gateway.energyWh = ActorSchema.NULL;
+    fixture.applyRule(RuleFixture.REGION, "energy_wh", 100, 200, 3_000);
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+    gateway.energyWh = 1;
+    assertThat(fixture.waitForCommand()).isBetween(2_800L, 4_500L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldReadingsAtTheirOriginalPaceDoNotPassAHold(boolean followsOutage) {
+    RuleFixture.Gateway gateway =
+        fixture.startGateway(0, 40, 10, "", true, followsOutage ? 0 : DAY_MS);
+    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    if (followsOutage) {
+      gateway.running = false;
+      fixture.runFor(30_000);
+      gateway.timestampAgeMs = 30_000;
+      gateway.running = true;
+    }
+    gateway.powerW = 200;
+    fixture.runFor(20_000);
+    fixture.findOwner(RuleFixture.REGION).kill();
+    fixture.sites[2] = "b";
+    fixture.cluster.waitForResult(fixture.startTopologyChange());
+    fixture.runFor(10_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+    gateway.timestampAgeMs = 0;
+    assertThat(fixture.waitForCommand()).isBetween(2_800L, 4_500L);
+  }
+
+  /**
+   * A feed, a clock that is ahead, one that is reset by decades, and a step between two readings.
+   */
+  @ParameterizedTest
+  @CsvSource({"feed, 1, 1", "'', -1, -1", "'', 9000, 9000", "'', 0, 1"})
+  void aClockThatIsEvidentlyWrongBlocksNoCommand(
+      String feed, long firstAgeDays, long laterAgeDays) {
+    RuleFixture.Gateway gateway =
+        fixture.startGateway(0, 40, 10, feed, true, firstAgeDays * DAY_MS);
+    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    gateway.timestampAgeMs = laterAgeDays * DAY_MS;
+    fixture.runFor(15_000);
+    gateway.powerW = 200;
+    assertThat(fixture.waitForCommand()).isBetween(3_000L, 4_500L);
+  }
+
+  @Test
+  void aMeterThatMayBeDelayedBlocksNoCommandThatTheOthersJustify() {
+    RuleFixture.Gateway others = fixture.startGateway(0, 39, 10, "");
+    fixture.startGateway(39, 40, 500, "", true, DAY_MS);
+    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    others.powerW = 26;
+    assertThat(fixture.waitForCommand()).isBetween(3_000L, 4_500L);
+  }
+
+  private RuleFixture.Gateway shedAndSendLastGasps(long holdMs) {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 30, 200, "feed");
+    fixture.startGateway(30, 40, 0, "");
+    fixture.applyPowerRule(RuleFixture.REGION, holdMs);
+    fixture.waitForCommand();
+    gateway.voltageMv = 0;
+    gateway.stopAfterReading(0);
+    gateway.heartbeatsOnly = true;
+    gateway.running = true;
+    gateway.voltageMv = 230_000;
+    return gateway;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, true, 0", "2147483647, false, 0", "200, false, -86400000"})
+  void aRejectedReadingEndsAKnownZero(long powerW, boolean resetsCounter, long timestampAgeMs) {
+    RuleFixture.Gateway gateway = shedAndSendLastGasps(3_000);
+    fixture.runFor(1_000);
+    gateway.sequence = resetsCounter ? 0 : gateway.sequence;
+    gateway.hasSequences = timestampAgeMs == 0;
+    gateway.timestampAgeMs = timestampAgeMs;
+    gateway.powerW = powerW;
+    gateway.heartbeatsOnly = false;
+    fixture.runFor(1_000);
+    gateway.heartbeatsOnly = true;
+    fixture.runFor(10_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+  }
+
+  @Test
+  void aLastGaspFromOldDisksConfirmsNothingBeforeItsMeterCouldReport() {
+    RuleFixture.Gateway gateway = shedAndSendLastGasps(1_000);
+    fixture.runFor(400);
+    List<Map<String, byte[]>> images = fixture.captureImages("a");
+    gateway.powerW = 200;
+    gateway.heartbeatsOnly = false;
+    fixture.runFor(20_000);
+    gateway.heartbeatsOnly = true;
+    fixture.rollBackSite("a", images);
+    fixture.runFor(5_000);
+    gateway.heartbeatsOnly = false;
+    fixture.runFor(5_000);
+    assertThat(fixture.listActions()).containsOnly(Action.SHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aFrozenSpikeIsNoPartOfAHoldAfterTheSilenceTimeoutIsLowered(String site) {
+    setSilenceTimeout(site, 60_000);
+    RuleFixture.Gateway others = fixture.startGateway(0, 39, 10, "");
+    RuleFixture.Gateway spike = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(RuleFixture.REGION, 30_000);
+    spike.stopAfterReading(5_000);
+    fixture.runFor(10_000);
+    others.powerW = 30;
+    fixture.runFor(17_000);
+    setSilenceTimeout(site, 6_000);
+    assertThat(fixture.waitForCommand()).isBetween(13_000L, 35_000L);
+  }
+
+  private void setSilenceTimeout(String site, long timeoutMs) {
+    ClusterMap map = fixture.cluster.getNewestMap(site);
+    fixture.cluster.waitForResult(
+        fixture
+            .cluster
+            .createAdminClient(site)
+            .changeSettings(
+                map,
+                Objects.requireNonNull(map.findSite(site)),
+                Map.of("silent_after_ms", Long.toString(timeoutMs))));
+  }
+}
