@@ -31,6 +31,9 @@ final class MeterBounds {
 
   boolean mayBeLastGasp;
 
+  /** The meter is live, but no owner can tell its clock error from a constant delay. */
+  boolean mayBeDelayed;
+
   /** The meter shows a last gasp, and its feed is confirmed. */
   boolean isKnownZero;
 
@@ -47,6 +50,6 @@ final class MeterBounds {
   /** Returns the lowest value of {@code sign * power_w} that a rule may count. */
   long getMinContribution(int sign) {
     long valueW = sign > 0 ? minPowerW : -maxPowerW;
-    return mayBeHeld ? Math.min(0, valueW) : valueW;
+    return mayBeHeld || mayBeDelayed ? Math.min(0, valueW) : valueW;
   }
 }

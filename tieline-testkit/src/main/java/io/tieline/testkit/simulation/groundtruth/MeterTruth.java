@@ -36,6 +36,9 @@ final class MeterTruth implements ReadingHistory {
   /** An owner may forget whether it has saved a timestamp that is more steps old than this. */
   static final int KEPT_STEP_COUNT = 16;
 
+  /** A clock that is further behind is evidently reset. */
+  private static final long MAX_DELAY_NS = 20 * 365 * 86_400L * SECOND_NS;
+
   private static final long FIRST_CONFIRMATION_NS = SECOND_NS;
 
   private final String id;
@@ -204,6 +207,7 @@ final class MeterTruth implements ReadingHistory {
     bounds.maxPowerW = Math.max(bounds.maxPowerW, reading.powerW);
     bounds.mayBeLastGasp |=
         reading.isLastGasp && reading.gateway.isFeed() && !bounds.mustBeUnreachable;
+    bounds.mayBeDelayed |= resemblesConstantDelay(reading);
     boolean mustBeCurrent = mustBeCurrent(reading, toNs);
     bounds.mayBeHeld |= !mustBeCurrent || reading.isLastGasp;
     bounds.isKnownZero &=
@@ -219,6 +223,13 @@ final class MeterTruth implements ReadingHistory {
       bounds.minLivePowerW = Math.min(bounds.minLivePowerW, powerW);
       bounds.maxLivePowerW = Math.max(bounds.maxLivePowerW, powerW);
     }
+  }
+
+  private boolean resemblesConstantDelay(Measurement reading) {
+    long behindNs = -reading.getClockErrorNs();
+    return !reading.gateway.isFeed()
+        && behindNs < MAX_DELAY_NS
+        && behindNs > MAX_CLOCK_ERROR_NS - TIMELY_NS;
   }
 
   /** The meter belongs to the gateway of its last current reading, or of any later reading. */

@@ -81,7 +81,9 @@ final class RuleTruth {
             view.mayBeCutOff(view.getSite(), nowNs)
                 || exceedsPercent(bounds, 10, meter -> meter.mayBeUnreachable),
             exceedsPercent(
-                bounds, rule.maxHeldPercent(), meter -> meter.mayBeHeld && !meter.isKnownZero)));
+                bounds,
+                rule.maxHeldPercent(),
+                meter -> (meter.mayBeHeld && !meter.isKnownZero) || meter.mayBeDelayed)));
     mayHaveMissedCommand |= disruptions.isSiteExempt(view.getSite(), nowNs);
     if (expectedAction == Action.NONE) {
       return;
