@@ -5,6 +5,7 @@ import static io.tieline.testkit.partition.ScriptedCluster.NULL;
 import io.tieline.api.ViewDefinition;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,20 @@ final class NaiveGrid {
     long energyWh;
     long reportedMs = Long.MIN_VALUE / 2;
     String feed = "";
+    boolean rejectedAfterLastGasp;
+
+    long findNewestValue(int field, long defaultValue) {
+      return readingsBySequence.values().stream()
+          .filter(reading -> reading.fields().get(field) != NULL)
+          .max(Comparator.comparingLong(Reading::sequence))
+          .map(reading -> reading.fields().get(field))
+          .orElse(defaultValue);
+    }
+
+    /** The timestamps count readings, so an earlier reading's voltage has an unknown age. */
+    boolean hasCurrentVoltage() {
+      return Objects.requireNonNull(readingsBySequence.get(sequence)).fields().get(1) != NULL;
+    }
   }
 
   private final Map<String, ViewDefinition> views = new HashMap<>();
@@ -44,6 +59,8 @@ final class NaiveGrid {
     Meter meter = getMeter(reading.id());
     Reading saved = meter.readingsBySequence.putIfAbsent(reading.sequence(), reading);
     if (saved != null) {
+      meter.rejectedAfterLastGasp |=
+          !saved.equals(reading) && meter.voltageMv == 0 && meter.powerW == 0;
       return saved.equals(reading) ? EventResult.DUPLICATE : EventResult.SEQUENCE_CONFLICT;
     }
     if (reading.sequence() > meter.sequence) {
@@ -52,16 +69,14 @@ final class NaiveGrid {
       meter.sequence = reading.sequence();
       meter.reportedMs = nowMs;
       meter.feed = feed;
+      meter.rejectedAfterLastGasp = false;
       meter.powerW = reading.fields().get(0);
-      if (reading.fields().get(1) != NULL || meter.voltageMv == 0) {
-        meter.voltageMv = reading.fields().get(1);
-      }
-      if (reading.fields().get(2) != NULL) {
-        meter.energyWh = reading.fields().get(2);
-      }
       overloadCounts.merge(
           transformer, !wasOverloaded && isOverloaded(transformer) ? 1L : 0L, Long::sum);
     }
+    meter.voltageMv = meter.findNewestValue(1, NULL);
+    meter.voltageMv = meter.voltageMv == 0 && !meter.hasCurrentVoltage() ? NULL : meter.voltageMv;
+    meter.energyWh = meter.findNewestValue(2, 0);
     return EventResult.SAVED;
   }
 
@@ -69,11 +84,11 @@ final class NaiveGrid {
       String address, Predicate<Meter> silent, Predicate<Meter> feedLost) {
     ViewDefinition view = Objects.requireNonNull(views.get(address));
     List<Meter> all = listMeters(view);
-    Predicate<Meter> held = silent.or(feedLost);
+    Predicate<Meter> held = silent.or(feedLost).or(meter -> meter.rejectedAfterLastGasp);
     List<Meter> heldMeters = all.stream().filter(held).toList();
     List<Long> voltages =
         all.stream()
-            .filter(held.negate())
+            .filter(held.negate().and(Meter::hasCurrentVoltage))
             .map(meter -> meter.voltageMv)
             .filter(voltage -> voltage > 0)
             .sorted()

@@ -181,7 +181,7 @@ class PartitionPropertyTest {
         if (10 * unreachableCount > meterCount) {
           expectedStatus = ViewStatus.STALE;
         } else if (unreachableCount > 0
-            || 10 * expected.getOrDefault("silent_meter_count", 0L) > meterCount) {
+            || 10 * expected.getOrDefault("held_meter_count", 0L) > meterCount) {
           expectedStatus = ViewStatus.DEGRADED;
         }
         Map<String, Long> actual = new HashMap<>(cluster.read(address).value());

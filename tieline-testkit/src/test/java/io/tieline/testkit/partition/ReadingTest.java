@@ -78,8 +78,8 @@ class ReadingTest {
   @Test
   void absentFieldsKeepTheirValuesButALastGaspEnds() {
     cluster.save(
-        new Reading("M1", 0, 1, 1, List.of(5L, 231_000L, 700L)),
-        new Reading("M1", 0, 2, 2, List.of(6L, NULL, NULL)),
+        new Reading("M1", 0, 1, 1_000, List.of(5L, 231_000L, 700L)),
+        new Reading("M1", 0, 2, 2_000, List.of(6L, NULL, NULL)),
         new Reading("M2", 0, 1, 1, List.of(0L, 0L, NULL)));
     assertThat(cluster.read("substation/S").value())
         .containsEntry("energy_wh", 700L)
