@@ -8,15 +8,19 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** The rejections that docs/event-identity.md allows for one meter's {@code measurements}. */
-record AllowedRejections(List<Measurement> measurements, long silentAfterNs) {
+record AllowedRejections(List<Measurement> measurements, long intervalNs) {
+  private static final long FAR_FUTURE_NS = 600_000_000_000L;
+
+  /** A reading that is acknowledged within this time of its measurement is no backlog. */
+  private static final long MAX_PROMPT_DELAY_NS = MeterTruth.MAX_DELAY_RISE_NS;
+
   boolean mayBeRejected(Measurement reading, EventResult result, long nowNs) {
     return switch (result) {
       case SEQUENCE_CONFLICT ->
-          reading.mayConflict
+          !reading.isDurableBefore(nowNs) && (reading.mayConflict
               || reading.resemblesCorrectedClock(nowNs)
-              || isRepeatAfterConflict(reading)
-              || isLostBeforeStepBack(reading)
-              || resemblesCurrentReading(reading, nowNs);
+              || isLostBeforeStepBack(reading, nowNs)
+              || resemblesCurrentReading(reading, nowNs));
       case EXPIRED ->
           (reading.mayConflict && (reading.isWithheld || reading.hasResult()))
               || isInsideForgottenStep(reading);
@@ -35,7 +39,7 @@ record AllowedRejections(List<Measurement> measurements, long silentAfterNs) {
     List<Measurement> later = measurements.subList(reading.number, measurements.size());
     Predicate<Measurement> isFarAhead =
         other ->
-            other.getClockErrorNs() - reading.getClockErrorNs() > MeterTruth.MAX_CLOCK_ERROR_NS;
+            other.sentNs != NEVER && other.getClockErrorNs() - reading.getClockErrorNs() > FAR_FUTURE_NS;
     return reading.isSentAsCurrent
         && nowNs - reading.measuredNs < MeterTruth.MAX_DELAY_RISE_NS
         && measurements.stream().anyMatch(other -> other.mayBeLost)
@@ -46,10 +50,10 @@ record AllowedRejections(List<Measurement> measurements, long silentAfterNs) {
   }
 
   /** Its repeat has a lower sequence and a later timestamp than the readings that the owner has. */
-  private boolean isLostBeforeStepBack(Measurement reading) {
-    return reading.mayBeLost
+  private boolean isLostBeforeStepBack(Measurement reading, long nowNs) {
+    return reading.mayBeLost && reading.isSentAsCurrent
         && measurements.subList(reading.number, measurements.size()).stream()
-            .anyMatch(later -> later.timestampMs < reading.timestampMs);
+            .anyMatch(later -> later.mayBeSavedAt(nowNs) && later.timestampMs < reading.timestampMs);
   }
 
   /**
@@ -67,19 +71,12 @@ record AllowedRejections(List<Measurement> measurements, long silentAfterNs) {
     }
     Measurement previous = measurements.get(reading.number - 2);
     Measurement next = measurements.get(reading.number);
-    long usualStepNs =
-        measurements.get(reading.number + 2).measuredNs
-            - measurements.get(reading.number + 1).measuredNs;
-    return previous.isSaved
-        && next.isSaved
-        && 2 * (next.measuredNs - previous.measuredNs)
-            < 3 * Math.min(usualStepNs, silentAfterNs / 3);
+    return isSavedPromptly(previous)
+        && isSavedPromptly(next)
+        && 4 * (next.measuredNs - previous.measuredNs) <= 5 * intervalNs;
   }
 
-  /** An attempt that was in flight can follow a later reading's conflict. */
-  private boolean isRepeatAfterConflict(Measurement reading) {
-    return reading.acknowledgedNs != NEVER
-        && measurements.subList(reading.number, measurements.size()).stream()
-            .anyMatch(later -> later.mayConflict && later.sentNs != NEVER);
+  private static boolean isSavedPromptly(Measurement reading) {
+    return reading.acknowledgedNs - reading.measuredNs <= MAX_PROMPT_DELAY_NS;
   }
 }

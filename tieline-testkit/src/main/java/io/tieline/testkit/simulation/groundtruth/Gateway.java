@@ -221,7 +221,7 @@ final class Gateway {
    */
   boolean mayLackProofSince(long timeNs) {
     return isFeed
-        && disruptions.hasOwnerChangedSince(timeNs)
+        && disruptions.hasOwnerChangedSince(site, timeNs)
         && joiningReadings.stream()
             .anyMatch(reading -> Math.min(reading.acknowledgedNs, reading.rejectedNs) >= timeNs);
   }

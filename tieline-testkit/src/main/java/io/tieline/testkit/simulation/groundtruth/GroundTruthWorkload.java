@@ -317,8 +317,12 @@ public final class GroundTruthWorkload {
   private void detectOwnerChange() {
     List<Optional<SimulatedNode>> previous = owners;
     owners = partitionIds.stream().map(id -> Optional.ofNullable(cluster.findOwner(id))).toList();
-    if (!owners.equals(previous)) {
-      disruptions.recordOwnerChange(world.getTimeNs());
+    for (int index = 0; index < owners.size(); index++) {
+      Optional<SimulatedNode> former = index < previous.size() ? previous.get(index) : Optional.empty();
+      if (!owners.get(index).equals(former)) {
+        String site = owners.get(index).or(() -> former).orElseThrow().getSite();
+        disruptions.recordOwnerChange(site, world.getTimeNs());
+      }
     }
   }
 

@@ -12,9 +12,6 @@ final class Measurement {
   /** What a device reports when it has no data. */
   static final long NO_DATA_POWER_W = Integer.MAX_VALUE;
 
-  /** The Java router abandons no attempt on an open connection sooner. */
-  private static final long MIN_RESEND_NS = 300_000_000;
-
   final int number;
   final long measuredNs;
   final long powerW;
@@ -32,6 +29,12 @@ final class Measurement {
    */
   boolean mayConflict;
 
+  /** Its sequence and timestamp are those of a late reading, so it may be counted and not shown. */
+  boolean resemblesLateReading;
+
+  /** An attempt got {@code expired}, which does not say whether it is saved. */
+  boolean isExpired;
+
   /** A site rollback may have undone the reading, whatever its result. */
   boolean mayBeLost;
 
@@ -42,7 +45,6 @@ final class Measurement {
   boolean isSentAsBackfill;
   boolean isSaved;
   int attemptCount;
-  int rejectionCount;
   long sentNs = NEVER;
   long acknowledgedNs = NEVER;
   long rejectedNs = NEVER;
@@ -103,17 +105,16 @@ final class Measurement {
 
   /** Returns whether the meter must show this reading or a later one at {@code timeNs}. */
   boolean mustShowAt(long timeNs) {
-    return isDurableBefore(timeNs) && powerW != NO_DATA_POWER_W && !(mayConflict && isWithheld);
+    return mustCountAt(timeNs) && !(mayConflict && isWithheld) && !resemblesLateReading;
+  }
+
+  boolean mustCountAt(long timeNs) {
+    return isDurableBefore(timeNs) && powerW != NO_DATA_POWER_W;
   }
 
   boolean mayBeSavedAt(long timeNs) {
-    // A conflict depends on the time of the attempt, so one without a reply may be saved.
-    boolean mayHaveBeenResent = gateway.retriesInternally() && rejectedNs - sentNs > MIN_RESEND_NS;
-    boolean hasUndecidedAttempt =
-        (rejectionCount < attemptCount || mayHaveBeenResent)
-            && (mayConflict || resemblesCorrectedClock(rejectedNs));
     return sentNs <= timeNs
-        && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost || hasUndecidedAttempt);
+        && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost || (isExpired && (attemptCount > 1 || gateway.retriesInternally())));
   }
 
   @Override

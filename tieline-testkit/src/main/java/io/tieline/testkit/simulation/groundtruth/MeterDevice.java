@@ -49,6 +49,7 @@ final class MeterDevice {
   private boolean hasContradiction;
   private boolean hasSteppedClock;
   private boolean wasClockSetBack;
+  private boolean wasClockSetBackBeforeReset;
   private long darkUntilNs;
   private long noDataUntilNs;
 
@@ -90,7 +91,7 @@ final class MeterDevice {
     lowPowerW = random.nextInt(5) == 0 ? random.nextLong(-4_000, 0) : random.nextLong(100, 1_000);
     highPowerW = lowPowerW + random.nextLong(1_000, 3_000);
     truth =
-        new MeterTruth(id, gateway.getSite(), clockResolutionMs == 1, silentAfterNs, disruptions);
+        new MeterTruth(id, gateway.getSite(), clockResolutionMs == 1, intervalNs, silentAfterNs, disruptions);
   }
 
   void startReporting() {
@@ -138,16 +139,18 @@ final class MeterDevice {
 
   /** The fault takes effect once all earlier readings have their results. */
   void scheduleIdentityFault(IdentityFault fault) {
-    // With its clock set back too, a meter can repeat both parts of a valid late event's identity.
+    boolean hasCoarseClock = clockResolutionMs > 1;
+    // After these combinations, a delayed reading has the identity of a current one.
     boolean isUndecidable =
         switch (fault) {
-          case CLOCK_STEP -> hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
-          case COUNTER_RESET, COUNTER_AND_CLOCK_RESET, FUTURE_SEQUENCE -> wasClockSetBack;
-          case OMITTED_SEQUENCE -> clockResetNumber > 0;
-          case DEVICE_SWAP, FUTURE_TIMESTAMP -> false;
+          case CLOCK_STEP -> hasCoarseClock || hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
+          case FUTURE_SEQUENCE -> hasCoarseClock || wasClockSetBack;
+          case OMITTED_SEQUENCE -> hasCoarseClock || clockResetNumber > 0;
+          case FUTURE_TIMESTAMP -> hasCoarseClock;
+          case COUNTER_RESET, COUNTER_AND_CLOCK_RESET, DEVICE_SWAP -> false;
         };
     if (hasCounter
-        ? clockResolutionMs == 1 && !isUndecidable
+        ? !isUndecidable
         : fault == IdentityFault.FUTURE_TIMESTAMP) {
       nextFault = fault;
     }
@@ -245,9 +248,20 @@ final class MeterDevice {
     reading.followsClockStep =
         hasCounter && (followsClockStep || hasSteppedClock || clockErrorMs != previousErrorMs);
     reading.mayConflict = hasContradiction || fault == IdentityFault.OMITTED_SEQUENCE;
-    reading.isWithheld = fault == IdentityFault.OMITTED_SEQUENCE && followsUnsavedStepBack();
+    reading.resemblesLateReading =
+        fault == IdentityFault.OMITTED_SEQUENCE ? followsUnsavedStepBack() : precedesEarlierReading(reading);
     truth.addMeasurement(reading);
     return reading;
+  }
+
+  /** After a reset, a stopped, coarse or stepped clock does not show that a reading is the newest. */
+  private boolean precedesEarlierReading(Measurement reading) {
+    return hasContradiction
+        && (clockResolutionMs > 1 || wasClockSetBackBeforeReset)
+        && truth.getMeasurements().stream()
+            .anyMatch(earlier -> earlier.generation == reading.generation
+                && earlier.sequence > reading.sequence
+                && earlier.timestampMs >= reading.timestampMs);
   }
 
   /** A reading without a sequence then has only the timestamp of a late one. */
@@ -262,6 +276,7 @@ final class MeterDevice {
     switch (fault) {
       case COUNTER_RESET, COUNTER_AND_CLOCK_RESET -> {
         hasContradiction = true;
+        wasClockSetBackBeforeReset = wasClockSetBack;
         counter = 0;
         // Below the first saved sequence, a reading with an old timestamp is a valid late event.
         if (fault == IdentityFault.COUNTER_AND_CLOCK_RESET

@@ -30,6 +30,9 @@ final class MeterTruth implements ReadingHistory {
   /** A new offset is steady after 10 s, which the next reading but one shows at the latest. */
   private static final long SETTLING_NS = 14 * SECOND_NS;
 
+  /** The offset after a replay is steady after this time, between two readings. */
+  private static final long REPLAY_SETTLING_NS = 4 * SECOND_NS;
+
   /** The limit of a timestamp that serves as a sequence, in either direction. */
   static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
 
@@ -55,6 +58,7 @@ final class MeterTruth implements ReadingHistory {
       String id,
       String site,
       boolean hasRunningClock,
+      long intervalNs,
       long silentAfterNs,
       Disruptions disruptions) {
     this.id = id;
@@ -62,7 +66,7 @@ final class MeterTruth implements ReadingHistory {
     this.hasRunningClock = hasRunningClock;
     this.silentAfterNs = silentAfterNs;
     this.disruptions = disruptions;
-    rejections = new AllowedRejections(measurements, silentAfterNs);
+    rejections = new AllowedRejections(measurements, intervalNs);
   }
 
   String getId() {
@@ -118,7 +122,7 @@ final class MeterTruth implements ReadingHistory {
         throw new Violation("REJECTED_READING", result + " for " + id + " " + reading);
       }
       reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
-      reading.rejectionCount++;
+      reading.isExpired |= result == EventResult.EXPIRED;
     }
   }
 
@@ -175,6 +179,7 @@ final class MeterTruth implements ReadingHistory {
   /**
    * A rollback can erase the sequences that contradict a reset counter. A withheld reading from
    * before the reset then has the highest sequence, and may replace {@code shown} as a held value.
+   * Only one that is not sent as backfill looks like a current reading after a step of the clock.
    */
   private void addReadingsBeforeReset(MeterBounds bounds, Measurement shown, long toNs) {
     if (!shown.mayConflict
@@ -184,6 +189,7 @@ final class MeterTruth implements ReadingHistory {
     }
     for (Measurement reading : measurements.subList(0, shown.number - 1)) {
       if (reading.isWithheld
+          && reading.isSentAsCurrent
           && reading.generation == shown.generation
           && reading.sequence > shown.sequence
           && reading.powerW != Measurement.NO_DATA_POWER_W
@@ -413,7 +419,7 @@ final class MeterTruth implements ReadingHistory {
         && measurements.stream()
             .anyMatch(lost ->
                 lost.replayedNs <= reading.measuredNs
-                    && reading.measuredNs <= lost.replayedNs + SETTLING_NS);
+                    && reading.measuredNs <= lost.replayedNs + REPLAY_SETTLING_NS + 2 * silentAfterNs / 3);
   }
 
   /** A constant delay cannot be distinguished from a clock that was set back. */

@@ -168,7 +168,7 @@ final class ViewTruth {
     long maxCount = 0;
     for (MeterTruth meter : meters) {
       for (Measurement reading : meter.getMeasurements()) {
-        minCount += reading.mustShowAt(provenNs) ? 1 : 0;
+        minCount += reading.mustCountAt(provenNs) ? 1 : 0;
         maxCount += reading.mayBeSavedAt(nowNs) ? 1 : 0;
       }
     }

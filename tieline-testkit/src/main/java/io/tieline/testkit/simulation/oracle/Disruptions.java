@@ -40,7 +40,7 @@ public final class Disruptions {
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
   private long clockStepSumNs;
-  private long ownerChangeNs;
+  private final Map<String, Long> ownerChangeTimesNs = new HashMap<>();
   private boolean hasRelocatedSite;
   private long crossSiteExemptionNs;
   private long pairCutEndNs = -RECOVERY_NS;
@@ -65,12 +65,12 @@ public final class Disruptions {
     return clockStepSumNs;
   }
 
-  public void recordOwnerChange(long nowNs) {
-    ownerChangeNs = nowNs;
+  public void recordOwnerChange(String site, long nowNs) {
+    ownerChangeTimesNs.put(site, nowNs);
   }
 
-  public boolean hasOwnerChangedSince(long timeNs) {
-    return ownerChangeNs >= timeNs;
+  public boolean hasOwnerChangedSince(String site, long timeNs) {
+    return ownerChangeTimesNs.getOrDefault(site, Long.MIN_VALUE) >= timeNs;
   }
 
   /**

@@ -9,7 +9,7 @@ public interface ReadingWriter {
 
   void setStopped(boolean stopped);
 
-  /** Returns whether a request since {@code timeNs} went to a node whose fault had not ended. */
+  /** Returns whether, since {@code timeNs}, successive requests went to faulty nodes for so long that a proof can expire. */
   default boolean hasPostedToFaultyNodeSince(long timeNs) {
     return false;
   }

@@ -23,6 +23,9 @@ public final class RequestWriter implements ReadingWriter {
   private static final long REPLY_LIMIT_NS = 1_500_000_000L;
   private static final long INTERVAL_NS = 200_000_000;
 
+  /** A proof of 1 s outlasts failed requests that span less, with those before and after them. */
+  private static final long MIN_FAULTY_SPAN_NS = 1_000_000_000L - 4 * INTERVAL_NS;
+
   private final SimulatedWorld world;
   private final Supplier<List<SimulatedNode>> nodeSupplier;
   private final Disruptions disruptions;
@@ -30,6 +33,7 @@ public final class RequestWriter implements ReadingWriter {
   private final List<Reading> pendingReadings = new ArrayList<>();
   private @Nullable FeedToken feedToken;
   private long tokenRequestNs;
+  private long firstFaultyRequestNs = Long.MAX_VALUE;
   private long faultyNodeRequestNs = Long.MIN_VALUE;
   private boolean isBehind;
   private boolean isStopped;
@@ -89,7 +93,12 @@ public final class RequestWriter implements ReadingWriter {
     candidates = candidates.isEmpty() ? nodes : candidates;
     SimulatedNode node = candidates.get(world.getRandom().nextInt(candidates.size()));
     if (disruptions.isHostExempt(node.getName(), nowNs + Disruptions.RECOVERY_NS)) {
-      faultyNodeRequestNs = nowNs;
+      firstFaultyRequestNs = Math.min(firstFaultyRequestNs, nowNs);
+      if (nowNs - firstFaultyRequestNs >= MIN_FAULTY_SPAN_NS) {
+        faultyNodeRequestNs = nowNs;
+      }
+    } else {
+      firstFaultyRequestNs = Long.MAX_VALUE;
     }
     if (!isStopped && node.isRunning() && node.getNode().getDirectory().getMap() != null) {
       sendRequest(node, false);
