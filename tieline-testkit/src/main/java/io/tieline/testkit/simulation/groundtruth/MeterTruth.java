@@ -360,7 +360,9 @@ final class MeterTruth implements ReadingHistory {
     // A rollback can make the feed new again, so a lost reading does not count for later ones.
     long joinedNs = NEVER;
     for (Measurement reading : measurements) {
-      joinedNs = reading.gateway == gateway ? joinedNs : NEVER;
+      // A retired feed is a new one when it writes again.
+      boolean isMember = reading.gateway == gateway && !reading.gateway.wasRetiredBetween(joinedNs, reading.sentNs);
+      joinedNs = isMember ? joinedNs : NEVER;
       gateway = reading.gateway;
       reading.joinedNs =
           Math.min(
