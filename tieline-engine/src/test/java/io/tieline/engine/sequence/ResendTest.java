@@ -67,6 +67,15 @@ class ResendTest {
   }
 
   @Test
+  void reportsNoResendOfASavedEventAsAConflictAfterAReset() {
+    recordFleetCycles(1, 2000);
+    recordCounters(1, 100, START_MS, 2000);
+    assertThat(recordCounters(1, 1, START_MS + 31, 2000)).containsOnly(CONFLICT);
+    assertThat(recordCounters(2, 93, START_MS, 2000)).containsOnly(EXPIRED);
+    assertThat(recordCounters(94, 100, START_MS, 2000)).containsOnly(DUPLICATE);
+  }
+
+  @Test
   void comparesTheLatestValuesOfEachSourceOfAFleet() {
     recordFleetCycles(20, 2000);
     sources.tracker.importSource(0, new WireReader(sources.exportSource(1)));

@@ -9,6 +9,7 @@ import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -288,6 +289,43 @@ class EventIdentityTest {
     assertTransformer(11, 11);
     saveCurrentReadings(12, 12, true, -HOUR_MS);
     assertTransformer(12, 12);
+  }
+
+  @Test
+  void savesALateReadingThatLeftNoGap() {
+    for (int index = 0; index < 60; index++) {
+      assertThat(saveReading(measureReading(NULL, -(index * index % 97), 1))).isEqualTo(SAVED);
+    }
+    EventResult result = saveReading(createReading(0, NULL, 61_000, 2));
+    KnownIssue.expectFailure("EXPIRED", () -> assertThat(result).isEqualTo(SAVED));
+  }
+
+  @Test
+  void rejectsOtherValuesOfAReadingWhoseDigestIsGone() {
+    saveReadings(
+        false,
+        LongStream.rangeClosed(1, 2000)
+            .mapToObj(sequence -> createReading(0, sequence, sequence - 2000, 1))
+            .toList());
+    EventResult result = saveReading(createReading(0, 500, 500 - 2000, 2));
+    KnownIssue.expectFailure("DUPLICATE", () -> assertThat(result).isEqualTo(SEQUENCE_CONFLICT));
+  }
+
+  @Test
+  void showsOrRejectsTheFirstReadingAfterTheClockSteppedBack() {
+    saveCurrentReadings(1, 3, false, 0);
+    long savedCount = saveReading(measureReading(NULL, -HOUR_MS, 4)) == SAVED ? 4 : 3;
+    KnownIssue.expectFailure("power_w", () -> assertTransformer(savedCount, savedCount));
+  }
+
+  @Test
+  void savesAReadingWhoseDelayEqualsTheLeadOfItsClock() {
+    saveCurrentReadings(1, 3, true, 16_000);
+    Reading delayed = measureReading(NULL, 16_000, 4);
+    saveCurrentReadings(5, 12, true, 16_000);
+    EventResult result = saveReading(delayed);
+    assertThat(saveReadings(true, List.of(delayed)).getFirst().isAcknowledged()).isTrue();
+    KnownIssue.expectFailure("SEQUENCE_CONFLICT", () -> assertThat(result).isEqualTo(SAVED));
   }
 
   @Test

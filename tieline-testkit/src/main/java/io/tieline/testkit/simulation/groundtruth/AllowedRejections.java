@@ -17,10 +17,11 @@ record AllowedRejections(List<Measurement> measurements, long intervalNs) {
   boolean mayBeRejected(Measurement reading, EventResult result, long nowNs) {
     return switch (result) {
       case SEQUENCE_CONFLICT ->
-          !reading.isDurableBefore(nowNs) && (reading.mayConflict
-              || reading.resemblesCorrectedClock(nowNs)
-              || isLostBeforeStepBack(reading, nowNs)
-              || resemblesCurrentReading(reading, nowNs));
+          !reading.isDurableBefore(nowNs)
+              && (reading.mayConflict
+                  || reading.resemblesCorrectedClock(nowNs)
+                  || isLostBeforeStepBack(reading, nowNs)
+                  || resemblesCurrentReading(reading, nowNs));
       case EXPIRED ->
           (reading.mayConflict && (reading.isWithheld || reading.hasResult()))
               || isInsideForgottenStep(reading);
@@ -39,7 +40,8 @@ record AllowedRejections(List<Measurement> measurements, long intervalNs) {
     List<Measurement> later = measurements.subList(reading.number, measurements.size());
     Predicate<Measurement> isFarAhead =
         other ->
-            other.sentNs != NEVER && other.getClockErrorNs() - reading.getClockErrorNs() > FAR_FUTURE_NS;
+            other.sentNs != NEVER
+                && other.getClockErrorNs() - reading.getClockErrorNs() > FAR_FUTURE_NS;
     return reading.isSentAsCurrent
         && nowNs - reading.measuredNs < MeterTruth.MAX_DELAY_RISE_NS
         && measurements.stream().anyMatch(other -> other.mayBeLost)
@@ -51,9 +53,11 @@ record AllowedRejections(List<Measurement> measurements, long intervalNs) {
 
   /** Its repeat has a lower sequence and a later timestamp than the readings that the owner has. */
   private boolean isLostBeforeStepBack(Measurement reading, long nowNs) {
-    return reading.mayBeLost && reading.isSentAsCurrent
+    return reading.mayBeLost
+        && reading.isSentAsCurrent
         && measurements.subList(reading.number, measurements.size()).stream()
-            .anyMatch(later -> later.mayBeSavedAt(nowNs) && later.timestampMs < reading.timestampMs);
+            .anyMatch(
+                later -> later.mayBeSavedAt(nowNs) && later.timestampMs < reading.timestampMs);
   }
 
   /**

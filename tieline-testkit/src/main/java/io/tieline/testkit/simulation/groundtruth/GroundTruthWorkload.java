@@ -318,7 +318,8 @@ public final class GroundTruthWorkload {
     List<Optional<SimulatedNode>> previous = owners;
     owners = partitionIds.stream().map(id -> Optional.ofNullable(cluster.findOwner(id))).toList();
     for (int index = 0; index < owners.size(); index++) {
-      Optional<SimulatedNode> former = index < previous.size() ? previous.get(index) : Optional.empty();
+      Optional<SimulatedNode> former =
+          index < previous.size() ? previous.get(index) : Optional.empty();
       if (!owners.get(index).equals(former)) {
         String site = owners.get(index).or(() -> former).orElseThrow().getSite();
         disruptions.recordOwnerChange(site, world.getTimeNs());

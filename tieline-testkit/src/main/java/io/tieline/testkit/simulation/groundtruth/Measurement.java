@@ -114,7 +114,10 @@ final class Measurement {
 
   boolean mayBeSavedAt(long timeNs) {
     return sentNs <= timeNs
-        && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost || (isExpired && (attemptCount > 1 || gateway.retriesInternally())));
+        && (rejectedNs == NEVER
+            || acknowledgedNs != NEVER
+            || mayBeLost
+            || (isExpired && (attemptCount > 1 || gateway.retriesInternally())));
   }
 
   @Override

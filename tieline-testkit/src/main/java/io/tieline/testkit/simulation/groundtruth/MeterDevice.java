@@ -91,7 +91,8 @@ final class MeterDevice {
     lowPowerW = random.nextInt(5) == 0 ? random.nextLong(-4_000, 0) : random.nextLong(100, 1_000);
     highPowerW = lowPowerW + random.nextLong(1_000, 3_000);
     truth =
-        new MeterTruth(id, gateway.getSite(), clockResolutionMs == 1, intervalNs, silentAfterNs, disruptions);
+        new MeterTruth(
+            id, gateway.getSite(), clockResolutionMs == 1, intervalNs, silentAfterNs, disruptions);
   }
 
   void startReporting() {
@@ -143,15 +144,14 @@ final class MeterDevice {
     // After these combinations, a delayed reading has the identity of a current one.
     boolean isUndecidable =
         switch (fault) {
-          case CLOCK_STEP -> hasCoarseClock || hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
+          case CLOCK_STEP ->
+              hasCoarseClock || hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
           case FUTURE_SEQUENCE -> hasCoarseClock || wasClockSetBack;
           case OMITTED_SEQUENCE -> hasCoarseClock || clockResetNumber > 0;
           case FUTURE_TIMESTAMP -> hasCoarseClock;
           case COUNTER_RESET, COUNTER_AND_CLOCK_RESET, DEVICE_SWAP -> false;
         };
-    if (hasCounter
-        ? !isUndecidable
-        : fault == IdentityFault.FUTURE_TIMESTAMP) {
+    if (hasCounter ? !isUndecidable : fault == IdentityFault.FUTURE_TIMESTAMP) {
       nextFault = fault;
     }
   }
@@ -249,19 +249,24 @@ final class MeterDevice {
         hasCounter && (followsClockStep || hasSteppedClock || clockErrorMs != previousErrorMs);
     reading.mayConflict = hasContradiction || fault == IdentityFault.OMITTED_SEQUENCE;
     reading.resemblesLateReading =
-        fault == IdentityFault.OMITTED_SEQUENCE ? followsUnsavedStepBack() : precedesEarlierReading(reading);
+        fault == IdentityFault.OMITTED_SEQUENCE
+            ? followsUnsavedStepBack()
+            : precedesEarlierReading(reading);
     truth.addMeasurement(reading);
     return reading;
   }
 
-  /** After a reset, a stopped, coarse or stepped clock does not show that a reading is the newest. */
+  /**
+   * After a reset, a stopped, coarse or stepped clock does not show that a reading is the newest.
+   */
   private boolean precedesEarlierReading(Measurement reading) {
     return hasContradiction
         && (clockResolutionMs > 1 || wasClockSetBackBeforeReset)
         && truth.getMeasurements().stream()
-            .anyMatch(earlier -> earlier.generation == reading.generation
-                && earlier.sequence > reading.sequence
-                && earlier.timestampMs >= reading.timestampMs);
+            .anyMatch(earlier ->
+                earlier.generation == reading.generation
+                    && earlier.sequence > reading.sequence
+                    && earlier.timestampMs >= reading.timestampMs);
   }
 
   /** A reading without a sequence then has only the timestamp of a late one. */

@@ -361,7 +361,9 @@ final class MeterTruth implements ReadingHistory {
     long joinedNs = NEVER;
     for (Measurement reading : measurements) {
       // A retired feed is a new one when it writes again.
-      boolean isMember = reading.gateway == gateway && !reading.gateway.wasRetiredBetween(joinedNs, reading.sentNs);
+      boolean isMember =
+          reading.gateway == gateway
+              && !reading.gateway.wasRetiredBetween(joinedNs, reading.sentNs);
       joinedNs = isMember ? joinedNs : NEVER;
       gateway = reading.gateway;
       reading.joinedNs =
@@ -421,7 +423,8 @@ final class MeterTruth implements ReadingHistory {
         && measurements.stream()
             .anyMatch(lost ->
                 lost.replayedNs <= reading.measuredNs
-                    && reading.measuredNs <= lost.replayedNs + REPLAY_SETTLING_NS + 2 * silentAfterNs / 3);
+                    && reading.measuredNs
+                        <= lost.replayedNs + REPLAY_SETTLING_NS + 2 * silentAfterNs / 3);
   }
 
   /** A constant delay cannot be distinguished from a clock that was set back. */

@@ -154,8 +154,7 @@ final class RuleTruth {
     decidedNs = Math.min(decidedNs + NS_PER_MS, nowNs);
     // Beside a wrong clock, the median can be a follower's, which is low by its frames' delay.
     boolean mayBeLow = clockErrorNs < 0 && disruptions.isSiteExempt(view.getSite(), decidedNs);
-    long latestNs =
-        Math.min(decidedNs + (mayBeLow ? MAX_AGE_NS : SAMPLE_INTERVAL_NS), nowNs);
+    long latestNs = Math.min(decidedNs + (mayBeLow ? MAX_AGE_NS : SAMPLE_INTERVAL_NS), nowNs);
     String problem = findMissingJustification(command, decidedNs, latestNs);
     if (!problem.isEmpty()) {
       throw new Violation(

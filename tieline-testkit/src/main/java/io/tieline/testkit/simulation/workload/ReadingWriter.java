@@ -9,7 +9,10 @@ public interface ReadingWriter {
 
   void setStopped(boolean stopped);
 
-  /** Returns whether, since {@code timeNs}, successive requests went to faulty nodes for so long that a proof can expire. */
+  /**
+   * Returns whether, since {@code timeNs}, successive requests went to faulty nodes for so long
+   * that a proof can expire.
+   */
   default boolean hasPostedToFaultyNodeSince(long timeNs) {
     return false;
   }
