@@ -50,15 +50,11 @@ public record Discontinuity(long historyId, long wallClockMs) {
    * one.
    */
   long getTermAfter(long term) {
-    long clockTerm = getClockTerm(GroupEpoch.getEpoch(term), wallClockMs);
+    long clockTerm =
+        GroupEpoch.getFirstTerm(GroupEpoch.getEpoch(term))
+            + Math.clamp(wallClockMs, 0, 1000 * MAX_WALL_CLOCK_SECONDS) / MS_PER_TERM;
     return term - clockTerm > MAX_TERM_LEAD
         ? term + 1 + (historyId & RANDOM_TERM_JUMP_MASK)
         : Math.max(term + 1, clockTerm);
-  }
-
-  /** Returns the lowest term that {@link #getTermAfter} gives at {@code wallClockMs}. */
-  static long getClockTerm(long epoch, long wallClockMs) {
-    return GroupEpoch.getFirstTerm(epoch)
-        + Math.clamp(wallClockMs, 0, 1000 * MAX_WALL_CLOCK_SECONDS) / MS_PER_TERM;
   }
 }

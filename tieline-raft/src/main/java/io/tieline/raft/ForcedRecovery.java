@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ForcedRecovery {
   /** An ordinary election ends well within this time. */
-  private static final long MIN_LEADERLESS_NS = 2_000_000_000;
+  static final long MIN_LEADERLESS_NS = 2_000_000_000;
 
   private static final long MIN_INDEX_JUMP = 1L << 32;
 
@@ -50,19 +50,6 @@ final class ForcedRecovery {
     } else {
       recoverGroup(group, reply);
     }
-  }
-
-  /**
-   * Returns whether {@code group} had a leader after the recovery {@code recoveryId}, which left it
-   * out.
-   */
-  static boolean wasLedAfter(RaftGroup group, long recoveryId) {
-    long proofNs = group.lastProofNs;
-    return (proofNs != Replica.NO_TIME
-            && group.getMedianWallClockMs() - (group.context.loop.getNowNs() - proofNs) / 1_000_000
-                > recoveryId)
-        || group.log.getLastPosition().term()
-            > Discontinuity.getClockTerm(group.getEpoch(), recoveryId);
   }
 
   private static void recoverGroup(RaftGroup group, ControlCallback reply) {

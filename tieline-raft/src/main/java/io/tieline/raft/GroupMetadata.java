@@ -14,6 +14,7 @@ import io.tieline.runtime.wire.WireWriter;
  * @param recoveryId see {@link ForcedRecovery}
  * @param lostCommits whether the node has discarded committed entries, and no leader has logged
  *     that
+ * @param ledWallClockMs see {@link ActivityRecorder}
  */
 record GroupMetadata(
     long term,
@@ -21,34 +22,55 @@ record GroupMetadata(
     Configuration initial,
     Configuration tombstone,
     long recoveryId,
-    boolean lostCommits) {
+    boolean lostCommits,
+    long ledWallClockMs) {
   static final GroupMetadata EMPTY =
       new GroupMetadata(
-          0, Configuration.NO_INCARNATION, Configuration.NONE, Configuration.NONE, 0, false);
+          0, Configuration.NO_INCARNATION, Configuration.NONE, Configuration.NONE, 0, false, 0);
 
   private static final int FORMAT_VERSION = 2;
 
   GroupMetadata withVote(long newTerm, long incarnation) {
-    return new GroupMetadata(newTerm, incarnation, initial, tombstone, recoveryId, lostCommits);
+    return new GroupMetadata(
+        newTerm, incarnation, initial, tombstone, recoveryId, lostCommits, ledWallClockMs);
   }
 
   GroupMetadata withInitial(Configuration configuration) {
     return new GroupMetadata(
-        term, votedIncarnation, configuration, tombstone, recoveryId, lostCommits);
+        term, votedIncarnation, configuration, tombstone, recoveryId, lostCommits, ledWallClockMs);
   }
 
   GroupMetadata withTombstone(Configuration configuration) {
     return new GroupMetadata(
-        term, votedIncarnation, Configuration.NONE, configuration, recoveryId, false);
+        term,
+        votedIncarnation,
+        Configuration.NONE,
+        configuration,
+        recoveryId,
+        false,
+        ledWallClockMs);
   }
 
   GroupMetadata withRecoveryId(long newRecoveryId) {
     return new GroupMetadata(
-        term, votedIncarnation, initial, tombstone, newRecoveryId, lostCommits);
+        term, votedIncarnation, initial, tombstone, newRecoveryId, lostCommits, ledWallClockMs);
+  }
+
+  GroupMetadata withLedWallClockMs(long wallClockMs) {
+    return new GroupMetadata(
+        term, votedIncarnation, initial, tombstone, recoveryId, lostCommits, wallClockMs);
+  }
+
+  /** Returns whether this log went on after the sender's recovery, which does not include it. */
+  boolean hasContinuedAfter(Message.Header header) {
+    return GroupEpoch.getEpoch(header.term()) == GroupEpoch.getEpoch(term)
+        && header.recoveryId() > recoveryId
+        && ledWallClockMs > header.recoveryId();
   }
 
   GroupMetadata withLostCommits(boolean lost) {
-    return new GroupMetadata(term, votedIncarnation, initial, tombstone, recoveryId, lost);
+    return new GroupMetadata(
+        term, votedIncarnation, initial, tombstone, recoveryId, lost, ledWallClockMs);
   }
 
   /** Returns the metadata of an empty replica in the sender's recovery, if that is a later one. */
@@ -74,7 +96,11 @@ record GroupMetadata(
         new WireWriter().writeByte(FORMAT_VERSION).writeVarLong(term).writeLong(votedIncarnation);
     initial.write(output);
     tombstone.write(output);
-    return output.writeVarLong(recoveryId).writeBoolean(lostCommits).toByteArray();
+    return output
+        .writeVarLong(recoveryId)
+        .writeBoolean(lostCommits)
+        .writeVarLong(ledWallClockMs)
+        .toByteArray();
   }
 
   static GroupMetadata decode(byte[] bytes) {
@@ -92,7 +118,8 @@ record GroupMetadata(
         Configuration.read(input),
         Configuration.read(input),
         version > 1 ? input.readVarLong() : 0,
-        version > 1 && input.readBoolean());
+        version > 1 && input.readBoolean(),
+        version > 1 ? input.readVarLong() : 0);
   }
 
   static void requireVersion(String format, int actual, int expected) {

@@ -253,7 +253,7 @@ final class Leader {
         && group.hasJoined()
         && (serving || context.replays.admitServing(group))) {
       renewProof();
-      group.lastProofNs = Math.max(group.lastProofNs, proofNs);
+
       if (!serving) {
         serving = true;
         group.applier.getStateMachine().onLeadershipGained();

@@ -42,10 +42,8 @@ final class RaftGroup implements Replica {
   final TakeoverPreparation takeover = new TakeoverPreparation(this);
   final QuorumRound round = new QuorumRound();
 
-  /** The latest proof that this replica had as a leader of any term. */
-  long lastProofNs = NO_TIME;
-
   private final int groupId;
+  private final ActivityRecorder activity = new ActivityRecorder(this);
   private final Runnable syncListener = this::requestCycle;
   private GroupMetadata metadata;
   private JoinBarrier.State barrierState;
@@ -204,6 +202,7 @@ final class RaftGroup implements Replica {
   }
 
   void onTick() {
+    activity.onTick();
     if (getEpoch() < context.epochPolicy.getMinEpoch(groupId)) {
       stepDown("the group continues in a later epoch");
       election.onNewTerm();
@@ -274,6 +273,7 @@ final class RaftGroup implements Replica {
       if (metadata.lostCommits()) {
         saveMetadata(metadata.withLostCommits(false));
       }
+      activity.recordCommit();
       applier.requireCommittedEntries();
     }
   }
@@ -327,7 +327,12 @@ final class RaftGroup implements Replica {
   /** Makes this replica's log replace those of all replicas that do not continue it. */
   void startRecoveryId() {
     saveMetadata(
-        metadata.withRecoveryId(Math.max(metadata.recoveryId() + 1, getMedianWallClockMs())));
+        metadata.withRecoveryId(
+            Math.max(
+                Math.max(
+                    metadata.recoveryId() + 1,
+                    metadata.ledWallClockMs() + ForcedRecovery.MIN_LEADERLESS_NS / 1_000_000),
+                getMedianWallClockMs())));
   }
 
   /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */

@@ -335,8 +335,10 @@ public final class ReplicationHost {
         }
         return;
       }
-      GroupMetadata metadata = findMetadata(header.groupId(), group).followRecovery(header);
-      if (metadata.recoveryId() != header.recoveryId()) {
+      GroupMetadata stored = findMetadata(header.groupId(), group);
+      GroupMetadata metadata = stored.followRecovery(header);
+      if (metadata.recoveryId() != header.recoveryId()
+          || (stored.hasContinuedAfter(header) && !(message instanceof Message.Append))) {
         return;
       }
       Configuration superseding =
@@ -392,11 +394,12 @@ public final class ReplicationHost {
         }
         return false;
       }
-      // A sender that neither leads nor has joined may be the disk of a recovery that was rolled
-      // back.
+      // A sender that neither leads nor has joined may be the disk of an abandoned recovery.
       if (header.barrierState() != JoinBarrier.State.JOINED
           && !(message instanceof Message.Append)) {
-        if (joined || !(message instanceof Message.VoteRequest request)) {
+        if (joined
+            || group.getMetadata().hasContinuedAfter(header)
+            || !(message instanceof Message.VoteRequest request)) {
           return false;
         }
         if (request.preVote()) {
@@ -405,7 +408,7 @@ public final class ReplicationHost {
           return false;
         }
       }
-      discardHistory(group, peer, header, ForcedRecovery.wasLedAfter(group, header.recoveryId()));
+      discardHistory(group, peer, header, group.getMetadata().hasContinuedAfter(header));
       return true;
     }
 

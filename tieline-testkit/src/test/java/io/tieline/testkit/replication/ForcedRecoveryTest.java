@@ -215,6 +215,39 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     assertThat(e.getMachine(GROUP).lossCount > 0).isEqualTo(isolated);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedRecoveryDoesNotReplaceRestartedVotersThatContinuedWithoutIt(
+      boolean othersWereStopped) {
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    List<TestNode> others = List.of(a, b, c, d);
+    if (othersWereStopped) {
+      others.forEach(TestNode::kill);
+    }
+    GroupHistory abandonedHistory = history.createCopy();
+    cluster.isolate(e);
+    e.lostHistory = abandonedHistory;
+    e.restart();
+    cluster.world.runFor(3 * SECOND);
+    waitForResult(
+        planner.forceRecovery(new RecoveryPlan.Source(describeNode(e), e.getStatus(GROUP))));
+    e.kill();
+    cluster.heal();
+    if (othersWereStopped) {
+      others.forEach(TestNode::start);
+    }
+    cluster.commitCommands(GROUP, 3);
+    cluster.world.runFor(2 * SECOND);
+
+    e.lostHistory = abandonedHistory;
+    e.start();
+    others.forEach(TestNode::restart);
+    cluster.world.runFor(5 * SECOND);
+    assertThat(e.getStatus(GROUP).waitReason()).contains("empty this node's data directory");
+    cluster.commitCommands(GROUP, 1);
+  }
+
   @Test
   void lossIsAnnouncedIfHalfOfTheVotersAreMissing() {
     changeVoters(FIVE_VOTERS.subList(0, 4));

@@ -1,0 +1,13 @@
+# One disk of an abandoned recovery erased the other four
+
+Found by the peers tester, a model, in the fix of recovery-3. One node was recovered and died, and the other four resumed without it. After a power loss all five
+started, and the four deleted their logs.
+
+**Cause.** Only a joined replica refused the vote request of a higher recovery id. A restarted one had no record that its group had gone on.
+
+**Fix.** A replica stores the time of its group's latest commit, when it joins and then once a second. If that is after the recovery, it gives that recovery no vote.
+The same record decides whether a discarded log is reported as a loss.
+
+**Cost.** One metadata record per active group and at most one sync per node, each second.
+
+**Tests.** `ForcedRecoveryTest.abandonedRecoveryDoesNotReplaceRestartedVotersThatContinuedWithoutIt`. The tester's script passes, also with `--removed`.
