@@ -1,6 +1,6 @@
 package io.tieline.connectors;
 
-import io.tieline.api.ActorAddress;
+import io.tieline.protocol.ingest.FeedToken;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
@@ -29,11 +29,6 @@ public final class SourceNames {
 
   /** Returns as much of {@code label} as fits, and a hash of all of it and of {@code brokerId}. */
   static String createFeedName(String label, String brokerId) {
-    String suffix = "@" + computeHash(label + "@" + brokerId);
-    String prefix = label;
-    while (!ActorAddress.isValidId(prefix + suffix)) {
-      prefix = prefix.substring(0, prefix.offsetByCodePoints(prefix.length(), -1));
-    }
-    return prefix + suffix;
+    return FeedToken.appendSuffix(label, "@" + computeHash(label + "@" + brokerId));
   }
 }

@@ -13,11 +13,12 @@ public final class IngestService {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
     BackfillPacer backfillPacer = new BackfillPacer(loop);
     HandleVerifier handles = new HandleVerifier();
+    FeedWriters writers = new FeedWriters();
     loop.listen(
         Service.INGEST,
         connection ->
             new IngestSession(
-                loop, targets, connection, eventCounts, pacer, backfillPacer, handles));
+                loop, targets, connection, eventCounts, pacer, backfillPacer, handles, writers));
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

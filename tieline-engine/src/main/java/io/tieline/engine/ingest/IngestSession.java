@@ -40,6 +40,7 @@ final class IngestSession implements ConnectionListener {
   private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
   private final HandleVerifier handles;
+  private final FeedWriters writers;
   private int announcedIntervalMs;
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
@@ -51,7 +52,9 @@ final class IngestSession implements ConnectionListener {
       long[] eventCounts,
       BatchPacer pacer,
       BackfillPacer backfillPacer,
-      HandleVerifier handles) {
+      HandleVerifier handles,
+      FeedWriters writers) {
+    this.writers = writers;
     this.handles = handles;
     this.backfillPacer = backfillPacer;
     this.pacer = pacer;
@@ -75,8 +78,9 @@ final class IngestSession implements ConnectionListener {
       IngestTarget target = targets.findIngestTarget(partitionId);
       switch (type) {
         case BATCH -> submitBatch(partitionId, target, frame);
-        case QUERY -> answerQuery(partitionId, target, readFeed(frame));
-        case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
+        case QUERY -> onQuery(partitionId, target, readFeed(frame), frame.readVarInt());
+        case CONFIRM_FEED ->
+            onConfirmation(target, readFeed(frame), frame.readVarInt(), frame.readLong());
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
         case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
@@ -130,6 +134,20 @@ final class IngestSession implements ConnectionListener {
       } else {
         target.submit(feed, false, batch, reply);
       }
+    }
+  }
+
+  private void onQuery(int partitionId, @Nullable IngestTarget target, String feed, int writerId) {
+    answerQuery(partitionId, target, feed);
+    if (target != null && writers.recordQuery(feed, writerId, loop.getNowNs())) {
+      startReply(IngestMessage.FEED_CONFLICT, partitionId).writeString(feed).writeVarLong(writerId);
+    }
+  }
+
+  private void onConfirmation(
+      @Nullable IngestTarget target, String feed, int writerId, long token) {
+    if (target != null && writers.recordConfirmation(feed, writerId, loop.getNowNs())) {
+      confirmFeed(target, feed, token);
     }
   }
 

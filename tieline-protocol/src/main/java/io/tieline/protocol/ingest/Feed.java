@@ -6,6 +6,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,8 +61,13 @@ final class Feed implements PartitionQueue.TokenListener {
   }
 
   final List<IngestStream> streams = new ArrayList<>();
+  final String requestedName;
+
+  /** Lets owners tell this writer of {@link #requestedName} from others. */
+  final int writerId;
+
   private final IngestRouter router;
-  private final String name;
+  private String name;
   private final boolean unnamed;
   private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
   private @Nullable ClusterMap checkedMap;
@@ -73,6 +79,9 @@ final class Feed implements PartitionQueue.TokenListener {
     this.router = router;
     this.name = name;
     this.unnamed = unnamed;
+    requestedName = name;
+    writerId =
+        unnamed ? FeedToken.NO_WRITER : router.loop.getRandom().nextInt(1, Integer.MAX_VALUE);
     ClusterMap map = router.directory.getMap();
     if (unnamed && map != null) {
       // No partition has a feed whose name is new.
@@ -82,6 +91,31 @@ final class Feed implements PartitionQueue.TokenListener {
 
   private static List<SiteTopology> listTopologies(ClusterMap map) {
     return map.getSites().stream().map(SiteTopology::create).toList();
+  }
+
+  void addStream(IngestStream stream) {
+    streams.add(stream);
+    stream.feed = name;
+  }
+
+  /**
+   * Continues under a unique name, because another writer uses the requested one. Nobody knows
+   * whose that feed's sources are, so it is lost, and each source leaves it with its next event.
+   */
+  void onConflict() {
+    if (!name.equals(requestedName)) {
+      return;
+    }
+    tokens.keySet().forEach(queue -> queue.removeTokenListener(name, this));
+    discardTokens();
+    name = FeedToken.appendSuffix(requestedName, "~" + HexFormat.of().toHexDigits(writerId));
+    streams.forEach(stream -> stream.feed = name);
+    router
+        .loop
+        .getLog()
+        .logWarning(
+            "another process also writes the feed '%s', so this one continues as '%s'; give each process its own feed name"
+                .formatted(requestedName, name));
   }
 
   /** Requests and echoes the tokens that are due. */

@@ -19,6 +19,9 @@ import java.util.TreeMap;
 public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) {
   public static final long NO_TOKEN = Long.MIN_VALUE;
 
+  /** The writer id of an HTTP feed, and of a feed whose name is unique. */
+  public static final int NO_WRITER = 0;
+
   /**
    * The name with which a stream asks for a feed of its own, which retires when the stream closes.
    * The router appends a random suffix.
@@ -53,6 +56,15 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
       throw new IllegalArgumentException(
           "feed name must not start with \"" + TRANSIT_FEED_PREFIX + "\"");
     }
+  }
+
+  /** Returns as much of {@code name} as a feed name has space for, and {@code suffix}. */
+  public static String appendSuffix(String name, String suffix) {
+    String prefix = name;
+    while (!ActorAddress.isValidId(prefix + suffix)) {
+      prefix = prefix.substring(0, prefix.offsetByCodePoints(prefix.length(), -1));
+    }
+    return prefix + suffix;
   }
 
   /** Parses what {@link #toString} returned, or throws {@link IllegalArgumentException}. */

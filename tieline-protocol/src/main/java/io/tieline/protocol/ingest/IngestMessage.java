@@ -14,9 +14,12 @@ public enum IngestMessage {
    * values, length, batch.
    */
   BATCH,
-  /** To a node: feed, which may be empty. The reply is {@link #OWNER} or {@link #NOT_OWNER}. */
+  /**
+   * To a node: feed, which may be empty, and writer id. The reply is {@link #OWNER} or {@link
+   * #NOT_OWNER}.
+   */
   QUERY,
-  /** To a node: feed, token. There is no reply. */
+  /** To a node: feed, writer id, token. There is no reply. */
   CONFIRM_FEED,
   /** To a client: batch number, then no results if all were saved, or one per event. */
   APPLIED,
@@ -49,7 +52,9 @@ public enum IngestMessage {
    */
   HANDLES_DIFFER,
   /** To a client: the feed of a {@link #CLOSE_FEED}, which the partition does not have. */
-  FEED_CLOSED;
+  FEED_CLOSED,
+  /** To a client: the feed and writer id of a {@link #QUERY}, if another writer uses that feed. */
+  FEED_CONFLICT;
 
   private static final IngestMessage[] VALUES = values();
 

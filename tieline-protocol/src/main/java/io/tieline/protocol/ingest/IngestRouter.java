@@ -111,7 +111,7 @@ public final class IngestRouter {
     stream.sources.pinSources();
     if (!name.isEmpty() && !backfill) {
       stream.streamFeed = feeds.computeIfAbsent(name, key -> new Feed(this, key, unnamed));
-      stream.streamFeed.streams.add(stream);
+      stream.streamFeed.addStream(stream);
       scheduleTick(ACTIVE_TICK_NS);
     }
     return stream;
@@ -140,6 +140,18 @@ public final class IngestRouter {
   /** Returns the number of events that have no result yet. */
   public int getBufferedCount() {
     return bufferedCount;
+  }
+
+  int getWriterId(String feedName) {
+    Feed feed = feeds.get(feedName);
+    return feed == null ? FeedToken.NO_WRITER : feed.writerId;
+  }
+
+  void onFeedConflict(String feedName, int writerId) {
+    Feed feed = feeds.get(feedName);
+    if (feed != null && feed.writerId == writerId) {
+      feed.onConflict();
+    }
   }
 
   private static void checkFeed(String feed) {
@@ -276,7 +288,7 @@ public final class IngestRouter {
       feed.discardTokens();
       if (feed.streams.isEmpty()) {
         feed.close(stream);
-        feeds.remove(stream.feed);
+        feeds.remove(feed.requestedName);
       }
     }
   }

@@ -29,11 +29,13 @@ public final class IngestStream {
   final IngestRouter router;
   final int typeIndex;
   final int fieldCount;
-  final String feed;
   final SourceTable sources;
   final SourceLocator locator;
   final RouteVerifier verifier;
   final DeferredEvents deferredEvents;
+
+  /** Changes only in {@link Feed#onConflict}. */
+  String feed;
 
   /** The feed of this stream's request, once every event of that request has been offered. */
   @Nullable RequestFeed requestFeed;

@@ -76,6 +76,11 @@ final class NodeChannel implements ConnectionListener {
     return type.writeHeader(frame, partitionId);
   }
 
+  /** Starts a message with {@code feed} and the id of its writer. */
+  WireWriter startFeedMessage(IngestMessage type, int partitionId, String feed) {
+    return startMessage(type, partitionId).writeString(feed).writeVarLong(router.getWriterId(feed));
+  }
+
   void flushFrame() {
     if (connection != null && frame.getLength() > 0) {
       connection.send(frame);
@@ -131,6 +136,8 @@ final class NodeChannel implements ConnectionListener {
         queue.route.onStopped(input.readString());
       } else if (type == IngestMessage.BATCH_INTERVAL) {
         batchIntervalNs = input.readVarInt() * 1_000_000L;
+      } else if (type == IngestMessage.FEED_CONFLICT) {
+        router.onFeedConflict(input.readString(), input.readVarInt());
       } else if (type == IngestMessage.EDIT_VERSIONS) {
         router.rollbackDetector.onVersions(
             queue.partitionId, EditVersions.read(input), loop.getNowNs());

@@ -192,7 +192,7 @@ final class OwnerRoute {
       NodeInfo node = map.findNode(name);
       NodeChannel candidate = node == null ? null : router.getChannel(node);
       if (candidate != null && candidate.prepareSend()) {
-        candidate.startMessage(IngestMessage.QUERY, partitionId).writeString(feed);
+        candidate.startFeedMessage(IngestMessage.QUERY, partitionId, feed);
       }
     }
     return true;

@@ -248,10 +248,7 @@ final class PartitionQueue {
       return;
     }
     unsentConfirmations.forEach((feed, token) ->
-        channel
-            .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
-            .writeString(feed)
-            .writeLong(token));
+        channel.startFeedMessage(IngestMessage.CONFIRM_FEED, partitionId, feed).writeLong(token));
     unsentConfirmations.forEach((feed, token) ->
         sentConfirmations.put(feed, new SentConfirmation(token, router.loop.getNowNs())));
     unsentConfirmations.clear();
@@ -260,7 +257,7 @@ final class PartitionQueue {
     }
     unsentClosures.clear();
     for (String feed : unsentQueries) {
-      channel.startMessage(IngestMessage.QUERY, partitionId).writeString(feed);
+      channel.startFeedMessage(IngestMessage.QUERY, partitionId, feed);
     }
     unsentQueries.clear();
     sendBatches(channel);

@@ -1,0 +1,15 @@
+# Sources on different brokers shared a feed
+
+Found by the connectors tester, a model. With default options, a paused broker's region stayed `fresh`, because another broker's source confirmed the same feed.
+
+**Cause.** The default name omitted the broker, and owners knew a feed only by its name.
+
+**Fix.** The default name has a hash of the MQTT broker's address, or of the Kafka topic's id. Queries and confirmations carry a writer id. `FeedWriters` counts no
+confirmation while two writers overlap, and after 3 s makes both continue under unique names. The partition logs those like any feed, so a failover keeps them apart.
+
+**Open.** A process that starts while the other is stopped or cut off cannot be told from a restart. Nor are HTTP gateways detected: one gateway with
+concurrent requests has several chains of tokens too.
+
+**Cost.** Default names change. Views are stale during an overlap of over 1 s. `QUERY` and `CONFIRM_FEED` have a further field.
+
+**Tests.** `SharedFeedNameTest`, `SourceOptionsTest` and `KafkaSourceTest`. `connectors/default_feed_name_collision.py` passes, also with `--kafka`.

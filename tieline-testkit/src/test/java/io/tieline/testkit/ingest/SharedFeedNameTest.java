@@ -1,0 +1,81 @@
+package io.tieline.testkit.ingest;
+
+import static io.tieline.protocol.link.ViewStatus.FRESH;
+import static io.tieline.protocol.link.ViewStatus.STALE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.issue.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Two gateways that use one feed name, on the whole simulated system. */
+class SharedFeedNameTest {
+  private static final String FEED = "shared";
+
+  private final FeedFixture fixture = new FeedFixture();
+
+  private void assertStatus(int transformer, ViewStatus expected) {
+    assertThat(fixture.readFreshness("a", "transformer/T" + transformer).status())
+        .as("the status of T%d", transformer)
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void aSecondWriterNeverVouchesForOneThatIsBehind() {
+    IngestStream first = fixture.startFeed(FEED, 0, 1);
+    fixture.runForMs(1_500);
+    first.setWatermark(() -> Long.MIN_VALUE);
+    fixture.runForMs(2_000);
+
+    fixture.startFeed(FEED, 12, 13);
+    // Under its new name the first writer's feed is unconfirmed, and so degraded, for a second.
+    fixture.assertThroughout(
+        6_000,
+        () ->
+            assertThat(fixture.readFreshness("a", "transformer/T0").status()).isNotEqualTo(FRESH));
+    assertStatus(0, STALE);
+    assertStatus(12, FRESH);
+  }
+
+  @Test
+  void concurrentWritersAreLostSeparatelyAcrossAFailover() {
+    IngestStream first = fixture.startFeed(FEED, 0, 1);
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(5_000);
+    assertStatus(0, FRESH);
+
+    first.close();
+    fixture.getOwner("transformer/T0").losePower();
+    fixture.runForMs(3_000);
+    fixture.assertThroughout(8_000, () -> assertStatus(0, STALE));
+    assertStatus(1, FRESH);
+  }
+
+  @Test
+  void aSuccessorTakesOverAllSourcesAfterAShortOverlap() {
+    IngestStream first = fixture.startFeed(FEED, 0, 2);
+    fixture.runForMs(1_500);
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(2_000);
+    first.close();
+    fixture.runForMs(1_000);
+    fixture.assertThroughout(3_000, () -> assertStatus(0, FRESH));
+  }
+
+  @Test
+  void anHttpGatewayVouchesForAnotherOfTheSameName() {
+    FeedToken firstToken = null;
+    FeedToken secondToken = null;
+    for (int round = 0; round < 60; round++) {
+      if (round < 40) {
+        firstToken = fixture.postReading(FEED, 0, false, firstToken);
+      }
+      secondToken = fixture.postReading(FEED, 1, false, secondToken);
+      fixture.runForMs(150);
+    }
+    assertStatus(1, FRESH);
+    KnownIssue.expectFailure("the status of T0", () -> assertStatus(0, STALE));
+  }
+}
