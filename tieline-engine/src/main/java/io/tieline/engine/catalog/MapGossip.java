@@ -59,7 +59,7 @@ final class MapGossip {
   /** By site name: when this process last compared its map with one of that site's nodes. */
   private final Map<String, Long> contactTimesNs = new HashMap<>();
 
-  private final Set<String> lostSites = new HashSet<>();
+  private final Set<String> skippedWitnesses = new HashSet<>();
   private String lastRefusal = "";
   private boolean siteExchangeFailed;
   private boolean firstContactPending = true;
@@ -96,14 +96,14 @@ final class MapGossip {
         .filter(name ->
             !name.equals(directory.getSelf().site())
                 && !contactTimesNs.containsKey(name)
-                && !lostSites.contains(name))
+                && !skippedWitnesses.contains(name))
         .findFirst()
         .orElse(null);
   }
 
-  /** A lost site runs no later epoch of any site. */
-  void addLostSite(String siteName) {
-    lostSites.add(siteName);
+  /** Stops {@link #findUnreachedWitness} from returning {@code siteName}. */
+  void skipWitness(String siteName) {
+    skippedWitnesses.add(siteName);
   }
 
   /** Returns whether this node's exchanges with the standby of its own site go unanswered. */

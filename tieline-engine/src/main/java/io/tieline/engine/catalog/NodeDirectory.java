@@ -38,10 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeDirectory extends AbstractDirectory {
   /**
-   * Request: the name of a site that the operator has declared lost, so that the node stops waiting
-   * for it. Reply: empty.
+   * Request: the name of a site that, by the operator's word, is lost or knows no later epoch. The node stops waiting for it. Reply: empty.
    */
-  public static final String ATTEST_LOSS_METHOD = "map.attest-loss";
+  public static final String SKIP_WITNESS_METHOD = "map.skip-witness";
 
   private static final String FILE_NAME = "cluster-map";
   private static final int FILE_VERSION = 3;
@@ -78,10 +77,10 @@ public final class NodeDirectory extends AbstractDirectory {
     server.register(MapCopy.PULL_METHOD, this::handlePull);
     server.register(MapCopy.PUSH_METHOD, Role.ADMIN, this::handlePush);
     server.register(
-        ATTEST_LOSS_METHOD,
+        SKIP_WITNESS_METHOD,
         Role.ADMIN,
         (request, reply) -> {
-          gossip.addLostSite(request.readString());
+          gossip.skipWitness(request.readString());
           reply.onSuccess(new WireWriter(0));
         });
     server.register(

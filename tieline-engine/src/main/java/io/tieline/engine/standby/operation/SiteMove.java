@@ -50,6 +50,7 @@ public final class SiteMove {
   private final SiteSeeder seeder;
   private final CheckpointClient client;
   private ClusterMap map;
+private boolean requiresNextStandby = true;
   private List<NodeInfo> usableNodes = List.of();
   private @Nullable StandbyPreparer nextStandby;
 
@@ -62,7 +63,10 @@ public final class SiteMove {
     client = new CheckpointClient(admin.withRetryTimeout(STEP_TIMEOUT_NS), () -> this.map);
   }
 
-  /**
+  /** Lets the move go ahead without a copy in the next standby. Returns this object. */
+public SiteMove skipNextStandby() { requiresNextStandby = false; return this; }
+
+/**
    * Returns the new map once every group has an owner. Fails with {@link IllegalStateException} if
    * the move is refused.
    */
@@ -105,7 +109,8 @@ public final class SiteMove {
 
   /** The move also changes the standby of the sites whose copies the moving site keeps. */
   private CompletableFuture<?> prepareStandbys(ClusterSurvey survey) {
-    ClusterMap movedMap = map.withSite(placeSite(getSite(), seeder.createSeedId()));
+    if (!requiresNextStandby) { return CompletableFuture.completedFuture(true); }
+ClusterMap movedMap = map.withSite(placeSite(getSite(), seeder.createSeedId()));
     nextStandby = new StandbyPreparer(admin, map, movedMap, getSite().getIndex());
     List<SiteMap> otherSites =
         map.getSites().stream()
@@ -286,7 +291,7 @@ public final class SiteMove {
           return copySite(placed, move.seedId())
               .thenCombine(notifyStandby(), (copied, notified) -> true)
               .thenCombine(
-                  Objects.requireNonNull(nextStandby).confirmCopy(map),
+                  nextStandby == null ? CompletableFuture.completedFuture(true) : nextStandby.confirmCopy(map),
                   (notified, confirmed) -> true)
               .thenCompose(
                   ignored -> admin.updateKnownSite(suspended, site -> commitEpoch(site, placed)));

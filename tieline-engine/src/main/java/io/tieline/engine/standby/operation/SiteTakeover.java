@@ -148,7 +148,7 @@ public final class SiteTakeover {
               .thenCompose(contact -> {
                 if (contact.isPresent()) {
                   return CompletableFuture.completedFuture(
-                      planRepetition(survey.map(), site, contact.get()));
+                      planRepetition(survey, site, contact.get()));
                 }
                 silentSiteMap.complete(survey.map());
                 long requestUnixMs = admin.getLoop().getWallClockMs();
@@ -174,25 +174,26 @@ public final class SiteTakeover {
       admin
           .pushMap(node.endpoint(), map)
           .thenCompose(
-              ignored -> admin.call(node.endpoint(), NodeDirectory.ATTEST_LOSS_METHOD, request));
+              ignored -> admin.call(node.endpoint(), NodeDirectory.SKIP_WITNESS_METHOD, request));
     }
     admin.waitForDuration(ATTESTATION_INTERVAL_NS).thenRun(() -> attestLoss(map, takeover));
   }
 
-  /** Refuses the takeover of a running site, unless a takeover has placed it where it runs. */
-  private Plan planRepetition(ClusterMap map, SiteMap site, String contact) {
+  /** Refuses the takeover of a running site, unless a takeover has placed it on nodes that can still run it. */
+  private Plan planRepetition(ClusterSurvey survey, SiteMap site, String contact) {
     SiteEpoch.Loss loss = site.isHosted() ? site.epoch().findInitialLoss() : null;
-    if (loss == null) {
+    List<String> reachableNames = survey.listReachableNodes(site.getHostName()).stream().map(NodeInfo::name).toList();
+if (loss == null || site.listGroups().stream().anyMatch(group -> 2 * group.replicas().stream().filter(reachableNames::contains).count() <= group.replicas().size())) {
       throw new IllegalStateException(
           "site "
               + site.name()
               + " is not lost: "
               + contact
-              + (site.isHosted() ? ", which host it. Use" : ". Stop them for good first, or use")
+              + (site.isHosted() ? ", which host it. If that host is lost too, stop them for good first; otherwise use" : ". Stop them for good first, or use")
               + " 'cluster move-site' or 'cluster force-recover'");
     }
     return new Plan(
-        new Result(site.name(), site.getHostName(), loss.startUnixMs(), List.of(), map, true),
+        new Result(site.name(), site.getHostName(), loss.startUnixMs(), List.of(), survey.map(), true),
         site,
         () -> CompletableFuture.completedFuture(true));
   }
