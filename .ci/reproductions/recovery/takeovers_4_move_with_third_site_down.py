@@ -16,13 +16,14 @@ def run_move(cluster, is_control):
         cluster.kill_nodes("c1")
     arguments = ("cluster", "move-site", "a", "--to", "b", "--timeout-seconds", "20")
     exit_code, output = cluster.run_command(*arguments, check=False)
-    if exit_code == 0:
-        gateway.send_rounds(1, ["Ma00"])
-        return []
-    violations = ["move-site fails: " + output]
-    cluster.take_over_site("c")
-    exit_code, output = cluster.run_command(*arguments, check=False)
-    return violations + (["after the takeover of site c, move-site fails: " + output] if exit_code else [])
+    if not is_control:
+        if exit_code == 0 or "--without-standby" not in output:
+            return ["expected a refusal that names --without-standby: " + output]
+        exit_code, output = cluster.run_command(*arguments, "--without-standby", check=False)
+    if exit_code:
+        return ["move-site fails: " + output]
+    gateway.send_rounds(1, ["Ma00"])
+    return []
 
 
 run_scenario(run_move)

@@ -23,13 +23,18 @@ final class MoveSiteCommand extends ClusterSubcommand {
       description = "The site whose nodes will run it; SITE itself moves it back.")
   String destinationName;
 
-@Option(names = "--without-standby", description = "Do not wait for a copy in the site's next standby. Until that has one, only a backup survives the loss of HOST_SITE.")
-boolean withoutStandby;
+  @Option(
+      names = "--without-standby",
+      description =
+          "Do not wait for a copy in the site's next standby. Until that has one, only a backup survives the loss of HOST_SITE.")
+  boolean withoutStandby;
 
   @Override
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
     ClusterMap map = session.fetchMap(connection.getUrls());
-    return session.runOperation(
-        admin -> { SiteMove move = new SiteMove(admin, map, siteName, destinationName); return (withoutStandby ? move.skipNextStandby() : move).moveSite(); });
+    return session.runOperation(admin -> {
+      SiteMove move = new SiteMove(admin, map, siteName, destinationName);
+      return (withoutStandby ? move.skipNextStandby() : move).moveSite();
+    });
   }
 }

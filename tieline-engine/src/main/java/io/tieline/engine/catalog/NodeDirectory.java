@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeDirectory extends AbstractDirectory {
   /**
-   * Request: the name of a site that, by the operator's word, is lost or knows no later epoch. The node stops waiting for it. Reply: empty.
+   * Request: the name of a site that, by the operator's word, is lost or knows no later epoch. The
+   * node stops waiting for it. Reply: empty.
    */
   public static final String SKIP_WITNESS_METHOD = "map.skip-witness";
 

@@ -119,7 +119,9 @@ final class StatusReporter {
               ? ""
               : ". It does not vote until it reaches site "
                   + witness
-                  + ", which would know of a move or takeover; if there was none, 'tieline cluster skip-verification " + getHomeSite(groupId).name() + "' ends the wait without a loss");
+                  + ", which would know of a move or takeover; if there was none, 'tieline cluster skip-verification "
+                  + getHomeSite(groupId).name()
+                  + "' ends the wait without a loss");
     }
     if (!status.joined()) {
       return status.waitReason().isEmpty() ? "the replica has not joined yet" : status.waitReason();

@@ -1,7 +1,6 @@
 package io.tieline.engine.topology;
 
 import io.tieline.engine.catalog.NodeDirectory;
-import io.tieline.runtime.wire.WireWriter;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.state.HistoryEntries;
 import io.tieline.protocol.admin.AdminClient;
@@ -9,6 +8,7 @@ import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,7 +16,10 @@ import java.util.concurrent.CompletableFuture;
 public final class LossAcknowledgement {
   private LossAcknowledgement() {}
 
-  /** Lets the unverified partitions of a site serve; see {@link Verification#SKIPPED}. Its nodes without a replica then also vote without having reached another site. */
+  /**
+   * Lets the unverified partitions of a site serve; see {@link Verification#SKIPPED}. Its nodes
+   * without a replica then also vote without having reached another site.
+   */
   public static CompletableFuture<?> skipVerification(
       AdminClient admin, ClusterMap map, String siteName) {
     SiteMap site = map.findSite(siteName);
@@ -25,12 +28,27 @@ public final class LossAcknowledgement {
           "unknown site '" + siteName + "'; the sites are " + map.listSiteNames());
     }
     PartitionClient partitions = new PartitionClient(admin, () -> map);
-    return skipWitnesses(admin, map, site).thenCompose(ignored -> AdminClient.runForEach(site.partitions(),
-        partition -> partitions.submitCommand(partition.id(), Verification.SKIPPED.encodeEntry()))); }
+    return skipWitnesses(admin, map, site)
+        .thenCompose(ignored ->
+            AdminClient.runForEach(
+                site.partitions(),
+                partition ->
+                    partitions.submitCommand(partition.id(), Verification.SKIPPED.encodeEntry())));
+  }
 
-private static CompletableFuture<?> skipWitnesses(AdminClient admin, ClusterMap map, SiteMap site) {
-return AdminClient.collectResults(site.nodes(), node -> AdminClient.runForEach(map.listSiteNames(), name -> admin.call(node.endpoint(), NodeDirectory.SKIP_WITNESS_METHOD, new WireWriter().writeString(name))));
-}
+  private static CompletableFuture<?> skipWitnesses(
+      AdminClient admin, ClusterMap map, SiteMap site) {
+    return AdminClient.collectResults(
+        site.nodes(),
+        node ->
+            AdminClient.runForEach(
+                map.listSiteNames(),
+                name ->
+                    admin.call(
+                        node.endpoint(),
+                        NodeDirectory.SKIP_WITNESS_METHOD,
+                        new WireWriter().writeString(name))));
+  }
 
   /** Returns the ids of the partitions that reported a loss. */
   public static CompletableFuture<List<Integer>> acknowledgeLosses(

@@ -53,20 +53,25 @@ final class EpochStartTest {
             () -> cluster.waitForResult(new SiteMove(admin, fixture.getMap(), "a", "b").moveSite()))
         .hasMessageContaining("site c, the next standby of site a");
     topology.checkSaving(0, 3, 9);
-SiteMove move = new SiteMove(cluster.createAdminClient("a"), fixture.getMap(), "a", "b").skipNextStandby();
-assertThat(cluster.waitForResult(move.moveSite()).getSites().getFirst().getHostName()).isEqualTo("b");
-}
+    SiteMove move =
+        new SiteMove(cluster.createAdminClient("a"), fixture.getMap(), "a", "b").skipNextStandby();
+    assertThat(cluster.waitForResult(move.moveSite()).getSites().getFirst().getHostName())
+        .isEqualTo("b");
+  }
 
-@Test
-void aTakeoverIsRefusedWhileAMinorityOfTheHostRuns() {
-takeOverSite("a", null);
-cluster.getNode("b-1").kill();
-cluster.getNode("b-2").kill();
-SiteTakeover takeover = new SiteTakeover(cluster.createAdminClient("c"), fixture.getMap(), "a", null);
-assertThatThrownBy(() -> cluster.waitForResult(takeover.describeTakeover())).hasMessageContaining("reaches [b-3]");
-}
+  @Test
+  void aTakeoverIsRefusedWhileAMinorityOfTheHostRuns() {
+    takeOverSite("a", null);
+    cluster.getNode("b-1").kill();
+    cluster.getNode("b-2").kill();
+    SiteTakeover takeover =
+        new SiteTakeover(cluster.createAdminClient("c"), fixture.getMap(), "a", null);
+    assertThatThrownBy(() -> cluster.waitForResult(takeover.describeTakeover()))
+        .hasMessageContaining("reaches [b-3]");
+  }
 
-@Test void theHoldersOfALostSiteRepairEachOthersCopy() {
+  @Test
+  void theHoldersOfALostSiteRepairEachOthersCopy() {
     fixture.destroySite("a");
     cluster.getNode("b-1").kill();
     for (String name : List.of("b-2", "b-3")) {

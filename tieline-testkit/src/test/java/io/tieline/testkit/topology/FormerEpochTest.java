@@ -1,6 +1,5 @@
 package io.tieline.testkit.topology;
 
-import io.tieline.testkit.issue.KnownIssue;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.control.ControlCallback;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
@@ -48,23 +48,26 @@ final class FormerEpochTest {
   }
 
   @Test
-void anOperatorResumesACutOffSiteAfterAPowerLossWithALostDisk() {
-cluster.getNetwork().isolate("a");
-nodes.forEach(SimulatedNode::losePower);
-nodes.getFirst().getDisk().erase();
-nodes.forEach(SimulatedNode::start);
-boolean resumed = fixture.world.runUntil(this::acceptsEvents, 5_000 * MS);
-KnownIssue.expectFailure("resumes unaided", () -> assertThat(resumed).as("resumes unaided").isTrue());
+  void anOperatorResumesACutOffSiteAfterAPowerLossWithALostDisk() {
+    cluster.getNetwork().isolate("a");
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.getFirst().getDisk().erase();
+    nodes.forEach(SimulatedNode::start);
+    boolean resumed = fixture.world.runUntil(this::acceptsEvents, 5_000 * MS);
+    KnownIssue.expectFailure(
+        "resumes unaided", () -> assertThat(resumed).as("resumes unaided").isTrue());
 
-cluster.waitForResult(LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), fixture.getMap(), "a"));
-fixture.world.runFor(1_000 * MS);
-topology.checkSaving(0, 3, 9);
-cluster.getNetwork().heal();
-topology.checkConvergence();
-assertThat(fixture.getStatus().healthy()).isTrue();
-}
+    cluster.waitForResult(
+        LossAcknowledgement.skipVerification(
+            cluster.createAdminClient("a"), fixture.getMap(), "a"));
+    fixture.world.runFor(1_000 * MS);
+    topology.checkSaving(0, 3, 9);
+    cluster.getNetwork().heal();
+    topology.checkConvergence();
+    assertThat(fixture.getStatus().healthy()).isTrue();
+  }
 
-@Test
+  @Test
   void disksFromBeforeAMoveKeepTheirReplicasForAForcedRecovery() {
     long imageUnixMs = SimulatedWorld.convertToWallClockMs(fixture.world.getTimeNs());
     List<Map<String, byte[]>> images =

@@ -50,7 +50,7 @@ public final class SiteMove {
   private final SiteSeeder seeder;
   private final CheckpointClient client;
   private ClusterMap map;
-private boolean requiresNextStandby = true;
+  private boolean requiresNextStandby = true;
   private List<NodeInfo> usableNodes = List.of();
   private @Nullable StandbyPreparer nextStandby;
 
@@ -64,9 +64,12 @@ private boolean requiresNextStandby = true;
   }
 
   /** Lets the move go ahead without a copy in the next standby. Returns this object. */
-public SiteMove skipNextStandby() { requiresNextStandby = false; return this; }
+  public SiteMove skipNextStandby() {
+    requiresNextStandby = false;
+    return this;
+  }
 
-/**
+  /**
    * Returns the new map once every group has an owner. Fails with {@link IllegalStateException} if
    * the move is refused.
    */
@@ -109,8 +112,10 @@ public SiteMove skipNextStandby() { requiresNextStandby = false; return this; }
 
   /** The move also changes the standby of the sites whose copies the moving site keeps. */
   private CompletableFuture<?> prepareStandbys(ClusterSurvey survey) {
-    if (!requiresNextStandby) { return CompletableFuture.completedFuture(true); }
-ClusterMap movedMap = map.withSite(placeSite(getSite(), seeder.createSeedId()));
+    if (!requiresNextStandby) {
+      return CompletableFuture.completedFuture(true);
+    }
+    ClusterMap movedMap = map.withSite(placeSite(getSite(), seeder.createSeedId()));
     nextStandby = new StandbyPreparer(admin, map, movedMap, getSite().getIndex());
     List<SiteMap> otherSites =
         map.getSites().stream()
@@ -291,7 +296,9 @@ ClusterMap movedMap = map.withSite(placeSite(getSite(), seeder.createSeedId()));
           return copySite(placed, move.seedId())
               .thenCombine(notifyStandby(), (copied, notified) -> true)
               .thenCombine(
-                  nextStandby == null ? CompletableFuture.completedFuture(true) : nextStandby.confirmCopy(map),
+                  nextStandby == null
+                      ? CompletableFuture.completedFuture(true)
+                      : nextStandby.confirmCopy(map),
                   (notified, confirmed) -> true)
               .thenCompose(
                   ignored -> admin.updateKnownSite(suspended, site -> commitEpoch(site, placed)));

@@ -179,21 +179,32 @@ public final class SiteTakeover {
     admin.waitForDuration(ATTESTATION_INTERVAL_NS).thenRun(() -> attestLoss(map, takeover));
   }
 
-  /** Refuses the takeover of a running site, unless a takeover has placed it on nodes that can still run it. */
+  /**
+   * Refuses the takeover of a running site, unless a takeover has placed it on nodes that can still
+   * run it.
+   */
   private Plan planRepetition(ClusterSurvey survey, SiteMap site, String contact) {
     SiteEpoch.Loss loss = site.isHosted() ? site.epoch().findInitialLoss() : null;
-    List<String> reachableNames = survey.listReachableNodes(site.getHostName()).stream().map(NodeInfo::name).toList();
-if (loss == null || site.listGroups().stream().anyMatch(group -> 2 * group.replicas().stream().filter(reachableNames::contains).count() <= group.replicas().size())) {
+    List<String> reachableNames =
+        survey.listReachableNodes(site.getHostName()).stream().map(NodeInfo::name).toList();
+    if (loss == null
+        || site.listGroups().stream()
+            .anyMatch(group ->
+                2 * group.replicas().stream().filter(reachableNames::contains).count()
+                    <= group.replicas().size())) {
       throw new IllegalStateException(
           "site "
               + site.name()
               + " is not lost: "
               + contact
-              + (site.isHosted() ? ", which host it. If that host is lost too, stop them for good first; otherwise use" : ". Stop them for good first, or use")
+              + (site.isHosted()
+                  ? ", which host it. If that host is lost too, stop them for good first; otherwise use"
+                  : ". Stop them for good first, or use")
               + " 'cluster move-site' or 'cluster force-recover'");
     }
     return new Plan(
-        new Result(site.name(), site.getHostName(), loss.startUnixMs(), List.of(), survey.map(), true),
+        new Result(
+            site.name(), site.getHostName(), loss.startUnixMs(), List.of(), survey.map(), true),
         site,
         () -> CompletableFuture.completedFuture(true));
   }

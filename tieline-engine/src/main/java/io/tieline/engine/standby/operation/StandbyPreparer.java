@@ -78,7 +78,8 @@ final class StandbyPreparer {
                     + ", has a current copy on "
                     + found.size()
                     + " reachable nodes, and the move needs "
-                    + requiredCount + ". With --without-standby the site moves anyway, and is lost whole if its host is destroyed before a standby has a copy");
+                    + requiredCount
+                    + ". With --without-standby the site moves anyway, and is lost whole if its host is destroyed before a standby has a copy");
           }
           return found;
         });
