@@ -328,6 +328,59 @@ test("a rule that sheds and one that is blocked are visible, with their decision
   });
 });
 
+test("a command shows as undelivered while its webhook fails or hangs, also on the region's page", async (context) => {
+  /** 0 leaves the request unanswered. */
+  let statusCode = 500;
+  const receiver = createServer((_, response) => statusCode && response.writeHead(statusCode).end());
+  context.after(() => receiver.close().closeAllConnections());
+  await once(receiver.listen(0, "127.0.0.1"), "listening");
+  const rule = {
+    name: "protect-the-northern-region-from-overload",
+    view: "region/R0",
+    shed_above: 3_000_000,
+    restore_below: 2_000_000,
+    hold_ms: 0,
+    max_held_percent: 100,
+    mode: "armed",
+    expiry_ms: 1_000,
+    webhook: `http://127.0.0.1:${receiver.address().port}`,
+  };
+  const shadowRules = Array.from({ length: 101 }, (_, index) => ({
+    ...rule,
+    name: `shadow-${index}`,
+    mode: "shadow",
+    max_held_percent: index ? 100 : 0,
+  }));
+  writeFileSync(join(directory, "rules.yaml"), JSON.stringify({ rules: [rule, ...shadowRules] }));
+  await runTieline("rules", "apply", join(directory, "rules.yaml"));
+  for (const [action, powerW, failureCode, banner, state] of [
+    ["SHED", 4_000_000, 500, /Load is shed by: protect-the/, "■ SHED since"],
+    ["RESTORE", 200_000, 0, /^$/, "● restored since"],
+  ]) {
+    statusCode = failureCode;
+    readings.get("large-0").power_w = powerW;
+    await runInBrowsers(async (browser) => {
+      await browser.waitForText("[role=status]", new RegExp(`^■ ${action} NOT DELIVERED: ${rule.name}\\.$`));
+      await browser.waitForText('[aria-label="Decisions"] h2', /the newest 100/);
+      await browser.page.setViewport({ width: 1280, height: 800 });
+      assert.ok(
+        await browser.page.$eval('[aria-label="Rules"] .table', (table) => table.scrollWidth <= table.clientWidth),
+      );
+      await browser.openPage("view=region_global/R0@site-a");
+      await browser.waitForText(
+        '[aria-label="Rules"] tbody tr',
+        new RegExp(`^${rule.name} region/R0 ■ ${action} NOT DELIVERED`),
+      );
+      await browser.openPage("");
+    });
+    statusCode = 200;
+    await runInBrowsers(async (browser) => {
+      await browser.waitForText('[aria-label="Rules"] tbody tr', new RegExp(`${rule.name} region/R0 ${state}`));
+      await browser.waitForText("[role=status]", banner);
+    });
+  }
+});
+
 test("every page fits a screen of 390 px", () =>
   runInBrowsers(async (browser) => {
     await browser.page.setViewport({ width: 390, height: 800 });

@@ -2,6 +2,7 @@ package io.tieline.engine.catalog;
 
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.MapVersions;
@@ -149,6 +150,7 @@ final class StatusReporter {
                 + siteEpoch
                 + ". If no node has a later one, stop the site and run 'tieline cluster take-over-site' for its standby's copy, or run 'tieline cluster force-recover' for these older data"
             : partitions.findApplicationProblem(status.groupId());
+    PartitionOwner owner = partitions.findOwner(status.groupId());
     return new ReplicaStatus(
         status.groupId(),
         epoch,
@@ -156,7 +158,11 @@ final class StatusReporter {
         status.joined(),
         status.voters(),
         status.learners(),
-        Stream.of(problem, status.waitReason(), partitions.findTopologyProblem(status.groupId()))
+        Stream.of(
+                problem,
+                status.waitReason(),
+                partitions.findTopologyProblem(status.groupId()),
+                owner == null ? "" : owner.findPartialProblem())
             .filter(reason -> !reason.isEmpty())
             .findFirst()
             .orElse(""),

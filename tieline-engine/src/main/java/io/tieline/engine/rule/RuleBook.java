@@ -9,6 +9,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -372,6 +373,22 @@ public final class RuleBook {
 
   @Nullable Decision findPendingCommand(RuleState state) {
     return audit.findPendingCommand(state);
+  }
+
+  /** Returns, by rule name, the action of each last command that is pending or has expired. */
+  Map<String, Action> listUndeliveredActions() {
+    Map<String, Action> actions = new HashMap<>();
+    for (Decision decision : audit.listNewestDecisions(Integer.MAX_VALUE)) {
+      RuleState state = rules.get(decision.rule());
+      if (state != null
+          && (decision.sequence() == state.pendingSequence
+              || (decision.outcome() == Outcome.EXPIRED
+                  && state.lastAction == Action.NONE
+                  && state.lastActionUnixMs == decision.getExpiresUnixMs()))) {
+        actions.putIfAbsent(decision.rule(), decision.action());
+      }
+    }
+    return actions;
   }
 
   long getLastExpiryUnixMs() {

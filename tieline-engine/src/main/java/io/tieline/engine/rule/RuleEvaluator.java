@@ -120,7 +120,9 @@ public final class RuleEvaluator implements RowTable.Listener {
   /** Returns the status of each rule, including the arriving ones. */
   public List<RuleStatus> listStatuses() {
     List<RuleStatus> statuses = new ArrayList<>();
-    watches.values().forEach(watch -> statuses.add(watch.getStatus()));
+    Map<String, Action> undelivered = book.listUndeliveredActions();
+    watches.forEach((name, watch) ->
+        statuses.add(watch.getStatus(undelivered.getOrDefault(name, Action.NONE))));
     for (RuleState state : book.listArrivingRules()) {
       statuses.add(
           new RuleStatus(
@@ -133,7 +135,8 @@ public final class RuleEvaluator implements RowTable.Listener {
               0,
               ActorSchema.NULL,
               0,
-              0));
+              0,
+              Action.NONE));
     }
     return statuses;
   }

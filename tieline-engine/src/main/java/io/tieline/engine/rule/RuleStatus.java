@@ -11,6 +11,8 @@ import io.tieline.runtime.wire.WireWriter;
  * @param lastActionUnixMs when {@code lastAction} was set; 0 before the first decision
  * @param sinceUnixMs when the phase began, or this owner first saw it
  * @param value the field, held contributions included
+ * @param undeliveredAction that of the last command if it is pending or has expired; otherwise
+ *     {@link Action#NONE}
  */
 public record RuleStatus(
     Rule rule,
@@ -22,7 +24,8 @@ public record RuleStatus(
     long holdElapsedMs,
     long value,
     long sourceCount,
-    long heldSourceCount) {
+    long heldSourceCount,
+    Action undeliveredAction) {
   /** Ordinals are sent on the wire. */
   public enum Phase {
     /** The value is not past the threshold of the next action. */
@@ -56,7 +59,10 @@ public record RuleStatus(
     output.writeVarLong(lastAction.ordinal()).writeVarLong(lastActionUnixMs);
     output.writeVarLong(phase.ordinal()).writeVarLong(reason.ordinal()).writeVarLong(sinceUnixMs);
     output.writeVarLong(holdElapsedMs).writeSignedVarLong(value);
-    output.writeVarLong(sourceCount).writeVarLong(heldSourceCount);
+    output
+        .writeVarLong(sourceCount)
+        .writeVarLong(heldSourceCount)
+        .writeVarLong(undeliveredAction.ordinal());
   }
 
   static RuleStatus read(WireReader input) {
@@ -70,6 +76,7 @@ public record RuleStatus(
         input.readVarLong(),
         input.readSignedVarLong(),
         input.readVarLong(),
-        input.readVarLong());
+        input.readVarLong(),
+        input.readEnum(Action.values()));
   }
 }

@@ -441,7 +441,7 @@ final class RuleWatch {
     }
   }
 
-  RuleStatus getStatus() {
+  RuleStatus getStatus(Action undeliveredAction) {
     evaluateRule();
     return new RuleStatus(
         state.rule.withoutWebhook(),
@@ -453,6 +453,7 @@ final class RuleWatch {
         hold == null ? 0 : Math.min(hold.getElapsedMs(), state.rule.holdMs()),
         shedCondition.getValue(row),
         row[RowLayout.SOURCE_COUNT],
-        row[RowLayout.HELD_COUNT]);
+        row[RowLayout.HELD_COUNT],
+        undeliveredAction);
   }
 }

@@ -42,7 +42,9 @@ final class SourceWeigher {
       return 0;
     }
     boolean periodic = type.isHeldWhileSilent();
-    Input heldSource = new InputRow(type.getSchema(), row, silent || periodic, true, true);
+    // A source that is still live may turn held in either way.
+    boolean unreachable = row[RowLayout.HELD_COUNT] == 0 || row[RowLayout.UNREACHABLE_COUNT] != 0;
+    Input heldSource = new InputRow(type.getSchema(), row, silent || periodic, true, unreachable);
     if (condition.kind() == Condition.Kind.HELD_SUMS) {
       return Math.abs(computeContribution(heldSource));
     }
@@ -121,7 +123,9 @@ final class SourceWeigher {
     return input.get(condition.heldField());
   }
 
-  /** A row in {@link RowLayout} with an assumed status. A held one is shown as unreachable. */
+  /**
+   * A row in {@link RowLayout} with an assumed status. One that is held and stale is unreachable.
+   */
   private static final class InputRow implements Input {
     private final ActorSchema schema;
     private final long[] row;
@@ -154,7 +158,7 @@ final class SourceWeigher {
 
     @Override
     public boolean isUnreachable() {
-      return held;
+      return held && stale;
     }
 
     @Override

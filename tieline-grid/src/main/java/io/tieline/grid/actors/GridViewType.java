@@ -62,14 +62,16 @@ abstract class GridViewType implements ViewType {
   private final List<Aggregation> aggregations;
   private final double degradedPercent;
 
-  /** {@code derivedFields} follow the shared fields. */
+  /** {@code derivedFields} follow the shared fields, and {@code summedFields} follow those. */
   GridViewType(
       String name,
       LinkPriority priority,
       Aggregation overloadAggregation,
       List<String> derivedFields,
+      List<String> summedFields,
       double degradedPercent) {
-    List<String> fields = Stream.concat(FIELDS.stream(), derivedFields.stream()).toList();
+    List<String> fields =
+        Stream.of(FIELDS, derivedFields, summedFields).flatMap(List::stream).toList();
     schema = new ActorSchema(name, fields, priority, priority == LinkPriority.HIGH, null);
     List<Aggregation> byField =
         new ArrayList<>(Collections.nCopies(FIELDS.size(), Aggregation.SUM));
@@ -78,6 +80,7 @@ abstract class GridViewType implements ViewType {
     byField.set(OVERLOADED_TRANSFORMER_COUNT, overloadAggregation);
     byField.set(OVERLOAD_COUNT, overloadAggregation);
     byField.addAll(Collections.nCopies(derivedFields.size(), Aggregation.DERIVED));
+    byField.addAll(Collections.nCopies(summedFields.size(), Aggregation.SUM));
     aggregations = List.copyOf(byField);
     this.degradedPercent = degradedPercent;
   }

@@ -17,8 +17,11 @@ final class TransformerType extends GridViewType {
   /** When the present overload began; 0 without one. */
   static final int OVERLOAD_START_UNIX_MS = 19;
 
-  /** When the last meter became dark; 0 unless all are. */
+  /** When the last meter became dark; 0 once one may have supply again. */
   static final int OUTAGE_DETECTION_UNIX_MS = 20;
+
+  /** The silent meters that would be dark if their feeds were not lost. */
+  private static final int POSSIBLY_DARK_METER_COUNT = 21;
 
   TransformerType(double degradedPercent) {
     super(
@@ -26,6 +29,7 @@ final class TransformerType extends GridViewType {
         LinkPriority.NORMAL,
         Aggregation.DERIVED,
         List.of("overload_start_unix_ms", "outage_detection_unix_ms"),
+        List.of("possibly_dark_meter_count"),
         degradedPercent);
   }
 
@@ -62,9 +66,9 @@ final class TransformerType extends GridViewType {
       accumulator.addToSum(UNREACHABLE_METER_COUNT, 1);
       accumulator.addToSum(STALE_INPUT_COUNT, 1);
       accumulator.addToSum(STALE_POWER_W, powerW);
-    } else if (meter.isSilent()
-        && meter.get(MeterType.VOLTAGE_MV) != MeterType.LAST_GASP_VOLTAGE_MV) {
-      accumulator.addToSum(DARK_METER_COUNT, 1);
+    }
+    if (meter.isSilent() && meter.get(MeterType.VOLTAGE_MV) != MeterType.LAST_GASP_VOLTAGE_MV) {
+      accumulator.addToSum(meter.isUnreachable() ? POSSIBLY_DARK_METER_COUNT : DARK_METER_COUNT, 1);
     }
   }
 
@@ -78,8 +82,11 @@ final class TransformerType extends GridViewType {
       row.set(OVERLOAD_START_UNIX_MS, overloaded * unixMs);
     }
     // A call of isOut might stay in the loop over events.
-    boolean out = row.get(DARK_METER_COUNT) == row.get(METER_COUNT);
-    if (out != (row.get(OUTAGE_DETECTION_UNIX_MS) != 0)) {
+    boolean detected = row.get(OUTAGE_DETECTION_UNIX_MS) != 0;
+    boolean out =
+        row.get(DARK_METER_COUNT) + (detected ? row.get(POSSIBLY_DARK_METER_COUNT) : 0)
+            == row.get(METER_COUNT);
+    if (out != detected) {
       row.set(OUTAGE_DETECTION_UNIX_MS, out ? unixMs : 0);
     }
   }

@@ -53,8 +53,9 @@ public final class YamlSection {
     } catch (CharacterCodingException exception) {
       throw new IllegalArgumentException(file + ": the file is not UTF-8 text", exception);
     } catch (JacksonException exception) {
-      throw new IllegalArgumentException(
-          file + ": invalid YAML: " + exception.getOriginalMessage().strip(), exception);
+      // The parser quotes the file in indented lines, and a line can hold a secret.
+      String message = exception.getOriginalMessage().replaceAll(":\\n {4}.*\\n +\\^", "").strip();
+      throw new IllegalArgumentException(file + ": invalid YAML: " + message, exception);
     }
   }
 

@@ -4,9 +4,11 @@ import io.netty.handler.codec.DateFormatter;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.WebhookSender;
+import io.tieline.protocol.admin.AdminClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Posts commands as JSON. Any 2xx status acknowledges; redirects are not followed. */
 public final class HttpWebhookSender implements WebhookSender {
@@ -68,7 +71,7 @@ public final class HttpWebhookSender implements WebhookSender {
         .whenCompleteAsync(
             (response, failure) -> {
               if (failure != null) {
-                callback.accept(failure.toString());
+                callback.accept(describeFailure(AdminClient.unwrapFailure(failure)));
               } else if (response.statusCode() / 100 == 2) {
                 callback.accept("");
               } else {
@@ -77,6 +80,13 @@ public final class HttpWebhookSender implements WebhookSender {
               }
             },
             loop);
+  }
+
+  /** Other messages can quote the response, which can repeat the URL and its secret. */
+  private static String describeFailure(Throwable failure) {
+    return failure instanceof SSLHandshakeException || failure instanceof ConnectException
+        ? failure.toString()
+        : failure.getClass().getName();
   }
 
   /** A date counts from the response's own {@code Date}, if any. An invalid header gives 0. */

@@ -132,7 +132,7 @@ public final class RuleFile {
   private static String parseWebhook(String text) {
     if (!isWebhookUrl(text)) {
       throw new IllegalArgumentException(
-          "expected an http or https URL of at most 1000 characters, without a user name");
+          "expected an http or https URL of at most 1000 characters, with a valid port and without a user name");
     }
     return text;
   }
@@ -143,6 +143,8 @@ public final class RuleFile {
       URI url = new URI(text);
       return url.getHost() != null
           && url.getUserInfo() == null
+          && url.getPort() != 0
+          && url.getPort() <= 65_535
           && text.matches("https?://.{1,1000}");
     } catch (URISyntaxException exception) {
       return false;

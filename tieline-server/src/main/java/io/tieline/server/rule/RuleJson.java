@@ -3,6 +3,7 @@ package io.tieline.server.rule;
 import static io.tieline.server.http.ViewJson.formatName;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleStatus;
@@ -46,6 +47,11 @@ public final class RuleJson {
         .put(
             "state_since_unix_ms",
             status.lastActionUnixMs() == 0 ? null : Long.valueOf(status.lastActionUnixMs()))
+        .put(
+            "undelivered_action",
+            status.undeliveredAction() == Action.NONE
+                ? null
+                : formatName(status.undeliveredAction()))
         .put("phase", formatName(status.phase()))
         .put("phase_since_unix_ms", status.sinceUnixMs())
         .put(

@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,17 +46,7 @@ class HttpWebhookSenderTest {
       throws Exception {
     try (ServerSocket webhook = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       webhook.setSoTimeout(10_000);
-      Rule rule =
-          new Rule(
-              "rule",
-              COMMAND.evidence().view(),
-              "power_w",
-              1,
-              0,
-              0,
-              true,
-              "http://127.0.0.1:" + webhook.getLocalPort(),
-              5_000);
+      Rule rule = createRule(webhook);
       CompletableFuture<Map.Entry<String, Long>> result = new CompletableFuture<>();
       new HttpWebhookSender(Runnable::run)
           .send(rule, COMMAND, (failure, delayMs) -> result.complete(Map.entry(failure, delayMs)));
@@ -77,5 +68,32 @@ class HttpWebhookSenderTest {
             .isEqualTo(Map.entry(expectedFailure, expectedDelayMs));
       }
     }
+  }
+
+  @Test
+  void omitsAnEchoedRequestFromTheFailure() throws Exception {
+    try (ServerSocket webhook = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      webhook.setSoTimeout(10_000);
+      CompletableFuture<String> result = new CompletableFuture<>();
+      new HttpWebhookSender(Runnable::run)
+          .send(createRule(webhook), COMMAND, (failure, delayMs) -> result.complete(failure));
+      try (Socket socket = webhook.accept()) {
+        socket.getOutputStream().write("POST /?key=secret HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        assertThat(result.get(10, TimeUnit.SECONDS)).contains("Exception").doesNotContain("secret");
+      }
+    }
+  }
+
+  private static Rule createRule(ServerSocket webhook) {
+    return new Rule(
+        "rule",
+        COMMAND.evidence().view(),
+        "power_w",
+        1,
+        0,
+        0,
+        true,
+        "http://127.0.0.1:" + webhook.getLocalPort() + "/?key=secret",
+        5_000);
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleFileTest {
   private static final String VALID =
@@ -75,5 +76,20 @@ class RuleFileTest {
 
   private List<Rule> readRules(String text) throws IOException {
     return RuleFile.read(Files.writeString(directory.resolve("rules.yaml"), text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'http://host/secret",
+        "http://host/secret: x",
+        "http://host:99999/secret",
+        "http://host:0/secret"
+      })
+  void refusesAWebhookLineWithoutRepeatingIt(String text) {
+    assertThatThrownBy(() -> readRules(VALID + "    webhook: " + text + "\n"))
+        .message()
+        .containsAnyOf("line 7", ":7:")
+        .doesNotContain("secret");
   }
 }

@@ -51,6 +51,7 @@ final class QueryFixture {
   final BitSet silentMeters = new BitSet();
   final BitSet deenergizedMeters = new BitSet();
   final BitSet stoppedGateways = new BitSet();
+  final BitSet backfillingGateways = new BitSet();
   final SimulatedCluster cluster;
 
   private final Map<String, String> settings;
@@ -108,7 +109,12 @@ final class QueryFixture {
           .getIngestRouter()
           .submit(
               new IngestRequest(
-                  0, events, "gateway-" + gateway, false, tokens.get(gateway), 1_000 * MS),
+                  0,
+                  events,
+                  "gateway-" + gateway,
+                  backfillingGateways.get(gateway),
+                  tokens.get(gateway),
+                  1_000 * MS),
               reply -> tokens.put(gateway, reply.feedToken()));
     }
     cluster.getWorld().schedule(200 * MS, () -> sendReadings(client, gateway, sequence + 1));

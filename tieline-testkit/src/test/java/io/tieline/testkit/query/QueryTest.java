@@ -210,4 +210,31 @@ class QueryTest {
     assertThat(page).isCompleted();
     assertThat(page.join().listUnreachableSites(fixture.getMap())).containsExactly("b", "c");
   }
+
+  @Test
+  void theStartOfAMixedOutageSurvivesTheLossOfItsFeed() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    fixture.deenergizedMeters.set(10);
+    fixture.silentMeters.set(11, 20);
+    fixture.runForMs(10_000);
+    long startMs = fixture.listMatches("outages").getFirst().sinceUnixMs();
+    fixture.stoppedGateways.set(1);
+    fixture.runForMs(8_000);
+    fixture.stoppedGateways.clear();
+    fixture.runForMs(2_000);
+    assertThat(fixture.listMatches("outages")).map(Match::sinceUnixMs).containsExactly(startMs);
+  }
+
+  @Test
+  void aMoveGivesNoStartTimeToMetersWithOnlyBackfill() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+    fixture.backfillingGateways.set(1);
+    fixture.startGateways().sites[1] = "c";
+    fixture.applyTopology();
+    assertThat(List.of("outages", "missing_meters"))
+        .flatMap(fixture::listMatches)
+        .map(Match::sinceUnixMs)
+        .hasSize(11)
+        .containsOnly(ActorSchema.NULL);
+  }
 }

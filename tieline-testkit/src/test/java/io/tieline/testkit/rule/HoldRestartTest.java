@@ -80,4 +80,14 @@ final class HoldRestartTest {
     assertThat(delayMs).isBetween(6_000L, 15_000L);
     KnownIssue.expectFailure("to be less than", () -> assertThat(delayMs).isLessThan(9_000L));
   }
+
+  @Test
+  void aSilentMeterDoesNotRestartAHoldOnUnreachableMeters() {
+    fixture.startGateway(0, 39, 10, "");
+    RuleFixture.Gateway silent = fixture.startGateway(39, 40, 10, "");
+    fixture.applyRule(RuleFixture.REGION, "unreachable_meter_count", 1, 5, 15_000);
+    fixture.runFor(5_000);
+    silent.running = false;
+    assertThat(fixture.waitForCommand()).isLessThan(11_500);
+  }
 }

@@ -41,6 +41,8 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
     APPLY_EVENT,
     STACK_OVERFLOW,
     ADD_INPUT,
+    /** Only for an input that is a view. */
+    ADD_VIEW_INPUT,
     IS_DEGRADED,
     INITIALIZE_ROW,
     IS_PLAUSIBLE,
@@ -203,6 +205,7 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
     @Override
     public void addInput(Input input, Accumulator accumulator) {
       checkValue(Defect.ADD_INPUT, input.get(0));
+      checkValue(Defect.ADD_VIEW_INPUT, input.getSchema().isSource() ? 0 : input.get(0));
       accumulator.addToSum(0, scale * input.get(0));
       accumulator.addToSum(1, input.isSilent() ? 1 : 0);
       if (extended) {

@@ -1,11 +1,13 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.Combiner;
 import io.tieline.protocol.link.RowTable;
 
 /** A slot of {@link OwnedRowTable} that serves a partial aggregate. */
 final class OwnedPartial {
   final int number;
+  final ActorAddress address;
   final Combiner combiner;
 
   /** Whether a member's proof group may have changed. */
@@ -13,9 +15,12 @@ final class OwnedPartial {
 
   private final ProofGroups groups;
   private ProofGroups.Group group;
-  private boolean failureLogged;
 
-  OwnedPartial(int number, Combiner combiner, ProofGroups groups) {
+  /** Why the row could last not be computed; empty if it could. */
+  String problem = "";
+
+  OwnedPartial(int number, ActorAddress address, Combiner combiner, ProofGroups groups) {
+    this.address = address;
     this.number = number;
     this.combiner = combiner;
     this.groups = groups;
@@ -25,10 +30,13 @@ final class OwnedPartial {
   /** Updates the row. It is withheld with any member, and while the parent's type throws. */
   RowTable.State updateState(WithheldViews withheldViews, OwnerLog log) {
     Throwable failure = combiner.updateRow();
-    if (failure != null && !failureLogged) {
-      failureLogged = true;
-      log.logWarning(
-          "a view in another partition is stale, because its type cannot add an input: " + failure);
+    if (failure == null) {
+      problem = "";
+    } else if (problem.isEmpty()) {
+      problem =
+          "a view in another partition is stale, because its type cannot add an input here; correct the application and restart this partition's nodes: "
+              + failure.toString().replaceAll("\\p{Cntrl}", " ");
+      log.logWarning(problem);
     }
     boolean withheld =
         !withheldViews.isEmpty() && combiner.streamMembers().anyMatch(withheldViews::containsView);

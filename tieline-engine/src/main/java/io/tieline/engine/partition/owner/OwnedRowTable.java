@@ -12,10 +12,12 @@ import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +106,17 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     return slot;
   }
 
+  /**
+   * Returns why a partial whose address {@code filter} selects has no row; empty if all have one.
+   */
+  String findPartialProblem(Predicate<ActorAddress> filter) {
+    return partials.values().stream()
+        .filter(partial -> !partial.problem.isEmpty() && filter.test(partial.address))
+        .map(partial -> partial.problem)
+        .min(Comparator.naturalOrder())
+        .orElse("");
+  }
+
   private void openPartial(Slot slot) {
     PartialAddress address = PartialAddress.decode(slot.address);
     Combiner combiner =
@@ -111,7 +124,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
             ? null
             : graph.getCombiners().openCombiner(address, () -> notifySlotChanged(slot.number));
     if (combiner != null) {
-      slot.partial = new OwnedPartial(slot.number, combiner, groups);
+      slot.partial = new OwnedPartial(slot.number, slot.address, combiner, groups);
       partials.put(combiner, slot.partial);
     }
   }

@@ -200,8 +200,20 @@ public final class PartitionOwner implements IngestTarget {
    * Returns what makes an actor stale or degraded here. Links to other partitions are not followed.
    */
   public Explanation explain(ActorAddress address) {
-    return new ViewInspector(replica.getGroupId(), graph, log, groups, feeds, inputs)
-        .explain(address);
+    String problem = table.findPartialProblem(address::equals);
+    return problem.isEmpty()
+        ? new ViewInspector(replica.getGroupId(), graph, log, groups, feeds, inputs)
+            .explain(address)
+        : Explanation.createFailure(
+            Explanation.Kind.OWNER, address.toString(), replica.getGroupId(), problem);
+  }
+
+  /**
+   * Returns what the type of a view in another partition throws for an input here, or an empty
+   * string.
+   */
+  public String findPartialProblem() {
+    return table.findPartialProblem(address -> true);
   }
 
   @Override

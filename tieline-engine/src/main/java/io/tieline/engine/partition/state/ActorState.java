@@ -25,6 +25,12 @@ final class ActorState {
   /** In the byte with the flags: {@link #lagMs} and {@link #stagedShiftMs} follow. */
   private static final int HAS_LAG = 0x80;
 
+  /**
+   * In that byte: the source has had no current event, so {@link #activityMs} is 0 in any
+   * partition.
+   */
+  private static final int NO_ACTIVITY = 0x02;
+
   final ActorAddress address;
 
   /** A view's fields, or a source's row from {@link SourceTable#SEQUENCE_STATE} on. */
@@ -165,7 +171,10 @@ final class ActorState {
     output
         .writeBytes(sequences)
         .writeSignedVarLong(timeMs - activityMs)
-        .writeByte((int) (flags >>> FLAG_SHIFT) | (hasLag ? HAS_LAG : 0));
+        .writeByte(
+            (int) (flags >>> FLAG_SHIFT)
+                | (hasLag ? HAS_LAG : 0)
+                | (activityMs == 0 ? NO_ACTIVITY : 0));
     if (hasLag) {
       output.writeSignedVarLong(lagMs).writeVarLong(stagedShiftMs);
     }
@@ -182,6 +191,9 @@ final class ActorState {
     state.activityMs = timeMs - input.readSignedVarLong();
     long flagByte = input.readByte();
     state.flags = (flagByte << FLAG_SHIFT) & FLAG_MASK;
+    if ((flagByte & NO_ACTIVITY) != 0) {
+      state.activityMs = 0;
+    }
     if ((flagByte & HAS_LAG) != 0) {
       state.lagMs = (short) input.readSignedVarLong();
       state.stagedShiftMs = input.readVarLong();
