@@ -115,6 +115,11 @@ final class NaiveGrid {
         all.stream()
             .filter(silent.and(feedLost.negate()).or(meter -> meter.voltageMv == 0))
             .count());
+    if (view.address().type().equals("transformer")) {
+      value.put(
+          "possibly_dark_meter_count",
+          all.stream().filter(silent.and(feedLost).and(meter -> meter.voltageMv != 0)).count());
+    }
     value.put("min_voltage_mv", voltages.isEmpty() ? NULL : voltages.getFirst());
     value.put("max_voltage_mv", voltages.isEmpty() ? NULL : voltages.getLast());
     value.put(

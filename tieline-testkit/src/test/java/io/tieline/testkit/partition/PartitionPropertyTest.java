@@ -191,11 +191,15 @@ class PartitionPropertyTest {
               .as("overload_start_unix_ms of %s", address)
               .isEqualTo(expected.getOrDefault("overloaded_transformer_count", 0L) > 0);
           long detectionUnixMs = Objects.requireNonNull(actual.remove("outage_detection_unix_ms"));
+          long darkCount = expected.getOrDefault("dark_meter_count", 0L);
+          // A lost feed ends no detected outage.
+          darkCount +=
+              detectionUnixMs == 0 ? 0 : expected.getOrDefault("possibly_dark_meter_count", 0L);
           // A transformer that has been dark since its definition may have no detection time.
           if (detectionUnixMs != 0 || expected.getOrDefault("reading_count", 0L) > 0) {
             assertThat(detectionUnixMs != 0)
                 .as("outage_detection_unix_ms of %s", address)
-                .isEqualTo(expected.getOrDefault("dark_meter_count", 0L) == meterCount);
+                .isEqualTo(darkCount == meterCount);
           }
         }
         assertThat(actual).as(address).isEqualTo(expected);
