@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.ArrayList;
 import java.util.List;
@@ -200,6 +201,54 @@ class CurrentEventTest {
     cluster.runForMs(20_000);
     assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
     reportLive(3, timeMs -> clock.applyAsLong(timeMs) - 800);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7_000, 8_000, 8_192, 12_000, 15_000, 32_000, 900_000})
+  void clockWithAnyTickStaysLive(long tickMs) {
+    for (long periodMs : new long[] {5_000, 2_000, 2_700, 3_500, 4_400}) {
+      long postIntervalMs = 2 * periodMs < 6_000 ? 2 * periodMs : periodMs;
+      for (int index = 0; index < 40; index++) {
+        cluster.runForMs(postIntervalMs);
+        for (long delayMs = postIntervalMs - periodMs; delayMs >= 0; delayMs -= periodMs) {
+          long timestampMs = (getNowMs() - delayMs) / tickMs * tickMs - DAY_MS + 123;
+          assertThat(report(timestampMs, false)).as("reading %d", sequence).isEqualTo(FRESH);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8_000, 12_000, 32_000})
+  void clockWithAnyTickIsHeldOnlyDuringItsBacklog(long tickMs) {
+    LongUnaryOperator clock = timeMs -> timeMs / tickMs * tickMs + 123;
+    reportLive(40, clock);
+    long startMs = getNowMs();
+    cluster.runForMs(9 * tickMs - startMs % tickMs - 700);
+    for (long timeMs = startMs + tickMs; timeMs < getNowMs(); timeMs += INTERVAL_MS) {
+      ViewStatus status = report(clock.applyAsLong(timeMs), false);
+      if (getNowMs() - timeMs > 2 * tickMs) {
+        assertThat(status).isEqualTo(DEGRADED);
+      }
+    }
+    reportLive(40, clock);
+    cluster.runForMs(3 * tickMs - getNowMs() % tickMs - 700);
+    reportLive(40, clock);
+  }
+
+  @Test
+  void fastClockThatIsCorrectedStaysLive() {
+    reportLive(3, timeMs -> timeMs + 45_000);
+    long timestampMs = reportLive(3, timeMs -> timeMs);
+    cluster.runForMs(10_000);
+    assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
+  }
+
+  @Test
+  void clockThatIsSetBackToAWrongTimeStaysLive() {
+    reportLive(3, timeMs -> timeMs);
+    ViewStatus status = report(getNowMs() - DAY_MS, false);
+    KnownIssue.expectFailure("DEGRADED", () -> assertThat(status).isEqualTo(FRESH));
   }
 
   @Test

@@ -118,6 +118,15 @@ class EventIdentityTest {
   }
 
   @Test
+  void recognizesAResendWithoutADigestThatCarriesAnEarlierVoltage() {
+    cluster.getPartition(0).logsVersion2Events = true;
+    Reading last = createReading(0, 2, 2000, 20);
+    cluster.save(new Reading("M1", 0, 1, startMs, List.of(10L, 230_000L, 5L)), last);
+    cluster.getPartition(0).logsVersion2Events = false;
+    assertThat(saveReading(last)).isEqualTo(DUPLICATE);
+  }
+
+  @Test
   void replaysVersion2EntriesWithTheirResults() {
     cluster.getPartition(0).logsVersion2Events = true;
     assertThat(

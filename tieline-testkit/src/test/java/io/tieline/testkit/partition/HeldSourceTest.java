@@ -106,6 +106,21 @@ class HeldSourceTest {
   }
 
   @Test
+  void delayedLastGaspIsKnownZeroOnlyFromTheMetersOwnFeed() {
+    saveReading("gateway", "A", 1);
+    saveReading("gateway", "B", 1);
+    List<Long> lastGasp = List.of(0L, 0L, NULL);
+    long timestampMs = cluster.loop.getWallClockMs() + 501;
+    cluster.runForMs(9_000);
+    cluster.save("gateway", List.of(new Reading("A", 0, 9, timestampMs, lastGasp)));
+    cluster.save("", List.of(new Reading("B", 0, 9, timestampMs, lastGasp)));
+    assertThat(readCounts("substation/S")).isEqualTo(new Counts(2, 2, 2));
+    runFeed("gateway", 1_000);
+    assertThat(readCounts("meter/A")).isEqualTo(new Counts(1, 0, 0));
+    assertThat(readCounts("substation/S")).isEqualTo(new Counts(2, 0, 1));
+  }
+
+  @Test
   void retiredFeedLeavesSilentMetersAndClosedFeedLeavesLiveOnes() {
     saveReading("retired", "A", 1);
     saveReading("closed", "B", 2);

@@ -16,7 +16,10 @@ final class SourceClock {
     RUNNING,
 
     /** The clock is stopped, is coarse, or counts something other than milliseconds. */
-    STOPPED;
+    STOPPED,
+
+    /** The clock has stood still, and has since advanced only by multiples of its tick. */
+    COARSE;
 
     static final Rate[] VALUES = values();
   }
@@ -61,6 +64,9 @@ final class SourceClock {
 
   private static final long[] COARSE_TICKS_MS = {10_000, 60_000};
 
+  /** The longest tick that a clock can learn. One of up to {@link #RECOVERED_LAG_MS} is jitter. */
+  static final long MAX_TICK_MS = (1 << 20) - 1;
+
   /** A clock that is further behind was reset to its epoch, or does not count Unix milliseconds. */
   private static final long MAX_DELAY_MS = 20 * 365 * 86_400_000L;
 
@@ -83,6 +89,12 @@ final class SourceClock {
 
   long referenceTimestampMs;
   Rate rate = Rate.UNKNOWN;
+
+  /** With {@link Rate#COARSE}, the greatest common divisor of the steps; otherwise 0. */
+  long tickMs;
+
+  /** That of the batch's log entry. An entry of version 2 keeps its old outcomes. */
+  int formatVersion;
 
   /** Whether a timestamp has decreased since the last current event. No delay causes that. */
   boolean setBack;
@@ -122,7 +134,11 @@ final class SourceClock {
       adoptOffset();
       rate = !numbered || isNearWallClock(MAX_AGE_MS) ? Rate.RUNNING : Rate.UNKNOWN;
     } else {
-      current = delayed ? updateDelayedClock(stepMs) : updateCurrentClock(stepMs);
+      if (isCorrected()) {
+        adoptOffset();
+      } else {
+        current = delayed ? updateDelayedClock(stepMs) : updateCurrentClock(stepMs);
+      }
       updateRate(stepMs);
     }
     if (current || !delayed || !keepsReference()) {
@@ -153,10 +169,18 @@ final class SourceClock {
     }
     possibleDelayMs = Math.min(possibleDelayMs, ageMs);
     boolean stopped =
-        !delayed && rate == Rate.STOPPED && getLagMs() > MAX_LAG_MS && !isWithinCoarseTick(stepMs);
+        !delayed && hasStoodStill() && getLagMs() > MAX_LAG_MS && !isWithinCoarseTick(stepMs);
     if (possibleDelayMs <= MAX_LAG_MS || ageMs > MAX_DELAY_MS || stopped || confirmedByFeed) {
       possibleDelayMs = 0;
     }
+  }
+
+  /** Returns whether a fast clock has stepped back to the wall clock, which no delay causes. */
+  private boolean isCorrected() {
+    return formatVersion > 2
+        && getAdvanceMs() < 0
+        && getLagMs() > MAX_LAG_MS
+        && isNearWallClock(MAX_JITTER_MS);
   }
 
   /** Returns whether the event after a current one is current. */
@@ -166,13 +190,14 @@ final class SourceClock {
     long referenceLagMs = getReferenceLagMs();
     detectStepBack();
     // A clock that is set forward lowers the offset once, and a backlog with every event.
-    if (fallMs > MAX_LAG_MS && getLagMs() >= -steadyChangeMs) {
+    long maxFallMs = Math.max(MAX_LAG_MS, computeTickMs(stepMs) + RECOVERED_LAG_MS);
+    if (fallMs > maxFallMs && getLagMs() >= -steadyChangeMs) {
       fallMs = 0;
     }
-    boolean keepsFalling = fallMs > MAX_LAG_MS;
+    boolean keepsFalling = fallMs > maxFallMs;
     lowerBaseline();
     fallMs = Math.max(0, fallMs - steadyChangeMs);
-    if (fallMs > MAX_LAG_MS) {
+    if (fallMs > maxFallMs) {
       return timestampMs >= wallClockMs
           || (!keepsFalling
               && (elapsedMs >= MIN_REPORT_INTERVAL_MS || referenceLagMs > MAX_LAG_MS));
@@ -236,8 +261,30 @@ final class SourceClock {
     fallMs = 0;
   }
 
+  /** Returns {@link #tickMs} after a step of {@code stepMs}. */
+  private long computeTickMs(long stepMs) {
+    if (formatVersion < 3 || !numbered || !hasStoodStill()) {
+      return 0;
+    }
+    long divisorMs = tickMs;
+    for (long remainderMs = Math.abs(stepMs); remainderMs != 0; ) {
+      long nextRemainderMs = divisorMs % remainderMs;
+      divisorMs = remainderMs;
+      remainderMs = nextRemainderMs;
+    }
+    return divisorMs > RECOVERED_LAG_MS && divisorMs <= MAX_TICK_MS ? divisorMs : 0;
+  }
+
+  private boolean hasStoodStill() {
+    return rate == Rate.STOPPED || rate == Rate.COARSE;
+  }
+
   private void updateRate(long stepMs) {
-    if (isStoppedStep(stepMs)) {
+    tickMs = computeTickMs(stepMs);
+    rate = rate == Rate.COARSE ? Rate.RUNNING : rate;
+    if (tickMs > 0) {
+      rate = Rate.COARSE;
+    } else if (isStoppedStep(stepMs)) {
       rate = getElapsedMs() >= MIN_REPORT_INTERVAL_MS ? Rate.STOPPED : rate;
     } else if (stepMs > getElapsedMs() / STEADY_RATE_DIVISOR
         && (rate != Rate.STOPPED || stepMs % TICK_UNIT_MS != 0)) {
@@ -280,14 +327,18 @@ final class SourceClock {
 
   /** Returns whether a clock counts in long ticks, and can still be in the tick that it shows. */
   private boolean isWithinCoarseTick(long stepMs) {
-    for (long tickMs : COARSE_TICKS_MS) {
-      if (Math.max(getLagMs(), fallMs) < tickMs + RECOVERED_LAG_MS
-          && timestampMs % tickMs == 0
-          && stepMs % tickMs == 0) {
-        return numbered;
+    for (long commonTickMs : COARSE_TICKS_MS) {
+      if (timestampMs % commonTickMs == 0 && isWithinTick(stepMs, commonTickMs)) {
+        return true;
       }
     }
-    return false;
+    return tickMs > 0 && isWithinTick(stepMs, tickMs);
+  }
+
+  private boolean isWithinTick(long stepMs, long lengthMs) {
+    return numbered
+        && stepMs % lengthMs == 0
+        && Math.max(getLagMs(), fallMs) < lengthMs + RECOVERED_LAG_MS;
   }
 
   private boolean isSteady() {
@@ -299,7 +350,7 @@ final class SourceClock {
 
   /** The backlog of a coarse clock also repeats timestamps, so a repeated one must last. */
   private boolean isStillStopped(long stepMs) {
-    if (rate != Rate.STOPPED || !isStoppedStep(getAdvanceMs())) {
+    if (!hasStoodStill() || !isStoppedStep(getAdvanceMs())) {
       return false;
     }
     if (stepMs > 0) {

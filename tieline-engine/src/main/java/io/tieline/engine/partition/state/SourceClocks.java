@@ -26,7 +26,10 @@ final class SourceClocks {
   private static final int REFERENCE_TIME_MS = 1;
   private static final int REFERENCE_TIMESTAMP_MS = 2;
 
-  /** The clock's rate in bits 0-1, {@link #SET_BACK}, and its fall above. */
+  /**
+   * The clock's rate in bits 0-1, {@link #SET_BACK}, and its fall above. A coarse clock has its
+   * tick below its fall.
+   */
   private static final int FLAGS_AND_FALL_MS = 3;
 
   private static final int POSSIBLE_DELAY_MS = 4;
@@ -40,6 +43,7 @@ final class SourceClocks {
   private static final int RATE_MASK = 3;
   private static final int SET_BACK = 4;
   private static final int FALL_SHIFT = 3;
+  private static final int TICK_BITS = Long.bitCount(SourceClock.MAX_TICK_MS);
 
   /** The range of lags that {@link #computeActivity} handles. */
   private static final long MIN_COMMON_LAG_MS = -250;
@@ -78,11 +82,11 @@ final class SourceClocks {
     this.sources = sources;
   }
 
-  /**
-   * {@code excludesDelay} is whether a constant offset of the events is known to be a clock error.
-   */
-  void startBatch(long timeMs, long wallClockMs, boolean backfill, boolean excludesDelay) {
-    this.excludesDelay = excludesDelay;
+  /** With {@code hasLiveFeed}, a constant offset of the events is known to be a clock error. */
+  void startBatch(
+      long timeMs, long wallClockMs, boolean backfill, boolean hasLiveFeed, int formatVersion) {
+    excludesDelay = hasLiveFeed || formatVersion < 3;
+    clock.formatVersion = formatVersion;
     this.timeMs = timeMs;
     this.backfill = backfill;
     tracking = true;
@@ -240,9 +244,11 @@ final class SourceClocks {
       clock.baselineMs = records[offset + BASELINE_MS];
       clock.referenceTimeMs = records[offset + REFERENCE_TIME_MS];
       clock.referenceTimestampMs = records[offset + REFERENCE_TIMESTAMP_MS];
-      clock.fallMs = flags >>> FALL_SHIFT;
       clock.possibleDelayMs = records[offset + POSSIBLE_DELAY_MS];
       clock.rate = Rate.VALUES[(int) flags & RATE_MASK];
+      clock.fallMs = flags >>> getFallShift();
+      clock.tickMs =
+          clock.rate == Rate.COARSE ? (flags >>> FALL_SHIFT) & SourceClock.MAX_TICK_MS : 0;
       clock.setBack = (flags & SET_BACK) != 0;
       return;
     }
@@ -254,8 +260,13 @@ final class SourceClocks {
     clock.referenceTimestampMs = timestampMs;
     clock.fallMs = Math.max(0, -source.getLagMs());
     clock.rate = Rate.RUNNING;
+    clock.tickMs = 0;
     clock.setBack = false;
     clock.possibleDelayMs = 0;
+  }
+
+  private int getFallShift() {
+    return clock.rate == Rate.COARSE ? FALL_SHIFT + TICK_BITS : FALL_SHIFT;
   }
 
   /** Stores {@link #clock}. Returns the flag that the caller must set in the source's status. */
@@ -266,7 +277,8 @@ final class SourceClocks {
     records[offset + REFERENCE_TIME_MS] = clock.referenceTimeMs;
     records[offset + REFERENCE_TIMESTAMP_MS] = clock.referenceTimestampMs;
     records[offset + FLAGS_AND_FALL_MS] =
-        Math.min(clock.fallMs, Long.MAX_VALUE >> FALL_SHIFT) << FALL_SHIFT
+        Math.min(clock.fallMs, Long.MAX_VALUE >> getFallShift()) << getFallShift()
+            | clock.tickMs << FALL_SHIFT
             | (clock.setBack ? SET_BACK : 0)
             | clock.rate.ordinal();
     return HAS_CLOCK_RECORD;

@@ -79,7 +79,7 @@ final class SourceUpdater {
           SourceTable.extractFeedId(status) != FeedTable.NO_FEED
               && (status & SourceTable.NOT_LIVE_MASK) == 0;
       clocks.startBatch(
-          graph.getTimeMs(), graph.getWallClockMs(), backfill, hasLiveFeed || formatVersion < 3);
+          graph.getTimeMs(), graph.getWallClockMs(), backfill, hasLiveFeed, formatVersion);
     }
   }
 
@@ -312,12 +312,29 @@ final class SourceUpdater {
         sources.notifyHeldListeners(handle, true);
       }
       type.applyEvent(event, source);
+      if (isDelayedKnownZero(type, newStatus) && event.getTimestampMs() >= previousTimestampMs) {
+        newStatus = (newStatus & ~SourceTable.NOT_CURRENT) | SourceTable.SILENT;
+      }
       if ((source.getMetadata() & STATUS_MASK) != newStatus) {
         graph.statuses.setStatus(handle, newStatus);
       }
     }
     source.setVersion(version);
     evaluator.addSource(source);
+  }
+
+  /**
+   * Returns whether the source's own feed has delivered, with a delay, the announcement of its
+   * silence. No current event can follow that, and the feed's proof shows that none has.
+   */
+  private boolean isDelayedKnownZero(SourceType type, long newStatus) {
+    int feedId = SourceTable.extractFeedId(status);
+    return formatVersion > 2
+        && !backfill
+        && (newStatus & SourceTable.NOT_CURRENT) != 0
+        && feedId != FeedTable.NO_FEED
+        && feedId == SourceTable.extractFeedId(source.getMetadata())
+        && type.isKnownZero(source);
   }
 
   /** Returns the status that a rare newest event gives to the cursor's source. */

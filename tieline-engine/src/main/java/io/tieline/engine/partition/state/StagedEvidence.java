@@ -14,7 +14,9 @@ record StagedEvidence(StagedEvent event, SourceType type, SourceCursor source, l
     return event.hashValues();
   }
 
-  /** Both applications count the event, and only the first can replace a value. */
+  /**
+   * Both applications count the event, and only the first can replace a value or change its age.
+   */
   @Override
   public boolean matchesRow() {
     RowCopy afterNewest = new RowCopy(source);
@@ -23,6 +25,9 @@ record StagedEvidence(StagedEvent event, SourceType type, SourceCursor source, l
     type.applyLateEvent(event, afterLate);
     for (CarriedField carried : type.getCarriedFields()) {
       afterNewest.set(carried.ageField(), afterLate.get(carried.ageField()));
+    }
+    for (CarriedField carried : type.getCarriedFields()) {
+      afterLate.set(carried.ageField(), afterNewest.get(carried.ageField()));
     }
     return Arrays.equals(afterNewest.fields, afterLate.fields);
   }
