@@ -280,7 +280,9 @@ final class RaftGroup implements Replica {
 
   /** Starts a later term. The caller syncs before it acts on the vote. */
   void enterTerm(long term, long votedIncarnation) {
-    saveMetadata(metadata.withVote(term, votedIncarnation));
+    saveMetadata(metadata.withVote(term, votedIncarnation)); onNewTerm(); }
+
+private void onNewTerm() {
     election.onNewTerm();
     follower.onNewTerm();
     latency.onNewTerm();
@@ -294,7 +296,7 @@ final class RaftGroup implements Replica {
   void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
     if (log.getLastIndex() == 0) {
       // A catalog that was set back may create a group whose former replicas return later.
-      startRecoveryId();
+      saveMetadata(metadata.withNextRecoveryId(getMedianWallClockMs()));
     }
     previousLeaderContactNs = follower.getLeaderContactNs();
     applier.onElected();
@@ -318,21 +320,9 @@ final class RaftGroup implements Replica {
     }
   }
 
-  /** Ignores the other members until the recovered log is durable. */
+  /** Ignores the other members until the recovered log is durable. The caller saves the metadata. */
   void beginForcedRecovery(long term) {
-    recovering = true;
-    enterTerm(term, incarnation);
-  }
-
-  /** Makes this replica's log replace those of all replicas that do not continue it. */
-  void startRecoveryId() {
-    saveMetadata(
-        metadata.withRecoveryId(
-            Math.max(
-                Math.max(
-                    metadata.recoveryId() + 1,
-                    metadata.ledWallClockMs() + ForcedRecovery.MIN_LEADERLESS_NS / 1_000_000),
-                getMedianWallClockMs())));
+    recovering = true; metadata = metadata.withVote(term, incarnation); onNewTerm();
   }
 
   /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */
@@ -396,19 +386,11 @@ final class RaftGroup implements Replica {
   }
 
   void send(PeerChannel peer, Message request) {
-    sendMessage(peer, round.getNumber(), request);
+    peer.send(createHeader(peer, round.getNumber()), request);
   }
 
   void respond(PeerChannel peer, long requestRound, Message.Response response) {
-    sendMessage(peer, requestRound, response);
-  }
-
-  private void sendMessage(PeerChannel peer, long roundNumber, Message message) {
-    // A peer discards its log on seeing the recovery id, so the recovered log must be durable
-    // first.
-    if (!recovering) {
-      peer.send(createHeader(peer, roundNumber), message);
-    }
+    peer.send(createHeader(peer, requestRound), response);
   }
 
   void logInfo(String message) {
