@@ -6,7 +6,7 @@ Found by the operations tester, a model. `cluster add-node` could not reach the 
 
 **Fix.** `NodeAddition` checks all named nodes against their final addresses, announces those to the sites' nodes, and commits each site in one update.
 Only replication uses an announcement. It expires after 5 s, so an interrupted command leaves no leader that nobody else can dial.
-`force-recover` dials the node of `--url` at its present address.
+`force-recover` dials the nodes of `--url` at their present addresses.
 
 **Cost.** One control method.
 

@@ -17,7 +17,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -92,6 +94,25 @@ public final class AdminSession implements AutoCloseable {
       }
     }
     throw new IOException(String.join("; ", failures));
+  }
+
+  /**
+   * Returns {@code members}, with those that answer at one of {@code urls} as they are configured
+   * now.
+   */
+  public List<NodeInfo> fetchPresentAddresses(List<NodeInfo> members, List<String> urls)
+      throws InterruptedException {
+    Map<String, NodeInfo> nodesByName = new LinkedHashMap<>();
+    members.forEach(member -> nodesByName.put(member.name(), member));
+    for (String url : urls) {
+      try {
+        NodeInfo node = fetchNodes(List.of(url)).getFirst();
+        nodesByName.replace(node.name(), node);
+      } catch (IOException ignored) {
+        // The node keeps its address from the map.
+      }
+    }
+    return List.copyOf(nodesByName.values());
   }
 
   /** Asks the node at each HTTP URL, all at once, how it is configured. */

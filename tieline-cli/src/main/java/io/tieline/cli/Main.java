@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -69,7 +70,18 @@ public final class Main {
 
   private Main() {}
 
+  /**
+   * A node that keeps its host name at a new IP address joins only once its peers dial it there.
+   */
+  private static void limitDnsCache() {
+    for (String property :
+        List.of("networkaddress.cache.ttl", "networkaddress.cache.negative.ttl")) {
+      Security.setProperty(property, "1");
+    }
+  }
+
   public static void main(String[] arguments) {
+    limitDnsCache();
     // Building the parsers of all subcommands would take most of a short command's time.
     List<Class<?>> selected =
         SUBCOMMANDS.stream()

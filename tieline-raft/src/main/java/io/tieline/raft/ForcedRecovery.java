@@ -94,7 +94,7 @@ final class ForcedRecovery {
       reply.onFailure("the replica of group " + group.getGroupId() + STOPPED_MESSAGE);
       return;
     }
-    
+
     Configuration configuration =
         new Configuration(
             position,
@@ -106,7 +106,10 @@ final class ForcedRecovery {
                         name.equals(context.nodeName) ? MemberRole.VOTER : MemberRole.FORMER_VOTER,
                         Configuration.NO_INCARNATION))
                 .toList());
-    group.snapshots.replaceLogAndMetadata(group.snapshots.createSnapshot(position, configuration), group.getMetadata().withNextRecoveryId(discontinuity.wallClockMs()), () -> {
+    group.snapshots.replaceLogAndMetadata(
+        group.snapshots.createSnapshot(position, configuration),
+        group.getMetadata().withNextRecoveryId(discontinuity.wallClockMs()),
+        () -> {
           group.finishForcedRecovery(formerVoters);
           reply.onSuccess(new WireWriter(0));
         });

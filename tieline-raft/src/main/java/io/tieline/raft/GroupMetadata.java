@@ -69,9 +69,12 @@ record GroupMetadata(
   }
 
   /** The new id follows this log's last commit even if {@code wallClockMs} is behind. */
-GroupMetadata withNextRecoveryId(long wallClockMs) { long earliestMs = ledWallClockMs + ForcedRecovery.MIN_LEADERLESS_NS / 1_000_000; return withRecoveryId(Math.max(recoveryId + 1, Math.max(earliestMs, wallClockMs))); }
+  GroupMetadata withNextRecoveryId(long wallClockMs) {
+    long earliestMs = ledWallClockMs + ForcedRecovery.MIN_LEADERLESS_NS / 1_000_000;
+    return withRecoveryId(Math.max(recoveryId + 1, Math.max(earliestMs, wallClockMs)));
+  }
 
-GroupMetadata withLostCommits(boolean lost) {
+  GroupMetadata withLostCommits(boolean lost) {
     return new GroupMetadata(
         term, votedIncarnation, initial, tombstone, recoveryId, lost, ledWallClockMs);
   }

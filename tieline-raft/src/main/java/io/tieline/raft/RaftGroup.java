@@ -280,9 +280,11 @@ final class RaftGroup implements Replica {
 
   /** Starts a later term. The caller syncs before it acts on the vote. */
   void enterTerm(long term, long votedIncarnation) {
-    saveMetadata(metadata.withVote(term, votedIncarnation)); onNewTerm(); }
+    saveMetadata(metadata.withVote(term, votedIncarnation));
+    onNewTerm();
+  }
 
-private void onNewTerm() {
+  private void onNewTerm() {
     election.onNewTerm();
     follower.onNewTerm();
     latency.onNewTerm();
@@ -320,9 +322,13 @@ private void onNewTerm() {
     }
   }
 
-  /** Ignores the other members until the recovered log is durable. The caller saves the metadata. */
+  /**
+   * Ignores the other members until the recovered log is durable. The caller saves the metadata.
+   */
   void beginForcedRecovery(long term) {
-    recovering = true; metadata = metadata.withVote(term, incarnation); onNewTerm();
+    recovering = true;
+    metadata = metadata.withVote(term, incarnation);
+    onNewTerm();
   }
 
   /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */

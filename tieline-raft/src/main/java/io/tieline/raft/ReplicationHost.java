@@ -162,7 +162,8 @@ public final class ReplicationHost {
     discardReplica(groupId);
     LogPosition position = new LogPosition(GroupEpoch.getFirstTerm(epoch), index);
     RaftGroup group = startGroup(new RaftGroup(context, groupId, GroupMetadata.EMPTY, null));
-    group.beginForcedRecovery(position.term()); group.saveMetadata(group.getMetadata());
+    group.beginForcedRecovery(position.term());
+    group.saveMetadata(group.getMetadata());
     group.snapshots.installSeed(
         position,
         Configuration.ofVoters(position, Configuration.requireValidVoters(voters)),

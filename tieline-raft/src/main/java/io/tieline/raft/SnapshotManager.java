@@ -206,24 +206,41 @@ final class SnapshotManager {
    * Makes {@code snapshot} durable, replaces the log with it, and passes the state machine's part
    * of it to {@code callback}.
    */
-private void replaceLog(Snapshot snapshot, Consumer<WireReader> callback) {
-installing = true;
-context.store.saveSnapshot(group.getGroupId(), snapshot, () -> finishInstallation(snapshot, callback)); }
+  private void replaceLog(Snapshot snapshot, Consumer<WireReader> callback) {
+    installing = true;
+    context.store.saveSnapshot(
+        group.getGroupId(), snapshot, () -> finishInstallation(snapshot, callback));
+  }
 
-/** Replaces the log with {@code snapshot} of the applied state, in one write with {@code metadata}. */
-void replaceLogAndMetadata(Snapshot snapshot, GroupMetadata metadata, Runnable callback) {
-installing = true;
-context.store.saveSnapshotWithMetadata(group.getGroupId(), snapshot, metadata.encode(), () -> finishInstallation(snapshot, state -> { group.saveMetadata(metadata); callback.run(); })); }
+  /**
+   * Replaces the log with {@code snapshot} of the applied state, in one write with {@code
+   * metadata}.
+   */
+  void replaceLogAndMetadata(Snapshot snapshot, GroupMetadata metadata, Runnable callback) {
+    installing = true;
+    context.store.saveSnapshotWithMetadata(
+        group.getGroupId(),
+        snapshot,
+        metadata.encode(),
+        () ->
+            finishInstallation(
+                snapshot,
+                state -> {
+                  group.saveMetadata(metadata);
+                  callback.run();
+                }));
+  }
 
-private void finishInstallation(Snapshot snapshot, Consumer<WireReader> callback) {
-installing = false;
-if (!group.isStopped()) {
-group.follower.setLeaderContactNs(Replica.NO_TIME);
-callback.accept(resetLog(snapshot));
-recordSnapshot(snapshot.length());
-group.commitUpTo(snapshot.index());
-group.logInfo("installed a snapshot at index " + snapshot.index());
-} }
+  private void finishInstallation(Snapshot snapshot, Consumer<WireReader> callback) {
+    installing = false;
+    if (!group.isStopped()) {
+      group.follower.setLeaderContactNs(Replica.NO_TIME);
+      callback.accept(resetLog(snapshot));
+      recordSnapshot(snapshot.length());
+      group.commitUpTo(snapshot.index());
+      group.logInfo("installed a snapshot at index " + snapshot.index());
+    }
+  }
 
   /** Moves the log to the end of {@code snapshot}, and returns the state machine's part of it. */
   private WireReader resetLog(Snapshot snapshot) {

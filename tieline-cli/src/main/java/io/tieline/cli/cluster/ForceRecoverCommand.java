@@ -56,13 +56,8 @@ final class ForceRecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminSession session = new AdminSession(connection.getCredentials(), Duration.ZERO)) {
-      AdminSession.Contact contact = session.fetchContact(connection.getUrls());
-      SiteMap site = findSite(contact.map());
-      // No catalog may be left to record a new address of the contact.
-      List<NodeInfo> nodes =
-          site.nodes().stream()
-              .map(node -> node.name().equals(contact.node().name()) ? contact.node() : node)
-              .toList();
+      SiteMap site = findSite(session.fetchMap(connection.getUrls()));
+      List<NodeInfo> nodes = session.fetchPresentAddresses(site.nodes(), connection.getUrls());
       List<PartitionInfo> groups = selectGroups(site);
       List<GroupResult> results = new ArrayList<>();
       for (RecoveryPlan plan :

@@ -62,6 +62,7 @@ final class MapGossip {
   private final Set<String> skippedWitnesses = new HashSet<>();
   private String lastRefusal = "";
   private boolean siteExchangeFailed;
+  private int idleContactCount;
   private boolean firstContactPending = true;
   private int firstContactAttemptCount;
 
@@ -204,6 +205,12 @@ final class MapGossip {
       if (!site.name().equals(directory.getSelf().site())) {
         NodeInfo contact = directory.getContact(site.getIndex());
         exchangeWith(contact, () -> directory.reportContactFailure(site.getIndex(), contact));
+        // The idle nodes cannot start an exchange if all of their host's addresses have changed.
+        List<NodeInfo> idleNodes = site.epoch().idleNodes();
+        if (!idleNodes.isEmpty() && site.getHostName().equals(directory.getSelf().site())) {
+          exchangeWith(
+              idleNodes.get(Math.floorMod(idleContactCount++, idleNodes.size())), () -> {});
+        }
       }
     }
   }

@@ -37,8 +37,11 @@ public interface LogStore {
    */
   void saveSnapshot(int groupId, Snapshot snapshot, Runnable callback);
 
-/** Like {@link #saveSnapshot}, but {@code metadata} replaces the group's if and only if the snapshot becomes durable. */
-void saveSnapshotWithMetadata(int groupId, Snapshot snapshot, byte[] metadata, Runnable callback);
+  /**
+   * Like {@link #saveSnapshot}, but {@code metadata} replaces the group's if and only if the
+   * snapshot becomes durable.
+   */
+  void saveSnapshotWithMetadata(int groupId, Snapshot snapshot, byte[] metadata, Runnable callback);
 
   /** Deletes the group's entries and snapshot, and keeps its metadata. */
   void deleteLog(int groupId);

@@ -93,15 +93,31 @@ public final class WriteAheadLog implements LogStore {
   }
 
   @Override
-  public void saveSnapshot(int groupId, Snapshot snapshot, Runnable callback) { writeSnapshot(groupId, getGroup(groupId).state, snapshot, callback); }
+  public void saveSnapshot(int groupId, Snapshot snapshot, Runnable callback) {
+    writeSnapshot(groupId, getGroup(groupId).state, snapshot, callback);
+  }
 
-@Override
-public void saveSnapshotWithMetadata(int groupId, Snapshot snapshot, byte[] metadata, Runnable callback) {
-GroupIndex group = getGroup(groupId);
-GroupState state = new GroupState(group.state.revision() + 1, group.state.generation(), metadata.clone());
-writeSnapshot(groupId, state, snapshot, () -> { if (state.generation() == group.state.generation()) { saveMetadata(groupId, state.metadata()); } callback.run(); }); }
+  @Override
+  public void saveSnapshotWithMetadata(
+      int groupId, Snapshot snapshot, byte[] metadata, Runnable callback) {
+    GroupIndex group = getGroup(groupId);
+    GroupState state =
+        new GroupState(group.state.revision() + 1, group.state.generation(), metadata.clone());
+    writeSnapshot(
+        groupId,
+        state,
+        snapshot,
+        () -> {
+          if (state.generation() == group.state.generation()) {
+            saveMetadata(groupId, state.metadata());
+          }
+          callback.run();
+        });
+  }
 
-private void writeSnapshot(int groupId, GroupState state, Snapshot snapshot, Runnable callback) { GroupIndex group = getGroup(groupId); SnapshotFile file = new SnapshotFile(groupId, state, snapshot);
+  private void writeSnapshot(int groupId, GroupState state, Snapshot snapshot, Runnable callback) {
+    GroupIndex group = getGroup(groupId);
+    SnapshotFile file = new SnapshotFile(groupId, state, snapshot);
     group.snapshotFileGeneration = group.state.generation();
     unfinishedSnapshotCount++;
     disk.submit(

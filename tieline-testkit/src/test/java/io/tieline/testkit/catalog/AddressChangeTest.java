@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.node.Node;
+import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -89,6 +90,23 @@ final class AddressChangeTest {
     loop.crash(true);
     grid.world.runFor(30 * SECOND);
     assertThat(grid.collectStatus().healthy()).isTrue();
+  }
+
+  @Test
+  void idleNodesLearnTheNewAddressesOfTheirHost() {
+    GridFixture grid = new GridFixture(5, 2, 3, 24).initialize();
+    grid.world.runFor(5 * SECOND);
+    grid.cluster.waitForResult(new SiteMove(grid.admin, grid.getMap(), "site-b", HOME).moveSite());
+    List<SimulatedNode> hostNodes = grid.cluster.listNodes(HOME);
+    grid.world.runFor(5 * SECOND);
+    hostNodes.forEach(node -> restartAtNewAddress(grid, node));
+    grid.world.runFor(5 * SECOND);
+    addNodesAndWaitUntilHealthy(grid, hostNodes);
+
+    NodeInfo moved = hostNodes.getFirst().getInfo();
+    assertThat(grid.cluster.listNodes("site-b"))
+        .allMatch(node ->
+            moved.endpoint().equals(node.getNode().getDirectory().findEndpoint(moved.name())));
   }
 
   private static void restartAtNewAddress(GridFixture grid, SimulatedNode node) {

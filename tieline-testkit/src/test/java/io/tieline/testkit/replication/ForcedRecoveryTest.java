@@ -249,27 +249,29 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @Test
-void recoveryWhoseSnapshotIsLostInACrashChangesNothing() {
-  cluster.isolate(c);
-  cluster.commitCommands(GROUP, 3);
-  List.of(a, b).forEach(TestNode::kill);
-  cluster.heal();
-  assertStaysLeaderless();
-  RecoveryPlan.Source source = Objects.requireNonNull(createPlans().getFirst().source());
-  long keptIndex = history.getLastIndex(); c.disk.setSyncLatency(100 * TestCluster.MS, 100 * TestCluster.MS);
-  c.getHost().seedGroup(GROUP + 1, VOTERS, 1, 1, new byte[0], false, () -> {});
-  planner.forceRecovery(source);
-  cluster.world.runFor(10 * TestCluster.MS);
-  // This syncs the log, while the recovery's snapshot waits behind the seed's.
-  c.getHost().createGroup(GROUP + 2, VOTERS);
-  cluster.world.runFor(150 * TestCluster.MS);
-  history.discardAfter(keptIndex); c.restart();
-  List.of(a, b).forEach(TestNode::start);
+  void recoveryWhoseSnapshotIsLostInACrashChangesNothing() {
+    cluster.isolate(c);
+    cluster.commitCommands(GROUP, 3);
+    List.of(a, b).forEach(TestNode::kill);
+    cluster.heal();
+    assertStaysLeaderless();
+    RecoveryPlan.Source source = Objects.requireNonNull(createPlans().getFirst().source());
+    long keptIndex = history.getLastIndex();
+    c.disk.setSyncLatency(100 * TestCluster.MS, 100 * TestCluster.MS);
+    c.getHost().seedGroup(GROUP + 1, VOTERS, 1, 1, new byte[0], false, () -> {});
+    planner.forceRecovery(source);
+    cluster.world.runFor(10 * TestCluster.MS);
+    // This syncs the log, while the recovery's snapshot waits behind the seed's.
+    c.getHost().createGroup(GROUP + 2, VOTERS);
+    cluster.world.runFor(150 * TestCluster.MS);
+    history.discardAfter(keptIndex);
+    c.restart();
+    List.of(a, b).forEach(TestNode::start);
 
-  cluster.waitForReplication(GROUP, VOTERS);
-}
+    cluster.waitForReplication(GROUP, VOTERS);
+  }
 
-@Test
+  @Test
   void lossIsAnnouncedIfHalfOfTheVotersAreMissing() {
     changeVoters(FIVE_VOTERS.subList(0, 4));
     cluster.waitForReplication(GROUP, FIVE_VOTERS.subList(0, 4));
