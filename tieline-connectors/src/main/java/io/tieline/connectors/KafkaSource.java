@@ -125,11 +125,11 @@ public final class KafkaSource implements Source {
   }
 
   private void copyTopic() throws IOException, InterruptedException {
-    KafkaClients.describeTopic(options);
     KafkaConsumer<byte[], byte[]> consumer = KafkaClients.createConsumer(options);
     try (KafkaConnections connections =
             new KafkaConnections(KafkaClients.createCommonProperties(options));
         GroupOffsetPoller groupOffsets = new GroupOffsetPoller(options)) {
+      KafkaClients.describeTopic(options);
       copyRecords(consumer, connections, groupOffsets);
       sink.flushEvents();
       consumer.commitSync(findSafeOffsets(), STOP_TIMEOUT);

@@ -142,6 +142,7 @@ class IngestCommandsTest {
               "kafka",
               formatUrlOption(clusterIndex),
               "--bootstrap-servers=127.0.0.1:" + broker.getLocalPort(),
+              "--feed=test",
               "--kafka-config=" + configurationFile);
       String line = waitForLogLine(source, "group.id=");
       source.kill();
