@@ -35,6 +35,7 @@
       <groupId>com.hivemq</groupId>
       <artifactId>hivemq-mqtt-client</artifactId>
       <version>1.4.2</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.tieline</groupId>

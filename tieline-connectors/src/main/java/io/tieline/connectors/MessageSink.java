@@ -143,6 +143,14 @@ public final class MessageSink implements AutoCloseable {
     writeEvents(payload, current, delivery, origin, id -> true);
   }
 
+  /** Counts the events of a message that cannot be read. */
+  void rejectMessage(long eventCount, Supplier<String> origin, String cause) {
+    messageCount.incrementAndGet();
+    rejectedCount.addAndGet(eventCount);
+    LOGGER.warn(
+        "rejecting {} events: {}: {}", eventCount, ControlCharacters.replaceAll(origin.get()), cause);
+  }
+
   /** Writes a message's events of {@code ids} again, as backfill. */
   void replayMessage(byte[] payload, IdFilter ids, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {

@@ -1,109 +1,98 @@
 package io.tieline.connectors;
 
-import com.hivemq.client.mqtt.datatypes.MqttQos;
-import com.hivemq.client.mqtt.mqtt5.datatypes.Mqtt5UserProperty;
-import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5ConnectRestrictions;
-import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
-import java.nio.ByteBuffer;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Passes messages from the MQTT library's thread to the source's, and counts the unacknowledged
- * ones. It holds at most one window of QoS 1 messages, which the library enforces, one of QoS 0,
- * and a fixed number of bytes.
+ * Passes what a session receives to the source's thread, in order. It limits the bytes of the
+ * messages whose events lack a result.
  */
 final class MqttInbox {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MqttInbox.class);
+  /** The objects of a message, so that empty ones are limited too. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
+  private static final int OTHER_ENTRY_BYTES = 1_024;
+
+  sealed interface Entry {}
+
+  /** The start of a connection, which is not subscribed yet. */
+  record Connected(MqttConnection connection, MqttCodec.ConnAck reply) implements Entry {}
+
+  record Replied(MqttCodec.Reply reply) implements Entry {}
+
+  /** A message. The payload of one that does not fit into the heap is empty. */
+  @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
+  record Message(
+      MqttCodec.PublishHeader header, byte[] payload, long discardedEventCount, Runnable completionTask)
+      implements Entry {}
 
   private final int maxBytes;
+  private final long maxPayloadBytes;
   private final Semaphore freeBytes;
-  private final BlockingQueue<Mqtt5Publish> messages = new LinkedBlockingQueue<>();
-  private final AtomicInteger unacknowledgedCount = new AtomicInteger();
-  private volatile CompletableFuture<Boolean> drained = new CompletableFuture<>();
-  private volatile boolean droppedMessage;
-  private volatile boolean closed;
+  private final BlockingQueue<Entry> entries = new LinkedBlockingQueue<>();
 
-  MqttInbox(int maxBytes) {
+  MqttInbox(int maxBytes, long maxPayloadBytes) {
     this.maxBytes = maxBytes;
+    this.maxPayloadBytes = maxPayloadBytes;
     freeBytes = new Semaphore(maxBytes);
   }
 
+  void addEntry(Entry entry) throws InterruptedException {
+    freeBytes.acquire(OTHER_ENTRY_BYTES);
+    entries.add(entry);
+  }
+
   /**
-   * Blocks only at the limit on bytes, which stops the library from reading its socket. It then
-   * answers no ping either, so after a long wait the source reconnects.
+   * Waits until the payload fits, and reads it. A message above the limit takes all of it, and so is
+   * processed alone.
    */
-  void addMessage(Mqtt5Publish message) {
-    if (message.getQos() != MqttQos.AT_MOST_ONCE
-        || messages.size() < Mqtt5ConnectRestrictions.DEFAULT_RECEIVE_MAXIMUM) {
-      if (!reserveBytes(message)) {
-        return;
-      }
-      unacknowledgedCount.incrementAndGet();
-      messages.add(message);
-    } else if (!droppedMessage) {
-      droppedMessage = true;
-      LOGGER.warn("dropping QoS 0 messages, because the cluster is behind; publish with QoS 1");
+  void readMessage(MqttCodec.PublishHeader header, DataInputStream input, Runnable acknowledgement)
+      throws IOException, InterruptedException {
+    boolean fits = header.payloadBytes() <= maxPayloadBytes;
+    int payloadBytes = fits ? header.payloadBytes() : 0;
+    int byteCount = Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + header.topic().length() + payloadBytes);
+    freeBytes.acquire(byteCount);
+    try {
+      byte[] payload = new byte[payloadBytes];
+      input.readFully(payload);
+      entries.add(
+          new Message(
+              header,
+              payload,
+              fits ? 0 : skipEvents(input, header.payloadBytes()),
+              () -> {
+                acknowledgement.run();
+                freeBytes.release(byteCount);
+              }));
+    } catch (IOException exception) {
+      freeBytes.release(byteCount);
+      throw exception;
     }
   }
 
-  private boolean reserveBytes(Mqtt5Publish message) {
-    if (!closed) {
-      freeBytes.acquireUninterruptibly(countBytes(message));
+  /** Returns the number of JSON objects in the skipped bytes, or else of lines after the first. */
+  private static long skipEvents(DataInputStream input, int byteCount) throws IOException {
+    long objectCount = 0;
+    long lineCount = 0;
+    for (int remaining = byteCount; remaining > 0; remaining--) {
+      byte next = input.readByte();
+      objectCount += next == '{' ? 1 : 0;
+      lineCount += next == '\n' && remaining > 1 ? 1 : 0;
     }
-    return !closed;
+    return objectCount > 0 ? objectCount : Math.max(1, lineCount);
   }
 
-  /** A message above the limit takes all of it, and so is processed alone. */
-  private int countBytes(Mqtt5Publish message) {
-    long byteCount =
-        message.getPayload().map(ByteBuffer::remaining).orElse(0)
-            + message.getCorrelationData().map(ByteBuffer::remaining).orElse(0)
-            + message.getTopic().toByteBuffer().remaining();
-    for (Mqtt5UserProperty property : message.getUserProperties().asList()) {
-      byteCount +=
-          property.getName().toByteBuffer().remaining()
-              + property.getValue().toByteBuffer().remaining();
+  /** Returns the next entry, or null after {@code timeoutMs}. */
+  @Nullable Entry pollEntry(long timeoutMs) throws InterruptedException {
+    Entry entry = entries.poll(timeoutMs, TimeUnit.MILLISECONDS);
+    if (entry != null && !(entry instanceof Message)) {
+      freeBytes.release(OTHER_ENTRY_BYTES);
     }
-    return (int) Math.min(byteCount, maxBytes);
-  }
-
-  /** Unblocks the library's thread. Later messages are left unacknowledged. */
-  void close() {
-    closed = true;
-    freeBytes.release(maxBytes);
-  }
-
-  /** Returns the next message, or null after {@code timeoutMs}. */
-  @Nullable Mqtt5Publish pollMessage(long timeoutMs) throws InterruptedException {
-    Mqtt5Publish message = messages.poll(timeoutMs, TimeUnit.MILLISECONDS);
-    if (message == null && isDrained()) {
-      drained.complete(true);
-    }
-    return message;
-  }
-
-  void acknowledgeMessage(Mqtt5Publish message) {
-    message.acknowledge();
-    freeBytes.release(countBytes(message));
-    unacknowledgedCount.decrementAndGet();
-  }
-
-  /** Returns whether every received message is acknowledged. */
-  boolean isDrained() {
-    return unacknowledgedCount.get() == 0;
-  }
-
-  /** Returns a future that the first poll after {@link #isDrained} completes. */
-  CompletableFuture<Boolean> createDrainFuture() {
-    drained = new CompletableFuture<>();
-    return drained;
+    return entry;
   }
 }

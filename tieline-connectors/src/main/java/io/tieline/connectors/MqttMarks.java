@@ -1,14 +1,13 @@
 package io.tieline.connectors;
 
-import com.hivemq.client.mqtt.datatypes.MqttQos;
-import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import io.tieline.client.EventWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures a session's lag, which MQTT does not report. The source publishes marks to a topic of
@@ -19,9 +18,17 @@ import org.jspecify.annotations.Nullable;
  * stays behind until every earlier current value has been replaced or is silent.
  */
 final class MqttMarks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MqttMarks.class);
   private static final String TOPIC_PREFIX = "tieline/marks/";
   private static final long MARK_INTERVAL_NS = 100_000_000L;
   private static final long LOST_MARK_INTERVAL_NS = 500_000_000L;
+
+  /** Processes that compete for a session reconnect more often than this. */
+  private static final long CONTESTED_INTERVAL_NS = 2_000_000_000L;
+
+  /** The value of the probe, which precedes a connection's subscription. */
+  private static final long PROBE_MARK = Long.MIN_VALUE;
+
   private static final int RANDOM_BIT_COUNT = 20;
 
   private final MessageSink sink;
@@ -34,10 +41,13 @@ final class MqttMarks {
       System.currentTimeMillis() << RANDOM_BIT_COUNT
           | ThreadLocalRandom.current().nextInt(1 << RANDOM_BIT_COUNT);
 
-  private final AtomicInteger connectionCount = new AtomicInteger();
-  private volatile long connectedMark;
-  private volatile boolean retainAvailable;
-  private volatile boolean newSession;
+  private int connectionCount;
+  private long connectedMark;
+  private boolean retainAvailable;
+  private boolean newSession;
+  private boolean probePending;
+  private boolean contested;
+  private boolean receivedOwnMark;
   private long publishedMark = EventWriter.createFeedMark();
   private long receivedMark = publishedMark;
 
@@ -61,16 +71,30 @@ final class MqttMarks {
     return topic.startsWith(TOPIC_PREFIX);
   }
 
-  /** The only method that the library's thread calls. */
   void onConnected(boolean sessionPresent, boolean retainAvailable) {
+    long nowMark = EventWriter.createFeedMark();
     this.retainAvailable = retainAvailable;
-    newSession = connectionCount.incrementAndGet() == 1 && !sessionPresent;
-    connectedMark = EventWriter.createFeedMark();
+    contested = connectionCount > 0 && nowMark - connectedMark < CONTESTED_INTERVAL_NS;
+    newSession = ++connectionCount == 1 && !sessionPresent;
+    connectedMark = nowMark;
+    probePending = sessionPresent;
+    if (!sessionPresent) {
+      onMessagesLost("has no session");
+    }
+  }
+
+  private void onMessagesLost(String cause) {
+    LOGGER.warn(
+        "the broker {} '{}', so messages from before this connection are not delivered", cause,
+        clientId);
+    if (!newSession) {
+      minFeedMark = lastCurrentMark + silentAfterNs;
+    }
   }
 
   /** Records a message that is not a mark, and returns whether it is current. */
-  boolean recordMessage(Mqtt5Publish message) {
-    if (message.isRetain()) {
+  boolean recordMessage(boolean retained) {
+    if (retained) {
       return false;
     }
     long nowMark = EventWriter.createFeedMark();
@@ -91,32 +115,56 @@ final class MqttMarks {
    * @throws IOException if the mark shows that a later process uses the session. Some brokers close
    *     the displaced connection without a reason, so each connection's first mark is retained
    */
-  void receiveMark(Mqtt5Publish message) throws IOException {
-    ByteBuffer payload = ByteBuffer.wrap(message.getPayloadAsBytes());
-    if (payload.remaining() != 2 * Long.BYTES
-        || !message.getTopic().toString().equals(getTopic())) {
+  void receiveMark(MqttInbox.Message message) throws IOException {
+    ByteBuffer payload = ByteBuffer.wrap(message.payload());
+    if (payload.remaining() != 2 * Long.BYTES || !message.header().topic().equals(getTopic())) {
       return;
     }
+    boolean retained = message.header().retained();
     long senderId = payload.getLong();
-    if (senderId == processId && !message.isRetain()) {
-      receivedMark = Math.min(publishedMark, payload.getLong());
-      if (receivedMark >= minFeedMark) {
-        sink.advanceFeed(receivedMark);
-      }
-    } else if (senderId > processId && message.isRetain() && connectionCount.get() > 1) {
-      throw createDisplacementFailure();
+    if (senderId == processId && !retained) {
+      receiveOwnMark(payload.getLong());
+    } else if (senderId > processId && (retained ? connectionCount > 1 : receivedOwnMark)) {
+      throw MqttSession.createDisplacementFailure(clientId);
     }
   }
 
-  IOException createDisplacementFailure() {
-    return new IOException(
-        "another process has taken over the MQTT client id '"
-            + clientId
-            + "' and its queued messages; give each source its own --client-id");
+  private void receiveOwnMark(long mark) {
+    receivedOwnMark = true;
+    if (mark == PROBE_MARK) {
+      probePending = false;
+      return;
+    }
+    receivedMark = Math.min(publishedMark, mark);
+    if (probePending && receivedMark >= connectedMark) {
+      probePending = false;
+      onMessagesLost("has lost the subscriptions or overflowed the queue of the session");
+    }
+    if (receivedMark >= minFeedMark) {
+      sink.advanceFeed(receivedMark);
+    }
   }
 
-  /** Returns the next mark to publish, or null if none is due. */
-  @Nullable Mqtt5Publish createMark() {
+  /**
+   * Returns whether to leave the mark just received unacknowledged for a moment. Without retained
+   * messages, a competing process sees this one's marks only if the broker sends them again.
+   */
+  boolean pollAcknowledgementDelay() {
+    boolean delayed = contested && !retainAvailable && receivedMark >= connectedMark;
+    contested &= !delayed;
+    return delayed;
+  }
+
+  /**
+   * Returns a mark that comes back only if the session has kept its subscriptions. A connection that
+   * failed before its CONNACK leaves a session without any. Any thread may call this.
+   */
+  byte[] createProbe(int packetId) throws IOException {
+    return encodeMark(packetId, false, PROBE_MARK);
+  }
+
+  /** Returns the PUBLISH of the next mark, or null if none is due. */
+  byte @Nullable [] createMark(int packetId) throws IOException {
     long mark = EventWriter.createFeedMark();
     boolean first = publishedMark < connectedMark;
     long intervalNs = receivedMark == publishedMark ? MARK_INTERVAL_NS : LOST_MARK_INTERVAL_NS;
@@ -124,11 +172,14 @@ final class MqttMarks {
       return null;
     }
     publishedMark = mark;
-    return Mqtt5Publish.builder()
-        .topic(getTopic())
-        .qos(MqttQos.AT_LEAST_ONCE)
-        .retain(first && retainAvailable)
-        .payload(ByteBuffer.allocate(2 * Long.BYTES).putLong(processId).putLong(mark).array())
-        .build();
+    return encodeMark(packetId, first && retainAvailable, mark);
+  }
+
+  private byte[] encodeMark(int packetId, boolean retained, long mark) throws IOException {
+    return MqttCodec.encodePublish(
+        packetId,
+        getTopic(),
+        retained,
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(processId).putLong(mark).array());
   }
 }

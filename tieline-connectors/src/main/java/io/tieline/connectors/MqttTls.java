@@ -1,12 +1,13 @@
 package io.tieline.connectors;
 
-import com.hivemq.client.mqtt.MqttClientSslConfig;
-import com.hivemq.client.mqtt.MqttClientSslConfigBuilder;
 import io.vertx.core.Vertx;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,26 +29,26 @@ public record MqttTls(
     }
   }
 
-  MqttClientSslConfig loadConfiguration() throws IOException {
-    MqttClientSslConfigBuilder builder = MqttClientSslConfig.builder();
+  SSLContext createContext() throws IOException {
+    TrustManager[] trustManagers = null;
+    KeyManager[] keyManagers = null;
     Vertx vertx = Vertx.vertx();
     String description = caFile + " as a PEM certificate";
     try {
       if (caFile != null) {
-        builder =
-            builder.trustManagerFactory(
-                new PemTrustOptions().addCertPath(caFile.toString()).getTrustManagerFactory(vertx));
+        trustManagers = new PemTrustOptions().addCertPath(caFile.toString()).getTrustManagerFactory(vertx).getTrustManagers();
       }
       description = certificateFile + " and " + privateKeyFile + " as a PEM certificate and key";
       if (certificateFile != null && privateKeyFile != null) {
-        builder =
-            builder.keyManagerFactory(
+        keyManagers =
                 new PemKeyCertOptions()
                     .setCertPath(certificateFile.toString())
                     .setKeyPath(privateKeyFile.toString())
-                    .getKeyManagerFactory(vertx));
+                    .getKeyManagerFactory(vertx).getKeyManagers();
       }
-      return builder.build();
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keyManagers, trustManagers, null);
+      return context;
     } catch (Exception exception) {
       throw new IOException(
           "cannot read " + description + ": " + exception.getMessage(), exception);

@@ -53,12 +53,6 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(appender);
     root.setLevel(Level.WARN);
-    // It logs an error for each message beyond the window;
-    // the MQTT source logs the disconnect once.
-    loggerContext
-        .getLogger(
-            "com.hivemq.client.internal.mqtt.handler.publish.incoming.MqttIncomingQosHandler")
-        .setLevel(Level.OFF);
     setLevel(loggerContext, Level.WARN);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
