@@ -148,7 +148,10 @@ public final class MessageSink implements AutoCloseable {
     messageCount.incrementAndGet();
     rejectedCount.addAndGet(eventCount);
     LOGGER.warn(
-        "rejecting {} events: {}: {}", eventCount, ControlCharacters.replaceAll(origin.get()), cause);
+        "rejecting {} events: {}: {}",
+        eventCount,
+        ControlCharacters.replaceAll(origin.get()),
+        cause);
   }
 
   /** Writes a message's events of {@code ids} again, as backfill. */

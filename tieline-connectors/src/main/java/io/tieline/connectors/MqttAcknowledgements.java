@@ -7,9 +7,9 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Orders the acknowledgements of one connection. They follow the order of arrival, as MQTT requires,
- * except that they pass a message that has waited for seconds. One reading for an unreachable site
- * would otherwise fill the broker's window. Not thread-safe.
+ * Orders the acknowledgements of one connection. They follow the order of arrival, as MQTT
+ * requires, except that they pass a message that has waited for seconds. One reading for an
+ * unreachable site would otherwise fill the broker's window. Not thread-safe.
  */
 final class MqttAcknowledgements {
   static final long MAX_BLOCKING_NS = 2_000_000_000L;
@@ -65,7 +65,8 @@ final class MqttAcknowledgements {
 
   void sendDueAcknowledgements(long nowNs) {
     while (!receipts.isEmpty()
-        && (receipts.element().complete || nowNs - receipts.element().receivedNs > MAX_BLOCKING_NS)) {
+        && (receipts.element().complete
+            || nowNs - receipts.element().receivedNs > MAX_BLOCKING_NS)) {
       Receipt receipt = receipts.remove();
       if (receipt.complete && !passedReceipts.containsKey(receipt.packetId)) {
         sender.accept(receipt);

@@ -46,7 +46,8 @@ final class MqttCodec {
   sealed interface Packet {}
 
   /** {@code properties} has those with a numeric value. */
-  record ConnAck(boolean sessionPresent, int reasonCode, Map<Integer, Long> properties) implements Packet {}
+  record ConnAck(boolean sessionPresent, int reasonCode, Map<Integer, Long> properties)
+      implements Packet {}
 
   /** A packet other than CONNACK and PUBLISH. */
   record Reply(int type, int packetId, List<Integer> reasonCodes) implements Packet {}
@@ -96,7 +97,11 @@ final class MqttCodec {
     }
     input.skipNBytes(propertyBytes);
     return new PublishHeader(
-        new String(topic, StandardCharsets.UTF_8), qos, packetId, (firstByte & 1) != 0, payloadBytes);
+        new String(topic, StandardCharsets.UTF_8),
+        qos,
+        packetId,
+        (firstByte & 1) != 0,
+        payloadBytes);
   }
 
   /** Reads the properties of a CONNACK; see section 3.2.2.3 of the specification. */
@@ -110,8 +115,10 @@ final class MqttCodec {
       switch (id) {
         case 0x24, RETAIN_AVAILABLE_PROPERTY, 0x28, 0x29, 0x2A ->
             properties.put(id, (long) body.readUnsignedByte());
-        case 0x13, RECEIVE_MAXIMUM_PROPERTY, 0x22 -> properties.put(id, (long) body.readUnsignedShort());
-        case SESSION_EXPIRY_PROPERTY, 0x27 -> properties.put(id, Integer.toUnsignedLong(body.readInt()));
+        case 0x13, RECEIVE_MAXIMUM_PROPERTY, 0x22 ->
+            properties.put(id, (long) body.readUnsignedShort());
+        case SESSION_EXPIRY_PROPERTY, 0x27 ->
+            properties.put(id, Integer.toUnsignedLong(body.readInt()));
         case 0x12, 0x15, 0x16, 0x1A, 0x1C, 0x1F -> body.skipNBytes(body.readUnsignedShort());
         case 0x26 -> {
           body.skipNBytes(body.readUnsignedShort());
@@ -145,7 +152,10 @@ final class MqttCodec {
 
   /** Returns a CONNECT that resumes the session. */
   static byte[] encodeConnect(
-      MqttSource.Options options, int keepAliveSeconds, int sessionExpirySeconds, int receiveMaximum)
+      MqttSource.Options options,
+      int keepAliveSeconds,
+      int sessionExpirySeconds,
+      int receiveMaximum)
       throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream body = new DataOutputStream(bytes);
@@ -168,11 +178,11 @@ final class MqttCodec {
   }
 
   /**
-   * Returns a SUBSCRIBE with QoS 1. A subscription that exists gets its retained messages again only
-   * if it passes {@code resendsRetained}.
+   * Returns a SUBSCRIBE with QoS 1. A subscription that exists gets its retained messages again
+   * only if it passes {@code resendsRetained}.
    */
-  static byte[] encodeSubscribe(int packetId, List<String> filters, Predicate<String> resendsRetained)
-      throws IOException {
+  static byte[] encodeSubscribe(
+      int packetId, List<String> filters, Predicate<String> resendsRetained) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream body = new DataOutputStream(bytes);
     body.writeShort(packetId);
@@ -205,7 +215,11 @@ final class MqttCodec {
 
   private static byte[] encodePacket(int firstByte, byte[] body) {
     byte[] length = encodeVarInt(body.length);
-    return ByteBuffer.allocate(1 + length.length + body.length).put((byte) firstByte).put(length).put(body).array();
+    return ByteBuffer.allocate(1 + length.length + body.length)
+        .put((byte) firstByte)
+        .put(length)
+        .put(body)
+        .array();
   }
 
   private static byte[] encodeVarInt(int value) {

@@ -55,7 +55,8 @@ final class MqttConnection implements AutoCloseable {
     }
     OutputStream output = stream.getOutputStream();
     Thread.ofPlatform().daemon().name("mqtt-writer").start(() -> writePackets(output));
-    return new DataInputStream(new BufferedInputStream(stream.getInputStream(), INPUT_BUFFER_BYTES));
+    return new DataInputStream(
+        new BufferedInputStream(stream.getInputStream(), INPUT_BUFFER_BYTES));
   }
 
   synchronized void sendPacket(byte[] packet) {

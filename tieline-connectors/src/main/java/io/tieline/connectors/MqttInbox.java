@@ -28,7 +28,10 @@ final class MqttInbox {
   /** A message. The payload of one that does not fit into the heap is empty. */
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
   record Message(
-      MqttCodec.PublishHeader header, byte[] payload, long discardedEventCount, Runnable completionTask)
+      MqttCodec.PublishHeader header,
+      byte[] payload,
+      long discardedEventCount,
+      Runnable completionTask)
       implements Entry {}
 
   private final int maxBytes;
@@ -48,14 +51,15 @@ final class MqttInbox {
   }
 
   /**
-   * Waits until the payload fits, and reads it. A message above the limit takes all of it, and so is
-   * processed alone.
+   * Waits until the payload fits, and reads it. A message above the limit takes all of it, and so
+   * is processed alone.
    */
   void readMessage(MqttCodec.PublishHeader header, DataInputStream input, Runnable acknowledgement)
       throws IOException, InterruptedException {
     boolean fits = header.payloadBytes() <= maxPayloadBytes;
     int payloadBytes = fits ? header.payloadBytes() : 0;
-    int byteCount = Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + header.topic().length() + payloadBytes);
+    int byteCount =
+        Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + header.topic().length() + payloadBytes);
     freeBytes.acquire(byteCount);
     try {
       byte[] payload = new byte[payloadBytes];

@@ -85,7 +85,8 @@ final class MqttMarks {
 
   private void onMessagesLost(String cause) {
     LOGGER.warn(
-        "the broker {} '{}', so messages from before this connection are not delivered", cause,
+        "the broker {} '{}', so messages from before this connection are not delivered",
+        cause,
         clientId);
     if (!newSession) {
       minFeedMark = lastCurrentMark + silentAfterNs;
@@ -156,8 +157,8 @@ final class MqttMarks {
   }
 
   /**
-   * Returns a mark that comes back only if the session has kept its subscriptions. A connection that
-   * failed before its CONNACK leaves a session without any. Any thread may call this.
+   * Returns a mark that comes back only if the session has kept its subscriptions. A connection
+   * that failed before its CONNACK leaves a session without any. Any thread may call this.
    */
   byte[] createProbe(int packetId) throws IOException {
     return encodeMark(packetId, false, PROBE_MARK);

@@ -38,7 +38,8 @@ final class MqttSession {
   private boolean started;
   private String loggedDisconnectCause = "";
 
-  MqttSession(MqttSource.Options options, MqttInbox inbox, ConnectionListener listener) throws IOException {
+  MqttSession(MqttSource.Options options, MqttInbox inbox, ConnectionListener listener)
+      throws IOException {
     this.listener = listener;
     this.options = options;
     this.inbox = inbox;
@@ -46,8 +47,8 @@ final class MqttSession {
   }
 
   void start() {
-    reader.setUncaughtExceptionHandler(
-        (thread, cause) -> failure = SourceFailures.createFailure("read from " + options.broker(), cause));
+    reader.setUncaughtExceptionHandler((thread, cause) ->
+        failure = SourceFailures.createFailure("read from " + options.broker(), cause));
     reader.start();
   }
 
@@ -91,7 +92,9 @@ final class MqttSession {
     }
     if (connAck.reasonCode() != 0) {
       throw new IOException(
-          (started ? "the broker refuses the connection with " : "the broker refused the client id, user name or password: ")
+          (started
+                  ? "the broker refuses the connection with "
+                  : "the broker refused the client id, user name or password: ")
               + MqttCodec.describeReason(connAck.reasonCode()));
     }
     MqttInbox.Connected connected = new MqttInbox.Connected(current, connAck);
@@ -102,14 +105,17 @@ final class MqttSession {
     while (failure == null) {
       switch (MqttCodec.readPacket(input)) {
         case MqttCodec.PublishHeader header when closed -> input.skipNBytes(header.payloadBytes());
-        case MqttCodec.PublishHeader header -> inbox.readMessage(header, input, current.addMessage(header));
+        case MqttCodec.PublishHeader header ->
+            inbox.readMessage(header, input, current.addMessage(header));
         case MqttCodec.Reply reply -> handleReply(current, reply);
-        case MqttCodec.ConnAck repeated -> throw new ProtocolException("the broker sent a second " + repeated);
+        case MqttCodec.ConnAck repeated ->
+            throw new ProtocolException("the broker sent a second " + repeated);
       }
     }
   }
 
-  private void handleReply(MqttConnection current, MqttCodec.Reply reply) throws IOException, InterruptedException {
+  private void handleReply(MqttConnection current, MqttCodec.Reply reply)
+      throws IOException, InterruptedException {
     switch (reply.type()) {
       case MqttCodec.PUBACK, MqttCodec.SUBACK -> inbox.addEntry(new MqttInbox.Replied(reply));
       case MqttCodec.PUBREL ->
@@ -144,7 +150,9 @@ final class MqttSession {
     }
   }
 
-  /** Waits for the broker to close first, because a reset could discard the last acknowledgements. */
+  /**
+   * Waits for the broker to close first, because a reset could discard the last acknowledgements.
+   */
   void close() throws IOException, InterruptedException {
     closed = true;
     connection.sendPacket(MqttCodec.encodeEmptyPacket(MqttCodec.DISCONNECT));

@@ -55,7 +55,9 @@ public final class MqttSource implements Source {
       for (String filter : topicFilters) {
         if (!TOPIC_FILTER.matcher(filter).matches()) {
           throw new IllegalArgumentException(
-              "the topic filter '" + filter + "' is invalid: + must be a whole level, and # the last");
+              "the topic filter '"
+                  + filter
+                  + "' is invalid: + must be a whole level, and # the last");
         }
         if (filter.startsWith("$share/") || filter.startsWith("$queue/")) {
           throw new IllegalArgumentException(
@@ -191,8 +193,8 @@ public final class MqttSource implements Source {
   }
 
   /**
-   * Runs on the session's thread, so that it also happens while this source is paused. A session that
-   * is present may lack the subscriptions.
+   * Runs on the session's thread, so that it also happens while this source is paused. A session
+   * that is present may lack the subscriptions.
    */
   private void subscribeTopics(MqttInbox.Connected connected, boolean first) throws IOException {
     if (connected.reply().sessionPresent()) {

@@ -36,15 +36,20 @@ public record MqttTls(
     String description = caFile + " as a PEM certificate";
     try {
       if (caFile != null) {
-        trustManagers = new PemTrustOptions().addCertPath(caFile.toString()).getTrustManagerFactory(vertx).getTrustManagers();
+        trustManagers =
+            new PemTrustOptions()
+                .addCertPath(caFile.toString())
+                .getTrustManagerFactory(vertx)
+                .getTrustManagers();
       }
       description = certificateFile + " and " + privateKeyFile + " as a PEM certificate and key";
       if (certificateFile != null && privateKeyFile != null) {
         keyManagers =
-                new PemKeyCertOptions()
-                    .setCertPath(certificateFile.toString())
-                    .setKeyPath(privateKeyFile.toString())
-                    .getKeyManagerFactory(vertx).getKeyManagers();
+            new PemKeyCertOptions()
+                .setCertPath(certificateFile.toString())
+                .setKeyPath(privateKeyFile.toString())
+                .getKeyManagerFactory(vertx)
+                .getKeyManagers();
       }
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(keyManagers, trustManagers, null);

@@ -1,9 +1,7 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,33 +11,25 @@ class MqttBacklogTest extends ClusterTestBase {
   private static final int MESSAGE_COUNT = WINDOW_SIZE + 1_000;
 
   @Test
-  void reconnectsWithAFullWindowOnlyAfterItsAcknowledgement() throws Exception {
+  void reconnectsOnlyOnceWithAFullWindow() throws Exception {
     try (ScriptedMqttBroker broker = new ScriptedMqttBroker(MESSAGE_COUNT, 0)) {
       RunningSource source = startSourceWithFullWindow(broker);
 
-      // The broker resends its window on the second connection, which the library then closes.
       broker.closeConnection();
-      waitUntil(() -> assertThat(broker.closedConnectionCount).hasValueGreaterThan(1));
-      await()
-          .during(Duration.ofMillis(4 * MqttSource.RECONNECT_DELAY_MS))
-          .untilAsserted(() -> assertThat(broker.announcedWindowSizes).hasSize(2));
+      waitUntil(
+          () -> assertThat(source.sink.getCounts().messageCount()).isGreaterThan(WINDOW_SIZE));
 
       drainBacklog(broker, source);
-      assertThat(broker.announcedWindowSizes).containsOnly(WINDOW_SIZE);
+      assertThat(broker.announcedWindowSizes).containsExactly(WINDOW_SIZE, WINDOW_SIZE);
+      assertThat(broker.subscriptionCount).as("a present session is subscribed too").hasValue(2);
     }
   }
 
   @Test
-  void announcesNoWindowToABrokerThatHasExceededIt() throws Exception {
-    try (ScriptedMqttBroker broker = new ScriptedMqttBroker(WINDOW_SIZE + 1, 1)) {
-      RunningSource source = startSourceWithFullWindow(broker);
-      waitUntil(() -> assertThat(broker.closedConnectionCount).hasValue(1));
-      signalNodes("CONT");
-      waitUntil(() ->
-          assertThat(broker.announcedWindowSizes)
-              .containsExactly(WINDOW_SIZE, ScriptedMqttBroker.NOT_ANNOUNCED));
-      waitUntil(() -> assertThat(broker.acknowledgedCount).hasPositiveValue());
-      source.stop();
+  void keepsItsConnectionToABrokerThatExceedsTheWindow() throws Exception {
+    try (ScriptedMqttBroker broker = new ScriptedMqttBroker(MESSAGE_COUNT, 1)) {
+      drainBacklog(broker, startSourceWithFullWindow(broker));
+      assertThat(broker.announcedWindowSizes).containsExactly(WINDOW_SIZE);
     }
   }
 
@@ -49,7 +39,8 @@ class MqttBacklogTest extends ClusterTestBase {
         new MqttSource.Options(
             broker.getUri(), List.of("meters/#"), "test", "", "", MqttTls.DEFAULT);
     RunningSource source = new RunningSource(sink -> new MqttSource(options, sink));
-    waitUntil(() -> assertThat(source.sink.getCounts().messageCount()).isEqualTo(WINDOW_SIZE));
+    waitUntil(() ->
+        assertThat(source.sink.getCounts().messageCount()).isGreaterThanOrEqualTo(WINDOW_SIZE));
     return source;
   }
 

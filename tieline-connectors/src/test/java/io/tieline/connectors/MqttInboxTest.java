@@ -1,54 +1,63 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.hivemq.client.mqtt.datatypes.MqttQos;
-import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5ConnectRestrictions;
-import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Timeout(30)
 class MqttInboxTest {
-  private static final int WINDOW_SIZE = Mqtt5ConnectRestrictions.DEFAULT_RECEIVE_MAXIMUM;
+  private final MqttInbox inbox = new MqttInbox(2_500, 10_000);
 
-  @Test
-  @Timeout(30)
-  void blocksAtItsByteLimitUntilClosed() throws InterruptedException {
-    MqttInbox inbox = new MqttInbox(2_500);
-    Mqtt5Publish message = Mqtt5Publish.builder().topic("m").payload(new byte[1_000]).build();
-    inbox.addMessage(message);
-    inbox.addMessage(message);
-    Thread receiver = Thread.ofPlatform().start(() -> inbox.addMessage(message));
-    await().until(() -> receiver.getState() == Thread.State.WAITING);
-
-    inbox.close();
-    receiver.join();
-    assertThat(inbox.pollMessage(0)).isNotNull();
-    assertThat(inbox.pollMessage(0)).isNotNull();
-    assertThat(inbox.pollMessage(0)).isNull();
+  private boolean addMessage(String text, int declaredBytes)
+      throws IOException, InterruptedException {
+    inbox.readMessage(
+        new MqttCodec.PublishHeader("m", 1, 1, false, declaredBytes),
+        new DataInputStream(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8))),
+        () -> {});
+    return true;
   }
 
-  /** Nothing polls while the messages are added, so an inbox that blocks reaches the timeout. */
-  @Test
-  @Timeout(30)
-  void takesAFullWindowWithoutBlockingAndDropsOnlyExcessQos0() throws InterruptedException {
-    MqttInbox inbox = new MqttInbox(64 << 20);
-    for (MqttQos qos : List.of(MqttQos.AT_MOST_ONCE, MqttQos.AT_MOST_ONCE, MqttQos.AT_LEAST_ONCE)) {
-      Mqtt5Publish message = Mqtt5Publish.builder().topic("meters/1").qos(qos).build();
-      for (int index = 0; index < WINDOW_SIZE; index++) {
-        inbox.addMessage(message);
-      }
-    }
+  private MqttInbox.Message takeMessage() throws InterruptedException {
+    return (MqttInbox.Message) Objects.requireNonNull(inbox.pollEntry(0));
+  }
 
-    List<MqttQos> received = new ArrayList<>();
-    for (Mqtt5Publish message; (message = inbox.pollMessage(0)) != null; ) {
-      received.add(message.getQos());
-    }
-    assertThat(received.indexOf(MqttQos.AT_LEAST_ONCE)).isEqualTo(WINDOW_SIZE);
-    assertThat(received.size()).isEqualTo(2 * WINDOW_SIZE);
-    assertThat(inbox.isDrained()).isFalse();
+  @Test
+  void blocksAtItsByteLimitUntilAMessageHasItsResults() throws Exception {
+    String text = " ".repeat(1_000);
+    addMessage(text, 1_000);
+    addMessage(text, 1_000);
+    takeMessage();
+    MqttInbox.Message second = takeMessage();
+    FutureTask<Boolean> third = new FutureTask<>(() -> addMessage(text, 1_000));
+    Thread reader = Thread.ofPlatform().start(third);
+    await().until(() -> reader.getState() == Thread.State.WAITING);
+    assertThat(inbox.pollEntry(0)).isNull();
+
+    second.completionTask().run();
+    third.get();
+    assertThat(takeMessage().payload()).hasSize(1_000);
+  }
+
+  @Test
+  void aTruncatedMessageReleasesItsBytes() throws Exception {
+    assertThatThrownBy(() -> addMessage("{", 5_000)).isInstanceOf(EOFException.class);
+    addMessage(" ".repeat(5_000), 5_000);
+    assertThat(takeMessage().payload()).hasSize(5_000);
+  }
+
+  @Test
+  void countsTheEventsOfAMessageThatDoesNotFitIntoTheHeap() throws Exception {
+    addMessage("{},".repeat(4_000), 12_000);
+    assertThat(takeMessage().discardedEventCount()).isEqualTo(4_000);
   }
 }

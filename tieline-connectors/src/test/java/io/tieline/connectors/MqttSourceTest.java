@@ -161,7 +161,7 @@ class MqttSourceTest extends SourceTestBase {
   }
 
   @Test
-  void savesARetainedMessageAsBackfillAndNamesAnUnreadableMessage() throws Exception {
+  void savesARetainedMessageAsBackfillAndReadsAMessageWithAnInvalidProperty() throws Exception {
     Objects.requireNonNull(publisher)
         .publishWith()
         .topic("meters/1")
@@ -173,11 +173,11 @@ class MqttSourceTest extends SourceTestBase {
     waitForReadings();
     assertThat(getTransformer().getField("silent_meter_count")).isEqualTo(2);
 
-    if (publishWildcardResponseTopic()) {
-      assertThatThrownBy(source::waitForExit).hasMessageContaining("response topic");
-    } else {
-      source.stop();
-    }
+    long expectedCount = publishWildcardResponseTopic() ? 3 : 2;
+    publishReadings();
+    waitForReadings();
+    source.stop();
+    assertThat(source.sink.getCounts().messageCount()).isEqualTo(expectedCount);
   }
 
   /**

@@ -46,7 +46,7 @@ final class ScriptedMqttBroker implements AutoCloseable {
   final List<Integer> announcedWindowSizes = new CopyOnWriteArrayList<>();
 
   final AtomicInteger acknowledgedCount = new AtomicInteger();
-  final AtomicInteger closedConnectionCount = new AtomicInteger();
+  final AtomicInteger subscriptionCount = new AtomicInteger();
 
   private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
   private final int messageCount;
@@ -84,7 +84,6 @@ final class ScriptedMqttBroker implements AutoCloseable {
       } catch (IOException exception) {
         // Either side has closed the connection.
       }
-      closedConnectionCount.incrementAndGet();
     }
   }
 
@@ -105,7 +104,10 @@ final class ScriptedMqttBroker implements AutoCloseable {
             continue;
           }
         }
-        case SUBSCRIBE -> output.write(new byte[] {(byte) SUBACK, 5, body[0], body[1], 0, 1, 1});
+        case SUBSCRIBE -> {
+          subscriptionCount.incrementAndGet();
+          output.write(new byte[] {(byte) SUBACK, 5, body[0], body[1], 0, 1, 1});
+        }
         case PUBLISH_QOS_1 -> {
           int idOffset = Short.BYTES + body[1];
           output.write(new byte[] {PUBACK, 2, body[idOffset], body[idOffset + 1]});
