@@ -4,6 +4,7 @@ import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
+import io.tieline.engine.topology.PartitionVerifier;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
@@ -32,6 +33,7 @@ final class RestoreCommand extends ClusterSubcommand {
     long startUnixMs = System.currentTimeMillis();
     ClusterMap map =
         session.runOperation(admin -> new ClusterRestorer(admin, backup, nodes).restoreCluster());
+    session.runOperation(admin -> PartitionVerifier.waitUntilVerified(admin, map, map.getSites()));
     SiteEpoch.Loss loss = map.getSites().getFirst().epoch().findInitialLoss();
     if (loss == null || loss.endUnixMs() < startUnixMs) {
       printProgress("an earlier command has restored this backup, so this one changed no data");

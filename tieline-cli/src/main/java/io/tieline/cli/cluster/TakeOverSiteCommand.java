@@ -4,12 +4,15 @@ import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.PartitionVerifier;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,12 +62,19 @@ final class TakeOverSiteCommand extends SessionSubcommand {
             confirmed || outcome.repeated(),
             outcome.completeUnixMs(),
             outcome.unreachableSites());
+    List<SiteMap> sites = List.of(Objects.requireNonNull(outcome.map().findSite(siteName)));
+    boolean unverified =
+        confirmed
+            && outcome.unreachableSites().isEmpty()
+            && !session.runOperation(
+                admin -> PartitionVerifier.waitUntilVerified(admin, outcome.map(), sites));
     output.printResult(
         result,
         (outcome.repeated()
                 ? "An earlier command has taken the site over, so this one changed nothing.\n"
                 : "")
-            + formatResult(result));
+            + formatResult(result)
+            + (unverified ? "\nIt does not serve yet; 'cluster status' names the cause." : ""));
     return 0;
   }
 

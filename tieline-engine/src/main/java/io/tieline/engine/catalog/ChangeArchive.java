@@ -38,7 +38,10 @@ final class ChangeArchive {
     }
   }
 
-  /** Writes the keys, and the version below which a missing record may have been evicted. */
+  /**
+   * Writes the keys, the version below which a missing record may have been evicted, and the
+   * lengths.
+   */
   WireWriter writeKeys(WireWriter output) {
     boolean nearlyFull =
         byteCount > MAX_BYTES / 10 * 9
@@ -46,7 +49,8 @@ final class ChangeArchive {
             || partitionIdCount > MAX_PARTITION_ID_COUNT / 10 * 9;
     return output
         .writeList(records.keySet(), (writer, key) -> key.write(writer))
-        .writeVarLong(nearlyFull ? records.firstEntry().getKey().version() : 0);
+        .writeVarLong(nearlyFull ? records.firstEntry().getKey().version() : 0)
+        .writeList(records.values(), (writer, bytes) -> writer.writeVarLong(bytes.length));
   }
 
   byte @Nullable [] findRecord(ArchiveKey key) {

@@ -7,6 +7,7 @@ import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
@@ -160,8 +161,13 @@ public final class CheckpointClient {
       int partitionId, long copyId, long pendingSeedId, Map<Integer, Endpoint> endpoints) {
     NodeInfo known = ownersByPartition.remove(partitionId);
     ClusterMap map = maps.get();
+    PartitionInfo partition = map.findPartition(partitionId);
+    if (partition == null) {
+      return CompletableFuture.failedFuture(
+          new AdminException("the map no longer lists partition " + partitionId));
+    }
     return (known == null
-            ? admin.findOwner(map, Objects.requireNonNull(map.findPartition(partitionId)))
+            ? admin.findOwner(map, partition)
             : CompletableFuture.completedFuture(known))
         .thenCompose(owner -> {
           long requestNs = loop.getNowNs();

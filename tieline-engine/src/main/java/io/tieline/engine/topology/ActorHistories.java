@@ -42,6 +42,10 @@ final class ActorHistories {
   private final Set<Copy> gainedCopies = new HashSet<>();
 
   private final Set<Copy> departedCopies = new HashSet<>();
+  private final Map<ActorAddress, Long> deletionVersions = new HashMap<>();
+
+  /** The last change in which each actor came from another site. */
+  private final Map<ActorAddress, Long> importVersions = new HashMap<>();
 
   /** Whether a partition has an actor after the edits so far, if they name it. */
   private final Map<Copy, Boolean> presenceByCopy = new HashMap<>();
@@ -78,6 +82,8 @@ final class ActorHistories {
     long version = edit.versions().editVersion();
     edit.listDepartingActors()
         .forEach(actor -> removeCopy(new Copy(actor, edit.partitionId()), version));
+    edit.listDeletedActors().forEach(actor -> deletionVersions.put(actor, version));
+    edit.selectActors(edit.arrivals(), true).forEach(actor -> importVersions.put(actor, version));
     Set<ActorAddress> statefulActors = new HashSet<>(edit.listArrivingActors());
     EditRecovery recovery = edit.recovery();
     if (recovery != null) {
@@ -119,15 +125,26 @@ final class ActorHistories {
     return baseStates.get(actor);
   }
 
-  /** Returns whether the actor was created again after it had left the partition. */
+  /** Returns whether the actor was deleted or created when it left the partition, or later. */
   boolean isRecreated(ActorAddress actor, int partitionId) {
-    return creationVersions.getOrDefault(actor, 0L) > getDepartureVersion(actor, partitionId);
+    long departureVersion = getDepartureVersion(actor, partitionId);
+    return creationVersions.getOrDefault(actor, 0L) > departureVersion
+        || deletionVersions.getOrDefault(actor, 0L) >= departureVersion;
   }
 
-  /** Returns whether {@link #findBaseState} is newer than the partition's copy. */
+  /**
+   * Returns whether the actor has been in another site since it left the partition. That site may
+   * have recreated it.
+   */
+  boolean hasReturned(ActorAddress actor, int partitionId) {
+    return importVersions.getOrDefault(actor, 0L) > getDepartureVersion(actor, partitionId);
+  }
+
+  /** Returns whether the partition's copy was deleted, or {@link #findBaseState} is newer. */
   boolean isSuperseded(ActorAddress actor, int partitionId) {
     BaseState base = baseStates.get(actor);
-    return base != null && base.version() > getDepartureVersion(actor, partitionId);
+    return isRecreated(actor, partitionId)
+        || (base != null && base.version() > getDepartureVersion(actor, partitionId));
   }
 
   /** Returns whether any edit takes the actor from the partition. */

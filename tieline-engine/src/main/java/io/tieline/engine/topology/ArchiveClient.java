@@ -13,8 +13,8 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,9 +32,23 @@ import java.util.zip.Inflater;
  */
 final class ArchiveClient {
   private static final int MAX_INFLATED_BYTES = 1 << 30;
+  private static final int MAX_COPIED_CHANGE_BYTES = 4 << 20;
 
   /** A record below {@code minVersion} that {@code keys} lacks may have been evicted. */
-  private record Listing(Set<ArchiveKey> keys, long minVersion) {}
+  private record Listing(List<ArchiveKey> keys, long minVersion, List<Integer> lengths) {
+    /** Omits the exports of a large change, which would evict the other sites' own. */
+    List<ArchiveKey> listCopiedKeys() {
+      Map<Long, Long> bytesByChangeId = new HashMap<>();
+      for (int index = 0; index < keys.size(); index++) {
+        bytesByChangeId.merge(keys.get(index).changeId(), (long) lengths.get(index), Long::sum);
+      }
+      return keys.stream()
+          .filter(key ->
+              key.kind() == ArchiveKey.Kind.EDITS
+                  || bytesByChangeId.getOrDefault(key.changeId(), 0L) <= MAX_COPIED_CHANGE_BYTES)
+          .toList();
+    }
+  }
 
   private final AdminClient admin;
 
@@ -129,29 +143,31 @@ final class ArchiveClient {
         new WireWriter(0),
         reply ->
             new Listing(
-                new LinkedHashSet<>(reply.readList(ArchiveKey::read)), reply.readVarLong()));
+                reply.readList(ArchiveKey::read),
+                reply.readVarLong(),
+                reply.readList(WireReader::readVarInt)));
   }
 
   /**
-   * Copies the edits that {@code destination} lacks and has not evicted, in their order in {@code
+   * Copies the records that {@code destination} lacks and has not evicted, in their order in {@code
    * source}.
    */
-  CompletableFuture<Boolean> copyEdits(SiteMap source, SiteMap destination) {
+  CompletableFuture<Boolean> copyRecords(SiteMap source, SiteMap destination) {
     return readListing(source)
         .thenCompose(offered ->
             readListing(destination)
-                .thenCompose(stored ->
-                    AdminClient.runInLanes(
-                        offered.keys().stream()
-                            .filter(key ->
-                                key.kind() == ArchiveKey.Kind.EDITS
-                                    && key.version() >= stored.minVersion()
-                                    && !stored.keys().contains(key))
-                            .iterator(),
-                        1,
-                        key ->
-                            readRecord(source, key)
-                                .thenCompose(bytes -> writeRecord(destination, key, bytes)))));
+                .thenCompose(stored -> {
+                  Set<ArchiveKey> storedKeys = new HashSet<>(stored.keys());
+                  return AdminClient.runInLanes(
+                      offered.listCopiedKeys().stream()
+                          .filter(key ->
+                              key.version() >= stored.minVersion() && !storedKeys.contains(key))
+                          .iterator(),
+                      1,
+                      key ->
+                          readRecord(source, key)
+                              .thenCompose(bytes -> writeRecord(destination, key, bytes)));
+                }));
   }
 
   /**
@@ -159,9 +175,16 @@ final class ArchiveClient {
    * are several if a site has used the version again after a rollback.
    */
   List<ArchiveKey> findChanges(int partitionId, long version) {
+    return listLaterChanges(partitionId, version - 1).stream()
+        .filter(key -> key.version() == version)
+        .toList();
+  }
+
+  /** Like {@link #findChanges}, for every version above {@code version}. */
+  List<ArchiveKey> listLaterChanges(int partitionId, long version) {
     return sitesByKey.keySet().stream()
         .filter(key ->
-            key.version() == version
+            key.version() > version
                 && key.kind() == ArchiveKey.Kind.EDITS
                 && key.position() == 0
                 && key.partitionIds().contains(partitionId))

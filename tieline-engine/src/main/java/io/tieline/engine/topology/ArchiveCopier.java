@@ -15,9 +15,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Gives a site's catalog the archived edits that only other sites have, because it was unreachable
- * at their commit or has been restored from an older copy. It runs on the owner of the site's first
- * partition, whenever the map shows that a site has changed its topology or its epoch.
+ * Gives a site's catalog the archived records that only other sites have: their exports, and
+ * whatever it missed through a cut or a restore from an older copy. It runs on the owner of the
+ * site's first partition, whenever the map shows that a site has changed its topology or its epoch.
  */
 final class ArchiveCopier {
   private static final long RETRY_INTERVAL_NS = 1_000_000_000;
@@ -54,13 +54,13 @@ final class ArchiveCopier {
             .filter(source ->
                 source.getIndex() != destination.getIndex()
                     && !source.summary().editVersions().equals(PartitionVersions.EMPTY))
-            .forEach(source -> copyEdits(source, destination));
+            .forEach(source -> copyRecords(source, destination));
       }
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void copyEdits(SiteMap source, SiteMap destination) {
+  private void copyRecords(SiteMap source, SiteMap destination) {
     SitePair pair = new SitePair(source.getIndex(), destination.getIndex());
     Revision revision =
         new Revision(
@@ -69,7 +69,7 @@ final class ArchiveCopier {
       return;
     }
     new ArchiveClient(admin)
-        .copyEdits(source, destination)
+        .copyRecords(source, destination)
         .whenComplete((result, failure) -> {
           runningPairs.remove(pair);
           if (failure == null) {

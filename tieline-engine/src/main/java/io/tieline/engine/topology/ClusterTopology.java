@@ -3,6 +3,7 @@ package io.tieline.engine.topology;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
+import io.tieline.engine.catalog.placement.SiteDigests;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.SiteLink;
@@ -205,6 +206,31 @@ public record ClusterTopology(
     return map.getSites().stream()
         .filter(site -> !unreachableSites.contains(site.getIndex()))
         .toList();
+  }
+
+  /** Returns digests that are valid for one site, also if another has copies of its actors. */
+  SiteDigests computeDigests(int siteIndex) {
+    Map<Integer, Part> parts = new TreeMap<>(partitions);
+    parts.keySet().removeIf(id -> PartitionInfo.getSiteIndex(id) != siteIndex);
+    ClusterTopology site = new ClusterTopology(map, parts, List.of());
+    List<ViewDefinition> views = new ArrayList<>(site.toGraph().views());
+    site.listSiteLinks()
+        .forEach(link ->
+            views.add(
+                new ViewDefinition(
+                    link.parent(),
+                    "",
+                    List.of(),
+                    List.of(),
+                    "",
+                    List.of(),
+                    List.of(link.input()),
+                    Map.of())));
+    Set<ActorAddress> ownedViews = site.locateViews().keySet();
+    return new SiteDigests(
+        new Graph(views),
+        siteIndex + 2,
+        view -> ownedViews.contains(view) ? siteIndex : siteIndex + 1);
   }
 
   long countSources() {

@@ -148,12 +148,12 @@ final class EditBuilder {
 
   PartitionEdit createEdit(
       long version, long transferVersion, long minimumVersion, ChangeSchedule schedule) {
-    boolean inPlace =
+    boolean keepsLinks =
         !rebuilds
-            && unprovenViews.isEmpty()
             && siteLinks.equals(oldSiteLinks)
             && views.size() == oldViews.size()
             && views.stream().allMatch(this::keepsLinks);
+    boolean inPlace = keepsLinks && unprovenViews.isEmpty();
     return new PartitionEdit(
         partitionId,
         inPlace ? listChangedViews() : views,
@@ -164,6 +164,7 @@ final class EditBuilder {
         gainsActors ? minimumVersion : 0,
         schedule,
         inPlace,
+        keepsLinks,
         oldVersions.withHandleCount(handleCount),
         new EditVersions(version, transferVersion, 0, getHandleBound(), originVersions),
         recovery);

@@ -44,6 +44,30 @@ final class EditReplayer {
     return topology.withViews(views, edit.inPlace() ? topology.siteLinks() : edit.siteLinks());
   }
 
+  /**
+   * Returns whether {@code first} can be replayed after {@code second}, which was planned without
+   * it.
+   */
+  static boolean areIndependent(PartitionEdit first, PartitionEdit second) {
+    Map<ActorAddress, ViewEntry> secondViews = indexViews(second.views());
+    return (first.inPlace() || second.keepsLinks())
+        && listNamedActors(first).noneMatch(listRequiredActors(second)::contains)
+        && listNamedActors(second).noneMatch(listRequiredActors(first)::contains)
+        && first.views().stream()
+            .allMatch(view ->
+                view.parameters()
+                    .equals(secondViews.getOrDefault(view.address(), view).parameters()));
+  }
+
+  private static Set<ActorAddress> listRequiredActors(PartitionEdit edit) {
+    return Stream.concat(
+            listNamedActors(edit),
+            edit.views().stream()
+                .filter(view -> !view.sourceIds().isEmpty())
+                .map(ViewEntry::address))
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the actors that leave the partition, and the sources that get another view. */
   static Stream<ActorAddress> listNamedActors(PartitionEdit edit) {
     return Stream.concat(

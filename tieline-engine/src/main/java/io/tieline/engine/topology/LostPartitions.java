@@ -12,6 +12,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Creates the partitions that a site has lost whole, because it was set back to before their split.
@@ -28,6 +29,12 @@ final class LostPartitions {
     this.admin = admin;
     this.map = map;
     this.progress = progress;
+  }
+
+  /** Returns whether a split has created the partition, and no published change has edited it. */
+  static boolean isUnused(ClusterMap map, int partitionId) {
+    EditVersions published = EditVersions.findPublished(map, partitionId);
+    return published.editVersion() == 0 && published.handleCount() > 0;
   }
 
   /**
@@ -56,7 +63,8 @@ final class LostPartitions {
             .map(PartitionInfo::id)
             .filter(id ->
                 !progress.containsKey(id)
-                    && EditVersions.findPublished(map, id).editVersion() > rolledBackVersion)
+                    && (isUnused(map, id)
+                        || EditVersions.findPublished(map, id).editVersion() > rolledBackVersion))
             .toList();
     if (candidateIds.isEmpty()) {
       return CompletableFuture.completedFuture(site);
@@ -100,8 +108,10 @@ final class LostPartitions {
   private CompletableFuture<Boolean> createUnlistedPartitions(SiteMap site) {
     ClusterMap current = map.withSite(site);
     List<Integer> partitionIds =
-        current.getSites().stream()
-            .flatMap(other -> other.summary().editVersions().versions().keySet().stream())
+        Stream.concat(
+                Stream.of(site.summary().handleCounts()),
+                current.getSites().stream().map(other -> other.summary().editVersions()))
+            .flatMap(versions -> versions.versions().keySet().stream())
             .filter(id ->
                 PartitionInfo.getSiteIndex(id) == site.getIndex()
                     && current.findPartition(id) == null)

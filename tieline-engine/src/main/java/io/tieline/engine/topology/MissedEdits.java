@@ -4,6 +4,7 @@ import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.EditVersions;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The committed edits that one partition lacks. Each archived edit names its predecessors. */
 final class MissedEdits {
@@ -41,11 +43,12 @@ final class MissedEdits {
   }
 
   /**
-   * Reads the edits up to {@code published} and those of {@code brokenChanges}, with their imports.
-   * An edit that is not archived is skipped; see {@link #isComplete} and {@link
-   * #getMissingTransferVersion}.
+   * Reads the edits up to {@code published} and those of {@code brokenChanges} and {@code
+   * maskedChanges}, with their imports. An edit that is not archived is skipped; see {@link
+   * #isComplete} and {@link #getMissingTransferVersion}.
    */
-  CompletableFuture<Boolean> readEdits(EditVersions published, Set<ArchiveKey> brokenChanges) {
+  CompletableFuture<Boolean> readEdits(
+      EditVersions published, Set<ArchiveKey> brokenChanges, Set<ArchiveKey> maskedChanges) {
     this.brokenChanges = brokenChanges;
     return followVersions(published)
         .thenCompose(ignored ->
@@ -54,6 +57,10 @@ final class MissedEdits {
                     .filter(change -> change.partitionIds().contains(partitionId))
                     .toList(),
                 change -> followEdit(change.version())))
+        .thenCompose(ignored ->
+            AdminClient.runForEach(
+                maskedChanges.stream().filter(change -> !listChanges().contains(change)).toList(),
+                change -> readMaskedEdit(change, maskedChanges)))
         .thenCompose(ignored -> readExports(ArchiveKey.Kind.STATES))
         .thenCompose(ignored -> readExports(ArchiveKey.Kind.RULES));
   }
@@ -63,12 +70,19 @@ final class MissedEdits {
     return entriesByVersion.values().stream().map(Entry::edit).toList();
   }
 
+  List<ArchiveKey> listChanges() {
+    return entriesByVersion.values().stream().map(Entry::change).toList();
+  }
+
   /** Returns whether every edit that the partition lacks was found. */
   boolean isComplete() {
     return complete;
   }
 
-  /** Returns the version of a move between sites that was not found; otherwise 0. */
+  /**
+   * Returns the version of a move between sites that was not found or conflicts with a later edit;
+   * otherwise 0.
+   */
   long getMissingTransferVersion() {
     return missingTransferVersion;
   }
@@ -158,6 +172,43 @@ final class MissedEdits {
           complete &= entries.size() == 1;
           return entries.size() == 1 ? Optional.of(entries.getFirst()) : Optional.empty();
         });
+  }
+
+  /**
+   * The partition's other edits were planned without this one, so it is replayed only if it is
+   * independent of them.
+   */
+  private CompletableFuture<Boolean> readMaskedEdit(
+      ArchiveKey change, Set<ArchiveKey> maskedChanges) {
+    return archive
+        .readEdit(change, partitionId)
+        .thenApply(found ->
+            found.orElseThrow(() ->
+                new AdminException(
+                    "topology change " + change.version() + " has just been evicted")))
+        .thenCompose(edit ->
+            AdminClient.runForEach(
+                    archive
+                        .listLaterChanges(partitionId, edit.baseVersions().editVersion())
+                        .stream()
+                        .filter(other ->
+                            !maskedChanges.contains(other) && !listChanges().contains(other))
+                        .toList(),
+                    other -> archive.readEdit(other, partitionId))
+                .thenApply(others -> {
+                  if (!others.stream()
+                          .flatMap(Optional::stream)
+                          .allMatch(other -> EditReplayer.areIndependent(edit, other))
+                      || entriesByVersion.putIfAbsent(change.version(), new Entry(change, edit))
+                          != null) {
+                    complete = false;
+                    if (Stream.concat(edit.arrivals().stream(), edit.departures().stream())
+                        .anyMatch(move -> move.peerId() != PartitionEdit.Move.REMOVED)) {
+                      missingTransferVersion = change.version();
+                    }
+                  }
+                  return true;
+                }));
   }
 
   private CompletableFuture<Boolean> readExports(ArchiveKey.Kind kind) {

@@ -2,11 +2,13 @@ package io.tieline.engine.topology;
 
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ChangeState;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
@@ -30,7 +32,8 @@ import java.util.concurrent.CompletableFuture;
  * none publishes an edit that the partition lacks, no other partition has any of its actors. A
  * single site that does not answer may be the one that has them.
  */
-final class PartitionVerifier {
+public final class PartitionVerifier {
+  private static final long COMMAND_TIMEOUT_NS = 10_000_000_000L;
   private static final long CHECK_INTERVAL_NS = 50_000_000;
 
   private final EventLoop loop;
@@ -49,6 +52,30 @@ final class PartitionVerifier {
     this.host = host;
     this.admin = admin;
     checkTimer = loop.createTimer(this::checkPartitions);
+  }
+
+  /**
+   * Lets a recovery command return when {@code sites} serve. The result is false if they do not
+   * within 10 s.
+   */
+  public static CompletableFuture<Boolean> waitUntilVerified(
+      AdminClient admin, ClusterMap map, List<SiteMap> sites) {
+    PartitionClient partitions =
+        new PartitionClient(admin.withRetryTimeout(COMMAND_TIMEOUT_NS), () -> map);
+    return SiteProbe.convertToReachability(
+        AdminClient.runForEach(
+            sites.stream().flatMap(site -> site.partitions().stream()).toList(),
+            partition ->
+                partitions.callOwner(
+                    partition.id(),
+                    TopologyService.PROGRESS_METHOD,
+                    new WireWriter(0),
+                    reply -> {
+                      if (ChangeProgress.read(reply).verification().blocksServing()) {
+                        throw new AdminException("partition " + partition.id() + " is unverified");
+                      }
+                      return true;
+                    })));
   }
 
   /** Returns the sites whose catalogs did not answer in the last attempt. */

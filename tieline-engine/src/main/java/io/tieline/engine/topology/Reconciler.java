@@ -10,6 +10,7 @@ import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.Timer;
@@ -112,7 +113,13 @@ final class Reconciler {
     ChangeStatus status = change.getStatus();
     boolean behind =
         status.isBehind(change.getVersions(), EditVersions.findPublished(map, partitionId));
-    if (!behind && !status.isInProgress() && map.getHomeSite(partitionId).topologyStable()) {
+    SiteMap site = map.getHomeSite(partitionId);
+    // No version shows that a rollback has lost an unused partition.
+    boolean watchesUnusedPartition =
+        partitionId == site.partitions().getFirst().id()
+            && site.partitions().stream()
+                .anyMatch(other -> LostPartitions.isUnused(map, other.id()));
+    if (!behind && !status.isInProgress() && site.topologyStable() && !watchesUnusedPartition) {
       stallsByPartition.remove(partitionId);
       return false;
     }
@@ -142,7 +149,7 @@ final class Reconciler {
           map,
           () ->
               new Reconciliation(admin, map, map.getHomeSite(partitionId).name())
-                  .reconcilePartitions()
+                  .reconcilePartitions(false)
                   .whenComplete(this::finishRun));
     }
   }

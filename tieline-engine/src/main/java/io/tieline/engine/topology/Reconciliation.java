@@ -38,6 +38,10 @@ final class Reconciliation {
   private final Map<Integer, ChangeProgress> progress = new TreeMap<>();
   private final Map<Integer, MissedEdits> missedEdits = new TreeMap<>();
   private Set<ArchiveKey> brokenChanges = Set.of();
+
+  /** These have served without an edit, although their versions say otherwise. */
+  private Set<Integer> maskingPartitionIds = Set.of();
+
   private ClusterMap map;
 
   Reconciliation(AdminClient admin, ClusterMap map, String homeSite) {
@@ -52,12 +56,16 @@ final class Reconciliation {
    * Returns the partitions that a committed change now reconciles; none if no change is needed.
    * Fails with {@link AdminException} if it must wait, and with {@link IllegalArgumentException} if
    * the archives do not suffice.
+   *
+   * @param hasMaskedEdits whether a change is needed although no version may show that
    */
-  CompletableFuture<Set<Integer>> reconcilePartitions() {
+  CompletableFuture<Set<Integer>> reconcilePartitions(boolean hasMaskedEdits) {
     return AdminClient.runForEach(listPartitionIds(map.getSites()), this::readProgress)
         .thenCompose(ignored -> new LostPartitions(admin, map, progress).recreatePartitions())
         .thenCompose(ignored ->
-            needsChange() ? planAndCommit() : CompletableFuture.completedFuture(Set.of()));
+            hasMaskedEdits || needsChange()
+                ? planAndCommit()
+                : CompletableFuture.completedFuture(Set.of()));
   }
 
   private static List<Integer> listPartitionIds(List<SiteMap> sites) {
@@ -108,16 +116,25 @@ final class Reconciliation {
           return reader.readTopology(homeSite);
         })
         .thenCompose(this::requireEverySite)
-        .thenCompose(
-            current -> readMissedEdits(current).thenCompose(ignored -> readNamedSources(current)))
+        .thenCompose(current ->
+            MaskedEdits.findEdits(admin, current)
+                .thenCompose(masked -> readMissedEdits(current, masked))
+                .thenCompose(ignored -> readNamedSources(current)))
         .thenApply(actual -> new ReconciliationPlanner(actual, missedEdits))
-        .thenCompose(planner ->
-            reportMissingEdits(planner).thenApply(ignored -> planner.createPlan(brokenChanges)))
-        .thenCompose(plan -> {
-          return new TopologyEditor(admin, map, homeSite)
-              .commitPlan(plan)
-              .thenApply(change -> plan.edits().keySet());
-        });
+        .thenCompose(
+            planner -> reportMissingEdits(planner).thenCompose(ignored -> commitPlan(planner)));
+  }
+
+  private CompletableFuture<Set<Integer>> commitPlan(ReconciliationPlanner planner) {
+    TopologyPlan plan = planner.createPlan(brokenChanges, maskingPartitionIds);
+    return reportLosses(List.copyOf(planner.listPartitionsWithOutdatedSources()))
+        .thenCompose(ignored -> new TopologyEditor(admin, map, homeSite).commitPlan(plan))
+        .thenApply(change -> plan.edits().keySet());
+  }
+
+  private CompletableFuture<?> reportLosses(List<Integer> partitionIds) {
+    return AdminClient.runForEach(
+        partitionIds, id -> partitions.submitCommand(id, HistoryEntries.encodeLossReport()));
   }
 
   /**
@@ -145,28 +162,32 @@ final class Reconciliation {
    */
   private CompletableFuture<?> reportMissingEdits(ReconciliationPlanner planner) {
     boolean consistent = planner.findConflict().isEmpty();
-    return AdminClient.runForEach(
+    return reportLosses(
             missedEdits.entrySet().stream()
-                .filter(entry -> !consistent || !entry.getValue().isComplete())
+                .filter(entry ->
+                    !consistent
+                        || maskingPartitionIds.contains(entry.getKey())
+                        || !entry.getValue().isComplete())
                 .map(Map.Entry::getKey)
-                .toList(),
-            id -> partitions.submitCommand(id, HistoryEntries.encodeLossReport()))
+                .toList())
         .thenRun(() ->
             missedEdits.forEach((id, missed) -> {
               if (missed.getMissingTransferVersion() > 0) {
                 throw new IllegalArgumentException(
-                    "no reachable site has a record of topology change "
+                    "topology change "
                         + missed.getMissingTransferVersion()
                         + ", which partition "
                         + id
-                        + " has lost");
+                        + " has lost, is in no reachable archive or conflicts with a later change");
               }
             }));
   }
 
-  private CompletableFuture<?> readMissedEdits(ClusterTopology current) {
+  private CompletableFuture<?> readMissedEdits(ClusterTopology current, MaskedEdits masked) {
+    maskingPartitionIds = masked.listPartitionIds();
     map = current.map();
     Set<Integer> partitionIds = new TreeSet<>(current.listPartitionsBehind());
+    partitionIds.addAll(maskingPartitionIds);
     brokenChanges.forEach(change -> partitionIds.addAll(change.partitionIds()));
     // The list of archived records is current only if no change has run since.
     if (!current.partitions().keySet().containsAll(partitionIds)
@@ -181,7 +202,8 @@ final class Reconciliation {
         id -> {
           MissedEdits missed = new MissedEdits(archive, id, current.getTopology(id).versions());
           missedEdits.put(id, missed);
-          return missed.readEdits(EditVersions.findPublished(map, id), brokenChanges);
+          return missed.readEdits(
+              EditVersions.findPublished(map, id), brokenChanges, masked.listChanges(id));
         });
   }
 

@@ -8,6 +8,7 @@ import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.protocol.cluster.PinnedView;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -42,6 +44,7 @@ final class ReconciliationPlanner {
   private final Map<Integer, List<byte[]>> addedStatesByPartition = new HashMap<>();
   private final Map<Integer, List<ActorAddress>> replacedActorsByPartition = new HashMap<>();
   private final Map<Integer, List<ActorAddress>> unarchivedActorsByPartition = new HashMap<>();
+  private final Set<Integer> outdatedPartitionIds = new TreeSet<>();
   private List<PartitionEdit> edits;
   private ClusterTopology expected;
 
@@ -75,7 +78,7 @@ final class ReconciliationPlanner {
   }
 
   /** Throws {@link IllegalArgumentException} if the archived edits do not give a valid topology. */
-  TopologyPlan createPlan(Set<ArchiveKey> brokenChanges) {
+  TopologyPlan createPlan(Set<ArchiveKey> brokenChanges, Set<Integer> maskingPartitionIds) {
     if (!findConflict().isEmpty()
         && brokenChanges.isEmpty()
         && missedEdits.values().stream().noneMatch(MissedEdits::hasTransfers)) {
@@ -109,7 +112,24 @@ final class ReconciliationPlanner {
         change.partitionIds().forEach(id -> assembler.abandonChange(id, change.version())));
     actual.partitions().keySet().forEach(this::planRecovery);
     ClusterMap map = planMap();
-    return assembler.createPlan(index -> map.getSites().get(index).summary(), new TopologyDiff());
+    return assembler.createPlan(
+        index ->
+            maskingPartitionIds.stream().anyMatch(id -> PartitionInfo.getSiteIndex(id) == index)
+                // No archived summary has both the masked edits and the later ones.
+                ? expected
+                    .computeDigests(index)
+                    .createUpdatedSummary(
+                        actual.map().getSites().get(index), actual.computeDigests(index))
+                : map.getSites().get(index).summary(),
+        new TopologyDiff());
+  }
+
+  /**
+   * Returns the partitions that {@link #createPlan} gives an outdated source, because its newer
+   * state is not archived.
+   */
+  Set<Integer> listPartitionsWithOutdatedSources() {
+    return outdatedPartitionIds;
   }
 
   private static Map<ActorAddress, List<Location>> locateActors(ClusterTopology topology) {
@@ -246,18 +266,22 @@ final class ReconciliationPlanner {
    */
   private void planAddition(ActorAddress actor, int partitionId, ActorHistories histories) {
     if (actualLocations.containsKey(actor)) {
+      if (listCopies(actor).stream()
+          .allMatch(copy ->
+              !copy.view().equals(actor) && histories.hasReturned(actor, copy.partitionId()))) {
+        outdatedPartitionIds.add(partitionId);
+      }
       return;
     }
     assembler.getBuilder(partitionId).markActorGained();
     ActorHistories.BaseState base = histories.findBaseState(actor);
     if (base == null) {
       addToList(unarchivedActorsByPartition, partitionId, actor);
-      return;
-    }
-    if (!base.isEmpty()) {
+    } else if (!base.isEmpty()) {
       addToList(addedStatesByPartition, partitionId, base.bytes());
     }
-    if (histories.hasLeft(actor, partitionId)) {
+    if (histories.isRecreated(actor, partitionId)
+        || (base != null && histories.hasLeft(actor, partitionId))) {
       addToList(replacedActorsByPartition, partitionId, actor);
     }
   }
@@ -294,8 +318,11 @@ final class ReconciliationPlanner {
     PartitionVersions originVersions = actual.getTopology(partitionId).versions().originVersions();
     List<ActorAddress> heldSources = new ArrayList<>();
     removedActorsByPartition.forEach((originId, actors) -> {
-      if (actual.getTopology(originId).versions().transferVersion()
-          < originVersions.getVersion(originId)) {
+      long moveVersion = originVersions.getVersion(originId);
+      if (actual.getTopology(originId).versions().transferVersion() < moveVersion
+          || edits.stream()
+              .anyMatch(edit ->
+                  edit.partitionId() == originId && edit.versions().editVersion() == moveVersion)) {
         heldSources.addAll(actors);
       }
     });

@@ -76,24 +76,30 @@ public final class TopologyEditor {
     return reader
         .readTopology(homeSite)
         .whenComplete((topology, failure) -> map = reader.getMap())
-        .thenCompose(this::reconcileFirst);
+        .thenCompose(current ->
+            MaskedEdits.findEdits(probingAdmin, current)
+                .thenCompose(
+                    masked -> reconcileFirst(current, !masked.listPartitionIds().isEmpty())));
   }
 
   /**
    * A plan would add a lost actor without its state, so it gets a partition that is behind only as
    * a last resort.
    */
-  private CompletableFuture<ClusterTopology> reconcileFirst(ClusterTopology current) {
-    if (current.listPartitionsBehind().isEmpty()) {
+  private CompletableFuture<ClusterTopology> reconcileFirst(
+      ClusterTopology current, boolean hasMaskedEdits) {
+    if (!hasMaskedEdits && current.listPartitionsBehind().isEmpty()) {
       current.requireVerified();
       return CompletableFuture.completedFuture(current);
     }
     return new Reconciliation(probingAdmin, map, homeSite)
-        .reconcilePartitions()
+        .reconcilePartitions(hasMaskedEdits)
         .handle((partitionIds, failure) -> {
           if (failure == null
               || !(AdminClient.unwrapFailure(failure) instanceof IllegalArgumentException)) {
             current.requireReconciled();
+            throw new AdminException(
+                "waiting for the reconciliation of a change that a site lost before a cut");
           }
           return current;
         });

@@ -97,7 +97,7 @@ public final class TopologyPlanner {
         : planner.planTarget(target, placer);
   }
 
-  private static TopologyPlan planRemoval(DuplicateActors duplicates) {
+  static TopologyPlan planRemoval(DuplicateActors duplicates) {
     ClusterTopology current = duplicates.remainder;
     Graph target = current.toCompleteGraph();
     TopologyPlanner planner = new TopologyPlanner(current, current.locateViews(), target);

@@ -156,8 +156,8 @@ public final class TopologyService {
               + getMap().getHomeSite(partitionId).name()
               + "'";
     }
-    return "unverified: it may have lost a topology change, and does not serve"
-        + (cause.isEmpty() ? "" : "; " + cause);
+    return "unverified: it may have lost a topology change, and does not serve; "
+        + (cause.isEmpty() ? "waiting until no site has a change in progress" : cause);
   }
 
   private void handleProbe(WireReader request, ControlCallback reply) {

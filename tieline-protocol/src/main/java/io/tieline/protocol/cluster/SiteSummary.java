@@ -51,6 +51,18 @@ public record SiteSummary(
         PartitionVersions.EMPTY);
   }
 
+  /** Returns a copy whose handle counts are at least {@code counts}. */
+  public SiteSummary withHandleCounts(PartitionVersions counts) {
+    return new SiteSummary(
+        actorDigest,
+        linkDigest,
+        requiredVersions,
+        skippedSites,
+        editVersions,
+        transferVersions,
+        handleCounts.mergeWith(counts));
+  }
+
   public boolean hasSameDigests(SiteSummary other) {
     return actorDigest == other.actorDigest && linkDigest == other.linkDigest;
   }

@@ -4,6 +4,7 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.catalog.operation.PartitionCreator;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
@@ -12,12 +13,16 @@ import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -213,11 +218,104 @@ final class ReconciliationTest {
   }
 
   @Test
+  void aRollbackToBeforeAnInterruptedSplitRecreatesTheEmptyPartition() {
+    topology.checksUpdates = false;
+    topology.stopRepeatedReadings();
+    Runnable rollback = topology.captureDisks("a");
+    cluster.waitForResult(
+        new PartitionCreator(cluster.createAdminClient("a"), getMap("a"))
+            .createPartitions(getMap("a").getSites().getFirst(), 1, 1));
+    fixture.world.runFor(1_000 * MS);
+
+    rollback.run();
+    fixture.world.runFor(15_000 * MS);
+
+    assertThat(listProblems()).allMatch(problem -> problem.startsWith("lost acknowledged writes"));
+    splitPartition();
+    fixture.waitUntilFresh(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostMoveWhoseVersionWasUsedAgainIsReplayed(boolean movesTransformer) {
+    topology.draft.transformers[0] = 6;
+    topology.draft.transformers[21] = 2;
+    topology.draft.sites[1] = movesTransformer ? "c" : "a";
+    GridDraft lostDraft = new GridDraft();
+    lostDraft.copyFrom(topology.draft);
+
+    loseDraftAndMoveMeterWithoutSiteC(1);
+
+    topology.draft.copyFrom(lostDraft);
+    topology.draft.transformers[1] = 4;
+    topology.recordDraft();
+    fixture.waitUntilFresh(20_000);
+    fixture.checkExactAfterReplay(backup.getCompleteUnixMs());
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).contains(locateTransformer(0));
+  }
+
+  @Test
+  void aMeterThatWasMovedAgainAfterALostMoveGetsOneOwnerAndIsReported() {
+    topology.draft.transformers[0] = 6;
+
+    loseDraftAndMoveMeterWithoutSiteC(0);
+
+    fixture.world.runFor(15_000 * MS);
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).contains(locateTransformer(0));
+    assertThat(
+            cluster
+                .waitForResult(topology.createEditor("c").readTopology())
+                .toCompleteGraph()
+                .countSources())
+        .isEqualTo(24);
+    topology.applyDraftFrom("c");
+    fixture.waitUntilFresh(15_000);
+  }
+
+  @Test
+  void aMovedMeterKeepsItsStateIfBothSitesAreTakenOverFromOneBackup() {
+    topology.draft.transformers[12] = 0;
+    topology.applyDraft();
+    fixture.world.runFor(1_000 * MS);
+    fixture.destroySite("b");
+    takeOverSite("b", backup, "c");
+    fixture.waitUntilFresh(15_000);
+    fixture.destroySite("a");
+
+    takeOverSite("a", backup, "c");
+
+    fixture.waitUntilFresh(15_000);
+    fixture.checkExactAfterReplay(backup.getCompleteUnixMs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReturnedMeterWithoutItsExportIsReportedAndNotRevived(boolean removesMeter) {
+    topology.checksUpdates = false;
+    topology.getGateway("a").stop();
+    for (int transformer : new int[] {removesMeter ? -1 : 0, 4, 0}) {
+      topology.draft.transformers[0] = transformer;
+      topology.applyDraft();
+    }
+    fixture.world.runFor(1_000 * MS);
+    fixture.destroySite("a");
+    evictExports();
+
+    takeOverSite();
+    fixture.world.runFor(8_000 * MS);
+
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).containsExactly(locateTransformer(0));
+    assertThat(topology.getSnapshot("c", "meter/M0").getField("reading_count") == 0)
+        .isEqualTo(removesMeter);
+  }
+
+  @Test
   void anEvictedStateIsReportedAsALoss() {
     topology.draft.transformers[21] = 1;
     topology.applyDraft();
+    fixture.world.runFor(1_000 * MS);
     fixture.destroySite("a");
-    evictArchive("c");
+    evictExports();
 
     takeOverSite();
 
@@ -247,6 +345,26 @@ final class ReconciliationTest {
     assertThat(fixture.getStatus().listPartitionsWithLoss()).contains(locateTransformer(0));
   }
 
+  /**
+   * Applies the draft in sites a and c, and loses it in a. Then moves {@code meter} to b, and
+   * heals.
+   */
+  private void loseDraftAndMoveMeterWithoutSiteC(int meter) {
+    topology.checksUpdates = false;
+    cluster.getNetwork().isolate("b");
+    topology.applyDraftFrom("a");
+    fixture.destroySite("a");
+    cluster.getNetwork().heal();
+    cluster.getNetwork().isolate("c");
+    SiteTakeover.Result result = takeOverSite();
+    cluster.waitForResult(
+        LossAcknowledgement.skipVerification(cluster.createAdminClient("b"), result.map(), "a"));
+    topology.draft.copyFrom(new GridDraft());
+    topology.draft.transformers[meter] = 4;
+    topology.applyDraftFrom("b");
+    cluster.getNetwork().heal();
+  }
+
   private SiteTakeover.Result takeOverSite() {
     return takeOverSite("a", backup, "b");
   }
@@ -271,16 +389,51 @@ final class ReconciliationTest {
 
   /** Writes a record that exceeds the archive's limit on partition ids, and so evicts all. */
   private void evictArchive(String site) {
-    ArchiveKey key =
-        new ArchiveKey(0, 0, ArchiveKey.Kind.STATES, Collections.nCopies(200_001, 0), 0);
-    cluster.waitForResult(
+    writeRecord(
+        site,
+        new ArchiveKey(0, 0, ArchiveKey.Kind.STATES, Collections.nCopies(200_001, 0), 0),
+        new byte[0]);
+  }
+
+  /** Leaves only the edits in the archives of sites b and c. */
+  private void evictExports() {
+    Map<ArchiveKey, byte[]> edits = new LinkedHashMap<>();
+    for (ArchiveKey key :
+        callCatalog(
+            "b",
+            AdminMethods.LIST_ARCHIVE,
+            new WireWriter(0),
+            reply -> reply.readList(ArchiveKey::read))) {
+      if (key.kind() == ArchiveKey.Kind.EDITS) {
+        edits.put(
+            key,
+            callCatalog(
+                "b",
+                AdminMethods.READ_ARCHIVE,
+                key.write(new WireWriter()),
+                WireReader::readBytes));
+      }
+    }
+    evictArchive("b");
+    evictArchive("c");
+    edits.forEach((key, bytes) -> writeRecord("b", key, bytes));
+  }
+
+  private void writeRecord(String site, ArchiveKey key, byte[] bytes) {
+    callCatalog(
+        site,
+        AdminMethods.WRITE_ARCHIVE,
+        key.write(new WireWriter()).writeBytes(bytes),
+        reply -> true);
+  }
+
+  private <T> T callCatalog(
+      String site, String method, WireWriter body, Function<WireReader, T> decoder) {
+    return cluster.waitForResult(
         cluster
             .createAdminClient(site)
             .callCatalog(
-                Objects.requireNonNull(getMap(site).findSite(site)),
-                AdminMethods.WRITE_ARCHIVE,
-                key.write(new WireWriter()).writeBytes(new byte[0]),
-                reply -> true));
+                Objects.requireNonNull(getMap(site).findSite(site)), method, body, decoder));
   }
 
   private int locateTransformer(int number) {

@@ -78,6 +78,7 @@ final class StalledChangeTest {
                       addPinnedViews(schedule.pinnedViews(), 20_000),
                       schedule.summary()),
                   edit.inPlace(),
+                  edit.keepsLinks(),
                   edit.baseVersions(),
                   edit.versions(),
                   null);

@@ -8,6 +8,7 @@ import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -181,11 +182,17 @@ public final class PartitionCreator {
         });
   }
 
+  /** A handle count without an edit version records that a partition has never had an actor. */
   private static SiteMap listPartitions(SiteMap site, List<PartitionInfo> created) {
     List<PartitionInfo> added =
         site.reservedPartitions().stream().filter(created::contains).toList();
     return site.withPartitions(
             Stream.concat(site.partitions().stream(), added.stream()).toList(), site.pinnedViews())
+        .withSummary(
+            site.summary()
+                .withHandleCounts(
+                    PartitionVersions.create(
+                        added.stream().map(PartitionInfo::id).toList(), id -> 1)))
         .withReservedPartitions(
             site.reservedPartitions().stream()
                 .filter(reserved -> !added.contains(reserved))

@@ -11,12 +11,17 @@ import io.tieline.runtime.wire.WireWriter;
  * @param lacksImports whether its edit still waits for any actor
  */
 public record ChangeProgress(
-    ChangeStatus status, EditVersions versions, boolean lacksRemoteImports, boolean lacksImports) {
+    ChangeStatus status,
+    EditVersions versions,
+    boolean lacksRemoteImports,
+    boolean lacksImports,
+    Verification verification) {
   public WireWriter write(WireWriter output) {
     return versions
         .write(status.write(output))
         .writeBoolean(lacksRemoteImports)
-        .writeBoolean(lacksImports);
+        .writeBoolean(lacksImports)
+        .writeVarLong(verification.ordinal());
   }
 
   public static ChangeProgress read(WireReader input) {
@@ -24,6 +29,7 @@ public record ChangeProgress(
         ChangeStatus.read(input),
         EditVersions.read(input),
         input.readBoolean(),
-        input.readBoolean());
+        input.readBoolean(),
+        input.readEnum(Verification.values()));
   }
 }

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param schedule {@link ChangeSchedule#EMPTY} except in each site's first edited partition
  * @param inPlace whether the partition keeps its views and links. {@code views} then has only the
  *     entries that change, without their inputs, and {@code siteLinks} is empty
+ * @param keepsLinks whether the partition keeps its views and links, although it may be rebuilt for
+ *     {@code unprovenViews}
  * @param baseVersions the partition's versions before the edit
  * @param versions its versions after the edit
  * @param recovery null unless the change is a reconciliation
@@ -39,6 +41,7 @@ public record PartitionEdit(
     long minimumVersion,
     ChangeSchedule schedule,
     boolean inPlace,
+    boolean keepsLinks,
     EditVersions baseVersions,
     EditVersions versions,
     @Nullable EditRecovery recovery) {
@@ -48,6 +51,9 @@ public record PartitionEdit(
    * entries per second.
    */
   public static final long VERSION_MARGIN = 1L << 26;
+
+  private static final int IN_PLACE_FLAG = 1;
+  private static final int KEEPS_LINKS_FLAG = 2;
 
   /** {@code peerId} is the partition at the other end of the move, or {@link #REMOVED}. */
   public record Move(ActorAddress address, int peerId) {
@@ -109,22 +115,32 @@ public record PartitionEdit(
                 .writeList(arrivals, Move::write)
                 .writeList(unprovenViews, MapCodec::writeAddress)
                 .writeVarLong(minimumVersion))
-        .writeBoolean(inPlace);
+        .writeByte(inPlace ? IN_PLACE_FLAG : keepsLinks ? KEEPS_LINKS_FLAG : 0);
     versions.write(baseVersions.write(output));
     return recovery == null ? output : recovery.write(output);
   }
 
   public static PartitionEdit read(WireReader input) {
+    int partitionId = input.readVarInt();
+    List<ViewEntry> views = input.readList(ViewEntry::read);
+    List<SiteLink> siteLinks = input.readList(SiteLink::read);
+    List<Move> departures = input.readList(Move::read);
+    List<Move> arrivals = input.readList(Move::read);
+    List<ActorAddress> unprovenViews = input.readList(MapCodec::readAddress);
+    long minimumVersion = input.readVarLong();
+    ChangeSchedule schedule = ChangeSchedule.read(input);
+    int flags = input.hasRemaining() ? input.readByte() : 0;
     return new PartitionEdit(
-        input.readVarInt(),
-        input.readList(ViewEntry::read),
-        input.readList(SiteLink::read),
-        input.readList(Move::read),
-        input.readList(Move::read),
-        input.readList(MapCodec::readAddress),
-        input.readVarLong(),
-        ChangeSchedule.read(input),
-        input.hasRemaining() && input.readBoolean(),
+        partitionId,
+        views,
+        siteLinks,
+        departures,
+        arrivals,
+        unprovenViews,
+        minimumVersion,
+        schedule,
+        flags == IN_PLACE_FLAG,
+        flags != 0,
         input.hasRemaining() ? EditVersions.read(input) : EditVersions.INITIAL,
         input.hasRemaining() ? EditVersions.read(input) : EditVersions.INITIAL,
         input.hasRemaining() ? EditRecovery.read(input) : null);

@@ -93,13 +93,14 @@ public final class ChangeState {
 
   public ChangeProgress getProgress() {
     if (edit == null || !status.phase().isBefore(Phase.SEALED)) {
-      return new ChangeProgress(status, versions, false, false);
+      return new ChangeProgress(status, versions, false, false, verification);
     }
     return new ChangeProgress(
         status,
         versions,
         !imports.containsAll(edit.selectActors(edit.arrivals(), true)),
-        imports.getCount() < edit.arrivals().size());
+        imports.getCount() < edit.arrivals().size(),
+        verification);
   }
 
   /** Requires a prepared change that is not finished. */
