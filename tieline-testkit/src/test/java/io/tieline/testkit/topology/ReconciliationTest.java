@@ -15,6 +15,7 @@ import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.Collections;
 import java.util.HashMap;
@@ -307,6 +308,25 @@ final class ReconciliationTest {
     assertThat(fixture.getStatus().listPartitionsWithLoss()).containsExactly(locateTransformer(0));
     assertThat(topology.getSnapshot("c", "meter/M0").getField("reading_count") == 0)
         .isEqualTo(removesMeter);
+  }
+
+  @Test
+  void theOtherMetersOfALostChangeThatConflictsWithALaterOneGetTheirOwners() {
+    topology.draft.transformers[0] = 6;
+    topology.draft.transformers[21] = 2;
+
+    loseDraftAndMoveMeterWithoutSiteC(0);
+
+    fixture.world.runFor(15_000 * MS);
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).isNotEmpty();
+    long sourceCount =
+        cluster
+            .waitForResult(topology.createEditor("c").readTopology())
+            .toCompleteGraph()
+            .countSources();
+    KnownIssue.expectFailure(
+        "meters with an owner",
+        () -> assertThat(sourceCount).as("meters with an owner").isEqualTo(24));
   }
 
   @Test
