@@ -74,17 +74,9 @@ public final class VersionedState {
     return stampCommand(command, nodeVersion);
   }
 
-  /** Appends {@code version} to a definition's activation, unless that already names one. */
+  /** Appends {@code version} to a definition's activation. Only its first version is read. */
   public static byte[] stampCommand(byte[] command, String version) {
-    WireReader input = new WireReader(command);
-    if (input.readByte() != EntryType.TOPOLOGY_ACTIVATION.ordinal()) {
-      return command;
-    }
-    // The topology version, the checksum and the chunk count.
-    input.readVarLong();
-    input.readInt();
-    input.readVarLong();
-    return input.hasRemaining()
+    return command[0] != EntryType.TOPOLOGY_ACTIVATION.ordinal()
         ? command
         : new WireWriter().writeRaw(command, 0, command.length).writeString(version).toByteArray();
   }
