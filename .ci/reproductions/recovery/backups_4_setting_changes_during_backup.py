@@ -8,7 +8,7 @@ import glob
 import os
 import random
 import time
-from harness import Gateway, log, require, run_scenario
+from harness import Gateway, log, run_scenario
 
 
 def encode_varint(value):

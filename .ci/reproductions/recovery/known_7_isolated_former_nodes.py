@@ -4,7 +4,7 @@
 Site a is taken over. Its nodes start while they are cut off (--control leaves them stopped), and the cut then ends.
 """
 import time
-from harness import *
+from harness import Gateway, log, require, run_scenario, wait_until
 
 
 def run(cluster, is_control):

@@ -4,7 +4,7 @@
 --control leaves site c running.
 """
 import time
-from harness import Gateway, log, run_scenario
+from harness import Gateway, run_scenario
 
 
 def run_move(cluster, is_control):
