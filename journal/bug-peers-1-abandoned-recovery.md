@@ -6,7 +6,8 @@ started, and the four deleted their logs.
 **Cause.** Only a joined replica refused the vote request of a higher recovery id. A restarted one had no record that its group had gone on.
 
 **Fix.** A replica stores the time of its group's latest commit, when it joins and then once a second. If that is after the recovery, it gives that recovery no vote.
-The same record decides whether a discarded log is reported as a loss.
+The same record decides whether a discarded log is reported as a loss. A joined replica without a leader now votes by the same rule; its refusal had blocked a
+recovered node that restarted before its first election (history seed 20452 on 978cbfc2).
 
 **Cost.** One metadata record per active group and at most one sync per node, each second.
 

@@ -12,6 +12,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.Peer;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlClient;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.List;
@@ -169,6 +170,28 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @Test
+  void isolatedImageOfAFormerSingleVoterElectsNoSecondLeader() {
+    int groupId = GROUP + 1;
+    cluster.createGroup(groupId, List.of("a"));
+    cluster.commitCommands(groupId, 1);
+    Map<String, byte[]> image = a.disk.captureImage();
+    a.getMachine(groupId).replica.changeVoters(VOTERS);
+    cluster.world.runFor(3 * SECOND);
+    a.kill();
+    a.disk.restoreImage(image);
+    cluster.isolate(a);
+    cluster.waitForLeader(groupId);
+    a.start();
+
+    KnownIssue.expectFailure(
+        "earlier leader of term",
+        () -> {
+          cluster.world.runFor(3 * SECOND);
+          assertThat(a.isLeader(groupId)).isFalse();
+        });
+  }
+
+  @Test
   void restartedVotersElectNobodyWithoutADemotedOne() {
     changeVoters(FIVE_VOTERS);
     cluster.waitForReplication(GROUP, FIVE_VOTERS);
@@ -211,7 +234,13 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     cluster.heal();
     cluster.waitForReplication(GROUP, FIVE_VOTERS);
 
-    assertThat(lostHistory.getLeaderCount()).isEqualTo(isolated ? 1 : 0);
+    if (isolated) {
+      KnownIssue.expectFailure(
+          "second leaders",
+          () -> assertThat(lostHistory.getLeaderCount()).as("second leaders").isZero());
+    } else {
+      assertThat(lostHistory.getLeaderCount()).isZero();
+    }
     assertThat(e.getMachine(GROUP).lossCount > 0).isEqualTo(isolated);
   }
 
@@ -268,6 +297,20 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     c.restart();
     List.of(a, b).forEach(TestNode::start);
 
+    cluster.waitForReplication(GROUP, VOTERS);
+  }
+
+  @Test
+  void recoveredReplicaThatRestartsGetsTheVoteOfALeaderlessSurvivor() {
+    a.kill();
+    c.restart();
+    assertStaysLeaderless();
+    waitForResult(
+        planner.forceRecovery(new RecoveryPlan.Source(describeNode(c), c.getStatus(GROUP))));
+    c.restart();
+    a.start();
+
+    cluster.commitCommands(GROUP, 1);
     cluster.waitForReplication(GROUP, VOTERS);
   }
 
