@@ -7,9 +7,12 @@ Found by the connectors tester, a model. With default options, a paused broker's
 **Fix.** The default name has a hash of the MQTT broker's address, or of the Kafka topic's id. Queries and confirmations carry a writer id. `FeedWriters` counts no
 confirmation while two writers overlap, and after 3 s makes both continue under unique names. The partition logs those like any feed, so a failover keeps them apart.
 
+**Failed attempt.** At first every message counted. Two simulation seeds delivered a dead process's query after its successor's, which then gave up its name.
+A query now proves that it is recent with the last token received.
+
 **Open.** A process that starts while the other is stopped or cut off cannot be told from a restart. Nor are HTTP gateways detected: one gateway with
 concurrent requests has several chains of tokens too.
 
 **Cost.** Default names change. Views are stale during an overlap of over 1 s. `QUERY` and `CONFIRM_FEED` have a further field.
 
-**Tests.** `SharedFeedNameTest`, `SourceOptionsTest` and `KafkaSourceTest`. `connectors/default_feed_name_collision.py` passes, also with `--kafka`.
+**Tests.** `SharedFeedNameTest`, `FeedWritersTest`, `SourceOptionsTest` and `KafkaSourceTest`. `connectors/default_feed_name_collision.py` passes, also with `--kafka`.

@@ -1,11 +1,9 @@
 package io.tieline.engine.ingest;
 
-import io.tieline.protocol.ingest.FeedToken;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The writers that use each named feed at this node's partitions.
@@ -18,6 +16,7 @@ final class FeedWriters {
   /** A running writer asks for a token every 100 ms. */
   private static final long ACTIVE_TIMEOUT_NS = 300_000_000L;
 
+  private static final long MAX_TOKEN_AGE_NS = 1_000_000_000L;
   private static final long MAX_HANDOVER_NS = 3_000_000_000L;
   private static final long RETENTION_NS = 60_000_000_000L;
   private static final int MAX_WRITER_COUNT = 64;
@@ -39,22 +38,28 @@ final class FeedWriters {
 
   private long nextSweepNs;
 
-  /** Records a query, and returns whether the writer must give up the name. */
-  boolean recordQuery(String feed, int writerId, long nowNs) {
-    return writerId != FeedToken.NO_WRITER && recordWriter(feed, writerId, nowNs).conflicting;
+  /**
+   * Records a query, and returns whether the writer must give up the name.
+   *
+   * @param tokenAgeNs the unsigned age of the last token that the writer had received. TCP can
+   *     deliver a dead process's queries long after its successor's
+   */
+  boolean recordQuery(String feed, int writerId, long tokenAgeNs, long nowNs) {
+    return Long.compareUnsigned(tokenAgeNs, MAX_TOKEN_AGE_NS) <= 0
+        && recordWriter(feed, writerId, nowNs).conflicting;
   }
 
-  /** Records a confirmation, and returns whether it counts. */
-  boolean recordConfirmation(String feed, int writerId, long nowNs) {
-    if (writerId == FeedToken.NO_WRITER) {
-      return true;
+  boolean acceptsConfirmation(String feed, int writerId, long nowNs) {
+    boolean superseding = false;
+    for (Writer writer : writersByFeed.getOrDefault(feed, List.of())) {
+      if (writer.id == writerId
+          ? writer.conflicting
+          : superseding || nowNs - writer.lastSeenNs <= ACTIVE_TIMEOUT_NS) {
+        return false;
+      }
+      superseding |= writer.id == writerId;
     }
-    Writer writer = recordWriter(feed, writerId, nowNs);
-    List<Writer> writers = Objects.requireNonNull(writersByFeed.get(feed));
-    return !writer.conflicting
-        && writers.getLast() == writer
-        && writers.stream()
-            .allMatch(other -> other == writer || nowNs - other.lastSeenNs > ACTIVE_TIMEOUT_NS);
+    return true;
   }
 
   private Writer recordWriter(String feed, int writerId, long nowNs) {

@@ -78,7 +78,7 @@ final class IngestSession implements ConnectionListener {
       IngestTarget target = targets.findIngestTarget(partitionId);
       switch (type) {
         case BATCH -> submitBatch(partitionId, target, frame);
-        case QUERY -> onQuery(partitionId, target, readFeed(frame), frame.readVarInt());
+        case QUERY -> onQuery(partitionId, target, readFeed(frame), frame);
         case CONFIRM_FEED ->
             onConfirmation(target, readFeed(frame), frame.readVarInt(), frame.readLong());
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
@@ -137,16 +137,22 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private void onQuery(int partitionId, @Nullable IngestTarget target, String feed, int writerId) {
+  private void onQuery(
+      int partitionId, @Nullable IngestTarget target, String feed, WireReader frame) {
+    int writerId = frame.readVarInt();
+    long lastToken = writerId == FeedToken.NO_WRITER ? FeedToken.NO_TOKEN : frame.readLong();
     answerQuery(partitionId, target, feed);
-    if (target != null && writers.recordQuery(feed, writerId, loop.getNowNs())) {
+    if (target != null
+        && lastToken != FeedToken.NO_TOKEN
+        && writers.recordQuery(
+            feed, writerId, target.createFeedToken(feed) - lastToken, loop.getNowNs())) {
       startReply(IngestMessage.FEED_CONFLICT, partitionId).writeString(feed).writeVarLong(writerId);
     }
   }
 
   private void onConfirmation(
       @Nullable IngestTarget target, String feed, int writerId, long token) {
-    if (target != null && writers.recordConfirmation(feed, writerId, loop.getNowNs())) {
+    if (target != null && writers.acceptsConfirmation(feed, writerId, loop.getNowNs())) {
       confirmFeed(target, feed, token);
     }
   }

@@ -76,9 +76,14 @@ final class NodeChannel implements ConnectionListener {
     return type.writeHeader(frame, partitionId);
   }
 
-  /** Starts a message with {@code feed} and the id of its writer. */
-  WireWriter startFeedMessage(IngestMessage type, int partitionId, String feed) {
-    return startMessage(type, partitionId).writeString(feed).writeVarLong(router.getWriterId(feed));
+  /** {@code lastToken} is the newest one from the partition, or {@link FeedToken#NO_TOKEN}. */
+  void sendQuery(int partitionId, String feed, long lastToken) {
+    int writerId = router.getWriterId(feed);
+    WireWriter output =
+        startMessage(IngestMessage.QUERY, partitionId).writeString(feed).writeVarLong(writerId);
+    if (writerId != FeedToken.NO_WRITER) {
+      output.writeLong(lastToken);
+    }
   }
 
   void flushFrame() {

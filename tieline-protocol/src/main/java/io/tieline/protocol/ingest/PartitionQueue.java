@@ -79,6 +79,8 @@ final class PartitionQueue {
   /** The feed that the queries of a search name. */
   private String searchFeed = "";
 
+  private long lastToken = FeedToken.NO_TOKEN;
+
   /** Whether the router has this queue in its list of queues to flush. */
   boolean listed;
 
@@ -248,7 +250,11 @@ final class PartitionQueue {
       return;
     }
     unsentConfirmations.forEach((feed, token) ->
-        channel.startFeedMessage(IngestMessage.CONFIRM_FEED, partitionId, feed).writeLong(token));
+        channel
+            .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
+            .writeString(feed)
+            .writeVarLong(router.getWriterId(feed))
+            .writeLong(token));
     unsentConfirmations.forEach((feed, token) ->
         sentConfirmations.put(feed, new SentConfirmation(token, router.loop.getNowNs())));
     unsentConfirmations.clear();
@@ -257,7 +263,7 @@ final class PartitionQueue {
     }
     unsentClosures.clear();
     for (String feed : unsentQueries) {
-      channel.startFeedMessage(IngestMessage.QUERY, partitionId, feed);
+      channel.sendQuery(partitionId, feed, lastToken);
     }
     unsentQueries.clear();
     sendBatches(channel);
@@ -441,6 +447,7 @@ final class PartitionQueue {
     if (!route.usesChannel(source)) {
       return;
     }
+    lastToken = token;
     sentConfirmations.clear();
     if (bufferedCount == 0) {
       route.recordProgress(false);
