@@ -16,3 +16,7 @@ source usually turns held just before that scan, within the error of the ages.
 **Test.** All seven cases of `HoldRestartTest` for these causes failed before the fix. The script passes on real processes. Still open: a
 frozen spike that was not needed restarts a hold once if an owner changes within the silence timeout
 (`anUnneededSpikeBeforeAChangeOfOwnerDoesNotRestartAHold`).
+
+That case (known-52) was analysed, and no change was tried. The records that show whether a spike was needed end with their owner. The next one sees the same margins
+and the same scan in two histories: a spike on top of a sufficient load, and a meter whose steady load froze just before other meters rose by as much. Only the first
+justifies the hold, so the rule sends no command before a new hold has passed. Telling them apart needs every partition to log its weights during each hold.

@@ -335,7 +335,7 @@ test("a command shows as undelivered while its webhook fails or hangs, also on t
   context.after(() => receiver.close().closeAllConnections());
   await once(receiver.listen(0, "127.0.0.1"), "listening");
   const rule = {
-    name: "protect-the-northern-region-from-overload",
+    name: "protect-the-northern-region-and-its-industrial-feeders-from-overload-during-the-evening-peak",
     view: "region/R0",
     shed_above: 3_000_000,
     restore_below: 2_000_000,

@@ -1,6 +1,7 @@
 package io.tieline.transport;
 
 import io.tieline.runtime.Clocks;
+import io.tieline.runtime.ContinuousClock;
 import io.tieline.runtime.SleepDetector;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** The operating system's clocks. Java 17 reaches Linux's CLOCK_BOOTTIME only through procfs. */
 final class SystemClocks implements Clocks {
@@ -18,13 +20,21 @@ final class SystemClocks implements Clocks {
 
   private static final long CLOCK_ORIGIN_NS = computeClockOriginNs();
 
-  static final SleepDetector SLEEP_DETECTOR = new SleepDetector(new SystemClocks());
+  private static final ContinuousClock CLOCK =
+      new ContinuousClock(new SystemClocks(System::nanoTime));
+
+  static final SleepDetector SLEEP_DETECTOR =
+      new SleepDetector(new SystemClocks(SystemClocks::readAlignedNs));
 
   private static final String UPTIME_FILE = "/proc/uptime";
 
   private final boolean hasBootClock = Files.isReadable(Path.of(UPTIME_FILE));
 
-  private SystemClocks() {}
+  private final LongSupplier monotonicClock;
+
+  private SystemClocks(LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
+  }
 
   /**
    * Makes the clock positive, and gives it the phase of the wall clock. Machines with synchronized
@@ -40,14 +50,14 @@ final class SystemClocks implements Clocks {
         - Math.floorMod(wallNs - (nowNs - originNs), TimeUnit.SECONDS.toNanos(PHASE_PERIOD_S));
   }
 
-  /** Reads the monotonic clock, relative to {@link #computeClockOriginNs}. */
+  /** Reads {@link #CLOCK}, relative to {@link #computeClockOriginNs}. */
   static long readAlignedNs() {
-    return System.nanoTime() - CLOCK_ORIGIN_NS;
+    return CLOCK.readNs() - CLOCK_ORIGIN_NS;
   }
 
   @Override
   public long readMonotonicNs() {
-    return readAlignedNs();
+    return monotonicClock.getAsLong();
   }
 
   @Override
