@@ -26,10 +26,13 @@ final class FormerEpochTest {
   private final SimulatedCluster cluster = fixture.cluster;
   private final List<SimulatedNode> nodes = cluster.listNodes("a");
 
-  @Test
-  void formerReplicasAndAnEmptyNodeElectNoOwnerAfterAMove() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void formerReplicasAndAnEmptyNodeElectNoOwnerAfterAMove(boolean restartsAfterImage) {
     Map<String, byte[]> image = nodes.get(1).getDisk().captureImage();
-    nodes.get(2).losePower();
+    if (restartsAfterImage) { nodes.get(1).kill(); nodes.get(1).start(); }
+fixture.world.runFor((restartsAfterImage ? 1_000 : 21_000) * MS);
+nodes.get(2).losePower();
     cluster.waitForResult(fixture.startMove("a", "b"));
     nodes.forEach(SimulatedNode::losePower);
     nodes.get(0).getDisk().erase();
