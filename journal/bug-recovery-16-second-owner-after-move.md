@@ -9,8 +9,7 @@ one acknowledged a reading, which was then lost.
 pending move. With only that, 3 of 400 `site-loss` seeds hung: the host of a takeover waited for the lost site, its own standby.
 `take-over-site --confirm` now ends that wait. One message was not enough (2 of 1,500 seeds), so it is repeated.
 
-**Cost.** During a cut from the standby, an election that needs the vote of an empty disk waits for the heal or `cluster skip-verification`. A power
-loss with intact disks is not affected.
+**Cost.** During a cut from the standby, an election that needs the vote of an empty disk waits for the heal or `cluster skip-verification`. A power loss is [an exception](bug-takeovers-3-waits-without-way-out.md).
 
 **Tests.** `FormerEpochTest.formerReplicasAndAnEmptyNodeElectNoOwnerAfterAMove`, `EpochStartTest.aHostWithALostDiskTakesOverItsOwnStandby`.
 On real processes, `recovery/second_owner_after_move.py` passes.

@@ -209,6 +209,12 @@ public final class ReplicationHost {
     return group == null ? null : group.getStatus();
   }
 
+  /** Returns the log index of the replica's latest configuration; 0 without a replica. */
+  public long getConfigurationIndex(int groupId) {
+    RaftGroup group = groupsById.get(groupId);
+    return group == null ? 0 : group.log.getConfiguration().position().index();
+  }
+
   /** Returns the status of each replica on this node, ordered by group id. */
   public List<GroupStatus> getStatuses() {
     return groups.stream().map(RaftGroup::getStatus).toList();

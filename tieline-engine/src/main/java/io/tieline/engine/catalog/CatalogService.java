@@ -31,6 +31,7 @@ public final class CatalogService {
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final StatusReporter statusReporter;
+  private final PowerLossDetector powerLossDetector;
   private final Function<String, SiteCatalog> catalogFactory;
   private final Map<String, SiteCatalog> catalogsBySite = new HashMap<>();
 
@@ -46,13 +47,10 @@ public final class CatalogService {
     this.loop = loop;
     this.directory = directory;
     statusReporter = new StatusReporter(loop, directory, replication, partitions);
+    AdminClient admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    powerLossDetector = new PowerLossDetector(disk, directory, admin, server, replication);
     directory.setServiceRecorder(
-        new ServiceRecorder(
-            disk,
-            directory,
-            new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS),
-            replication,
-            partitions));
+        new ServiceRecorder(disk, directory, admin, replication, partitions));
     String ownSite = directory.getSelf().site();
     catalogFactory =
         site ->
@@ -108,6 +106,11 @@ public final class CatalogService {
     } else {
       catalog.writeSeed(pendingSeedId, reply, handler);
     }
+  }
+
+  /** Returns whether a majority of the group's voters is known to have stopped together. */
+  public boolean hasCommonStop(int groupId) {
+    return powerLossDetector.hasCommonStop(groupId);
   }
 
   public NodeStatus getStatus() {

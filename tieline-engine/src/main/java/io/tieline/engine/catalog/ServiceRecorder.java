@@ -167,12 +167,15 @@ final class ServiceRecorder {
             && streamLocalSites(map)
                 .flatMap(site -> site.listGroups().stream())
                 .map(group -> replication.findReplica(group.id()))
-                .anyMatch(replica ->
-                    replica != null && replica.hasJoined() && !replica.getLeaderName().isEmpty());
+                .anyMatch(replica -> replica != null && isServing(replica));
     if (serving) {
       servedNs = loop.getNowNs();
     }
     return serving;
+  }
+
+  static boolean isServing(Replica replica) {
+    return replica.hasJoined() && !replica.getLeaderName().isEmpty();
   }
 
   private Stream<SiteMap> streamLocalSites(ClusterMap map) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.standby;
 
+import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.PartitionState;
@@ -61,6 +62,7 @@ final class SeedService implements EpochPolicy {
   private final CheckpointStore store;
   private final ReplicationHost replication;
   private final PartitionHost partitions;
+  private final CatalogService catalogs;
   private final AtomicFile file;
   private final Timer timer;
   private final Timer trialTimer;
@@ -83,7 +85,9 @@ final class SeedService implements EpochPolicy {
       ControlServer server,
       CheckpointStore store,
       PartitionHost partitions,
+      CatalogService catalogs,
       ReplicationHost replication) {
+    this.catalogs = catalogs;
     this.partitions = partitions;
     this.directory = directory;
     this.admin = admin;
@@ -122,7 +126,8 @@ final class SeedService implements EpochPolicy {
   @Override
   public boolean isEpochConfirmed(int groupId) {
     SiteMap site = findHomeSite(groupId);
-    return site != null && directory.findUnreachedWitness(site) == null;
+    return site != null
+        && (directory.findUnreachedWitness(site) == null || catalogs.hasCommonStop(groupId));
   }
 
   private @Nullable SiteMap findHomeSite(int groupId) {

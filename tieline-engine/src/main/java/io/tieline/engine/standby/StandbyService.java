@@ -72,7 +72,7 @@ public final class StandbyService {
     this.directory = directory;
     admin = new AdminClient(loop, new ControlClient(loop), RETRY_TIMEOUT_NS);
     store = new CheckpointStore(loop, disk, server, partitions, catalogs, replication);
-    new SeedService(disk, directory, admin, server, store, partitions, replication);
+    new SeedService(disk, directory, admin, server, store, partitions, catalogs, replication);
     for (String name : disk.getBlockingOperations().listFiles()) {
       if (name.matches(StandbyHolder.FILE_PREFIX + "[0-9]{1,4}")) {
         addHolder(Integer.parseInt(name.substring(StandbyHolder.FILE_PREFIX.length())), true);

@@ -27,12 +27,15 @@ final class FormerEpochTest {
   private final List<SimulatedNode> nodes = cluster.listNodes("a");
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void formerReplicasAndAnEmptyNodeElectNoOwnerAfterAMove(boolean restartsAfterImage) {
+  @ValueSource(booleans = {false, true})
+  void formerReplicasAndAnEmptyNodeElectNoOwnerAfterAMove(boolean restartsAfterImage) {
     Map<String, byte[]> image = nodes.get(1).getDisk().captureImage();
-    if (restartsAfterImage) { nodes.get(1).kill(); nodes.get(1).start(); }
-fixture.world.runFor((restartsAfterImage ? 1_000 : 21_000) * MS);
-nodes.get(2).losePower();
+    if (restartsAfterImage) {
+      nodes.get(1).kill();
+      nodes.get(1).start();
+    }
+    fixture.world.runFor((restartsAfterImage ? 1_000 : 21_000) * MS);
+    nodes.get(2).losePower();
     cluster.waitForResult(fixture.startMove("a", "b"));
     nodes.forEach(SimulatedNode::losePower);
     nodes.get(0).getDisk().erase();
@@ -51,7 +54,21 @@ nodes.get(2).losePower();
   }
 
   @Test
-  void anOperatorResumesACutOffSiteAfterAPowerLossWithALostDisk() {
+  void aCutOffSiteResumesAfterAPowerLossWithALostDisk() {
+    cluster.getNetwork().isolate("a");
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.getFirst().getDisk().erase();
+    nodes.forEach(SimulatedNode::start);
+    assertThat(fixture.world.runUntil(this::acceptsEvents, 5_000 * MS)).isTrue();
+    topology.checkSaving(0, 3, 9);
+    cluster.getNetwork().heal();
+    topology.checkConvergence();
+  }
+
+  @Test
+  void anOperatorResumesACutOffSiteWhoseRemainingDisksStoppedAtDifferentTimes() {
+    nodes.getLast().losePower();
+    fixture.world.runFor(21_000 * MS);
     cluster.getNetwork().isolate("a");
     nodes.forEach(SimulatedNode::losePower);
     nodes.getFirst().getDisk().erase();
@@ -131,10 +148,16 @@ nodes.get(2).losePower();
     assertThat(fixture.getStatus().healthy()).isTrue();
   }
 
-  @Test
-  void idleNodesThatServedFromDisksOfBeforeTheMoveAreReported() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleNodesThatServedFromDisksOfBeforeTheMoveAreReported(boolean hasEmptyDisk) {
     List<Map<String, byte[]>> images =
-        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+        nodes.stream()
+            .map(node ->
+                hasEmptyDisk && node == nodes.getFirst()
+                    ? Map.<String, byte[]>of()
+                    : node.getDisk().captureImage())
+            .toList();
     cluster.waitForResult(fixture.startMove("a", "b"));
     topology.checksUpdates = false;
     topology.stopRepeatedReadings();
