@@ -1,20 +1,17 @@
 package io.tieline.testkit.ingest;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.api.ActorAddress;
-import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.runtime.HeapShare;
 import io.tieline.testkit.issue.KnownIssue;
-import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 final class HeapShareTest {
   @Test
   void theSharesOfClientStateFitInTheHeap() {
-    long percent = Arrays.stream(HeapShare.values()).mapToLong(share -> share.computeBytes(100)).sum();
+    long percent =
+        Arrays.stream(HeapShare.values()).mapToLong(share -> share.computeBytes(100)).sum();
     KnownIssue.expectFailure("percent", () -> assertThat(percent).as("percent").isLessThan(100));
   }
 }
