@@ -26,9 +26,6 @@ record StagedEvidence(StagedEvent event, SourceType type, SourceCursor source, l
     for (CarriedField carried : type.getCarriedFields()) {
       afterNewest.set(carried.ageField(), afterLate.get(carried.ageField()));
     }
-    for (CarriedField carried : type.getCarriedFields()) {
-      afterLate.set(carried.ageField(), afterNewest.get(carried.ageField()));
-    }
     return Arrays.equals(afterNewest.fields, afterLate.fields);
   }
 
