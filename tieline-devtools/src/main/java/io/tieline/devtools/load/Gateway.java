@@ -127,9 +127,10 @@ final class Gateway implements AutoCloseable {
       throws InterruptedException {
     long readingTick = numbered ? timestampMs - wallClockOffsetMs : tick;
     long tag = ReadingTag.createTag(meter, sequence, readingTick);
+    tag |= ReadingGenerator.isLateReading(fields) ? ReadingTag.LATE : 0;
     sequenceBounds.recordSequence(meter, sequence, readingTick);
     replayBuffer.addTag(tag);
-    if (readingTick == tick) {
+    if (readingTick == tick && !ReadingTag.isLate(tag)) {
       tag |= nextSampleBits;
       nextSampleBits = 0;
     }
@@ -137,20 +138,22 @@ final class Gateway implements AutoCloseable {
   }
 
   /**
-   * Resends a reading with its own identity and its meter's latest values: those of a lower
-   * sequence do not count. The tag keeps the scheduled send time, so the wait counts toward the
-   * latency.
+   * Resends a reading with its own identity and values. The tag keeps the scheduled send time, so
+   * the wait counts toward the latency.
    */
   private void resendReading(long tag) throws InterruptedException {
     int meter = ReadingTag.extractMeter(tag);
     long tickMs = wallClockOffsetMs + ReadingTag.extractTick(tag, tick);
-    long[] fields = generator.loadFields(meter);
+    boolean late = ReadingTag.isLate(tag);
     if (numbered) {
       long bound =
           sequenceBounds.getBound(meter, tickMs - wallClockOffsetMs, states.sequences[meter]);
-      sink.writeBackfill(meter, ReadingTag.extractSequence(tag, bound), tickMs, fields, tag);
+      long sequence = ReadingTag.extractSequence(tag, bound);
+      long[] fields = generator.restoreFields(meter, sequence, tickMs, late);
+      sink.writeBackfill(meter, sequence, tickMs, fields, tag);
     } else {
       long timestampMs = ReadingTag.extractSequence(tag, tickMs + EventValidator.MAX_FUTURE_MS);
+      long[] fields = generator.restoreFields(meter, timestampMs, timestampMs, late);
       sink.writeBackfill(meter, ActorSchema.NULL, timestampMs, fields, tag);
     }
   }

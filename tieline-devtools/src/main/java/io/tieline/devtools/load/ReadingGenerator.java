@@ -3,6 +3,8 @@ package io.tieline.devtools.load;
 import io.tieline.grid.topology.TopologyGenerator;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -29,8 +31,7 @@ final class ReadingGenerator {
   private static final int HOT_END = 100;
   private static final int LATE_END = HOT_END + 50;
   private static final int DUPLICATE_END = LATE_END + 50;
-  private static final int LAST_GASP_END = DUPLICATE_END + 1;
-  private static final int SKIP_END = LAST_GASP_END + 100;
+  private static final int SKIP_END = DUPLICATE_END + 100;
 
   /** A timestamp that serves as the sequence precedes the send time by less than this. */
   private static final int JITTER_MS = 128;
@@ -39,13 +40,31 @@ final class ReadingGenerator {
   private static final int LATE_POWER_W = 99_999;
 
   private static final int MIN_VOLTAGE_MV = 222_000;
-  private static final double DEMAND_PERIOD_MS = 120_000;
+  private static final long MS_PER_HOUR = 3_600_000;
+  private static final int MAX_KEPT_MARKER_COUNT = 1 << 18;
+
+  /** Demand follows a slow wave, by the second of the timestamp. */
+  private static final double[] DEMAND_FACTORS =
+      IntStream.range(0, 120)
+          .mapToDouble(second -> 1 + 0.15 * Math.sin(Math.PI * second / 60))
+          .toArray();
+
+  private record MarkerKey(int meter, long sequence) {}
 
   private final MeterStates states;
   private final SplittableRandom random;
   private final Sink sink;
   private final long[] fields = new long[3];
   private final int[] basePowersW;
+  private final long[] initialEnergiesWh;
+
+  /** The sequence of the first reading with each meter's latest values. */
+  private final long[] valueSequences;
+
+  private final BitSet markerMeters;
+  private final SequencedMap<MarkerKey, Integer> markerVoltagesMv = new LinkedHashMap<>();
+  private final long noiseSeed;
+  private final long firstSequence;
   private final boolean numbered;
 
   /**
@@ -65,7 +84,7 @@ final class ReadingGenerator {
   private int rotationIndex;
   private int repeatedMeter;
   private long timestampMs;
-  private float demandFactor = 1;
+  private long startMs;
 
   /** {@code firstSequence} must be above every sequence that the cluster has for these meters. */
   ReadingGenerator(
@@ -78,6 +97,8 @@ final class ReadingGenerator {
     this.states = states;
     this.random = random;
     this.sink = sink;
+    this.markerMeters = markerMeters;
+    this.firstSequence = firstSequence;
     numbered = sequenceMode == SequenceMode.COUNTER;
     skippedTurns = new boolean[states.count];
     rotation = IntStream.range(0, states.count).filter(meter -> !markerMeters.get(meter)).toArray();
@@ -93,6 +114,9 @@ final class ReadingGenerator {
       basePowersW[meter] = (int) (demand * TopologyGenerator.MEAN_METER_POWER_W);
       states.energiesWh[meter] = random.nextInt(50_000_000);
     }
+    initialEnergiesWh = states.energiesWh.clone();
+    valueSequences = new long[states.count];
+    noiseSeed = random.nextLong();
   }
 
   /** Returns an index above every hot meter. */
@@ -100,15 +124,10 @@ final class ReadingGenerator {
     return rotation.length == 0 ? 0 : rotation[Math.min(HOT_METER_COUNT, rotation.length) - 1] + 1;
   }
 
-  /** Sets the timestamp of the following readings. Demand follows it in a slow wave. */
+  /** Sets the timestamp of the following readings. */
   void setTimestamp(long newTimestampMs) {
+    startMs = timestampMs == 0 ? newTimestampMs - JITTER_MS : startMs;
     timestampMs = newTimestampMs;
-    demandFactor =
-        (float)
-            (1
-                + 0.15
-                    * Math.sin(
-                        2 * Math.PI * (newTimestampMs % DEMAND_PERIOD_MS) / DEMAND_PERIOD_MS));
   }
 
   /** Sends the next current reading, and sometimes a duplicate or a late reading. */
@@ -125,7 +144,7 @@ final class ReadingGenerator {
         return;
       }
     }
-    if (!numbered && choice >= LAST_GASP_END && choice < SKIP_END) {
+    if (!numbered && choice >= DUPLICATE_END && choice < SKIP_END) {
       skipTurn();
     }
     int meter = rotation[rotationIndex];
@@ -134,13 +153,7 @@ final class ReadingGenerator {
       exchangeLateReading(meter, ++states.sequences[meter], timestampMs);
     }
     advanceRotation();
-    if (choice == LAST_GASP_END - 1) {
-      states.powersW[meter] = 0;
-      states.voltagesMv[meter] = 0;
-      sendState(meter);
-    } else {
-      sendReading(meter);
-    }
+    sendReading(meter);
     if (choice >= LATE_END && choice < DUPLICATE_END) {
       sendLatestReading(meter);
     }
@@ -170,9 +183,7 @@ final class ReadingGenerator {
     int lateMeter = lateMeters[lateIndex];
     if (lateMeter >= 0) {
       states.readingCounts[lateMeter]++;
-      fields[0] = LATE_POWER_W;
-      fields[1] = MIN_VOLTAGE_MV - 1;
-      fields[2] = 0;
+      loadLateFields();
       sink.sendReading(lateMeter, lateSequences[lateIndex], lateTimestampsMs[lateIndex], fields);
       sink.sendReading(lateMeter, lateSequences[lateIndex], lateTimestampsMs[lateIndex], fields);
     }
@@ -183,33 +194,92 @@ final class ReadingGenerator {
   }
 
   void sendReading(int meter) throws InterruptedException {
-    sendReading(meter, MIN_VOLTAGE_MV + (random.nextInt() & 0x3fff));
+    advanceSequence(meter);
+    sendNewValues(meter);
   }
 
+  /** Sends a reading of a marker meter. */
   void sendReading(int meter, int voltageMv) throws InterruptedException {
-    int noise = random.nextInt();
-    int powerW = (int) (basePowersW[meter] * demandFactor) + (noise >> 23);
-    states.powersW[meter] = powerW;
-    states.voltagesMv[meter] = voltageMv;
-    // 1,800 W import 1 Wh in 2 s; the noise rounds the rest up or down.
-    states.energiesWh[meter] += (Math.max(0, powerW) + (noise & 0xffff) % 1_800) / 1_800;
-    sendState(meter);
+    advanceSequence(meter);
+    markerVoltagesMv.put(new MarkerKey(meter, states.sequences[meter]), voltageMv);
+    if (markerVoltagesMv.size() > MAX_KEPT_MARKER_COUNT) {
+      markerVoltagesMv.pollFirstEntry();
+    }
+    sendNewValues(meter);
+  }
+
+  private void sendNewValues(int meter) throws InterruptedException {
+    long sequence = states.sequences[meter];
+    computeFields(meter, sequence, numbered ? timestampMs : sequence);
+    valueSequences[meter] = sequence;
+    states.powersW[meter] = (int) fields[0];
+    states.voltagesMv[meter] = (int) fields[1];
+    states.energiesWh[meter] = fields[2];
+    sendLatestReading(meter);
+  }
+
+  /** The values depend only on the arguments, so that a resend can compute them again. */
+  private void computeFields(int meter, long sequence, long readingTimestampMs) {
+    long noise =
+        new SplittableRandom(noiseSeed + ((long) meter << 40) + sequence - firstSequence)
+            .nextLong();
+    boolean marker = markerMeters.get(meter);
+    int second = (int) (readingTimestampMs / 1_000 % DEMAND_FACTORS.length);
+    fields[0] = (int) (basePowersW[meter] * DEMAND_FACTORS[second]) + ((int) noise >> 23);
+    fields[1] = MIN_VOLTAGE_MV + (noise & 0x3fff);
+    fields[2] =
+        initialEnergiesWh[meter]
+            + Math.max(0, basePowersW[meter])
+                * Math.max(0, readingTimestampMs - startMs)
+                / MS_PER_HOUR;
+    if (marker) {
+      fields[1] =
+          markerVoltagesMv.getOrDefault(new MarkerKey(meter, sequence), states.voltagesMv[meter]);
+    } else if ((noise >>> Integer.SIZE) % PROBABILITY_SCALE == 0) {
+      fields[0] = 0;
+      fields[1] = 0;
+    }
+  }
+
+  static boolean isLateReading(long[] readingFields) {
+    return readingFields[0] == LATE_POWER_W;
+  }
+
+  /**
+   * Returns the values with which a reading was sent, in an array that is reused. A reading of
+   * {@link #repeatNextReading} must not be followed by new values.
+   */
+  long[] restoreFields(int meter, long sequence, long readingTimestampMs, boolean late) {
+    if (late) {
+      loadLateFields();
+    } else if (sequence >= valueSequences[meter]) {
+      loadFields(meter);
+    } else {
+      computeFields(meter, sequence, readingTimestampMs);
+    }
+    return fields;
+  }
+
+  private void loadLateFields() {
+    fields[0] = LATE_POWER_W;
+    fields[1] = MIN_VOLTAGE_MV - 1;
+    fields[2] = 0;
   }
 
   /** Sends a new reading with unchanged values for the next meter, marker meters included. */
   void repeatNextReading() throws InterruptedException {
-    sendState(repeatedMeter);
+    advanceSequence(repeatedMeter);
+    sendLatestReading(repeatedMeter);
     repeatedMeter = (repeatedMeter + 1) % states.count;
   }
 
-  private void sendState(int meter) throws InterruptedException {
+  private void advanceSequence(int meter) {
     states.readingCounts[meter]++;
     states.sequences[meter]++;
     if (!numbered) {
       states.sequences[meter] =
           Math.max(states.sequences[meter], timestampMs - random.nextInt(JITTER_MS));
     }
-    sendLatestReading(meter);
   }
 
   private void sendLatestReading(int meter) throws InterruptedException {
@@ -218,7 +288,7 @@ final class ReadingGenerator {
   }
 
   /** Returns the latest values of {@code meter}, in an array that is reused. */
-  long[] loadFields(int meter) {
+  private long[] loadFields(int meter) {
     fields[0] = states.powersW[meter];
     fields[1] = states.voltagesMv[meter];
     fields[2] = states.energiesWh[meter];

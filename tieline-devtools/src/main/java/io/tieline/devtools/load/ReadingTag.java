@@ -24,6 +24,11 @@ final class ReadingTag {
   private static final long QUARTER_NS = TICK_NS / 4;
   private static final long SAMPLED = 1L << 62;
 
+  /**
+   * Marks one of the generator's late readings, which have their own values and are never sampled.
+   */
+  static final long LATE = 1L << QUARTER_SHIFT;
+
   private ReadingTag() {}
 
   static long createTag(int meter, long sequence, long tick) {
@@ -48,6 +53,10 @@ final class ReadingTag {
 
   static long extractTick(long tag, long currentTick) {
     return currentTick - ((currentTick - (tag >>> TICK_SHIFT)) & TICK_MASK);
+  }
+
+  static boolean isLate(long tag) {
+    return (tag & (SAMPLED | LATE)) == LATE;
   }
 
   static boolean isSampled(long tag) {

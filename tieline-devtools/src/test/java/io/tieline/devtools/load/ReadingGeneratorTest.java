@@ -32,6 +32,7 @@ class ReadingGeneratorTest {
     MeterStates states = new MeterStates(TOPOLOGY.transformers(), random);
     List<TreeMap<Long, long[]>> received = new ArrayList<>();
     states.listIds().forEach(id -> received.add(new TreeMap<>()));
+    List<long[]> sent = new ArrayList<>();
     ReadingGenerator generator =
         new ReadingGenerator(
             states,
@@ -41,6 +42,7 @@ class ReadingGeneratorTest {
             random,
             (meter, sequence, timestampMs, fields) -> {
               assertThat(mode == SequenceMode.COUNTER || sequence == timestampMs).isTrue();
+              sent.add(new long[] {meter, sequence, timestampMs, fields[0], fields[1], fields[2]});
               long[] previous = received.get(meter).put(sequence, fields.clone());
               if (previous != null) {
                 assertThat(fields).isEqualTo(previous);
@@ -54,6 +56,12 @@ class ReadingGeneratorTest {
       generator.sendNextReading();
     }
 
+    for (long[] reading : sent) {
+      long[] fields = Arrays.copyOfRange(reading, 3, 6);
+      boolean late = ReadingGenerator.isLateReading(fields);
+      assertThat(generator.restoreFields((int) reading[0], reading[1], reading[2], late))
+          .isEqualTo(fields);
+    }
     assertThat(states.listIds()).doesNotHaveDuplicates().hasSize(2_000);
     for (int meter = 0; meter < states.count; meter++) {
       assertThat(received.get(meter)).hasSize(states.readingCounts[meter]);
