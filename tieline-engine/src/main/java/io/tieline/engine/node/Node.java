@@ -78,7 +78,12 @@ public final class Node {
             new AdminClient(loop, controlClient, 0),
             () -> Objects.requireNonNull(directory.getMap()));
     partitionHost.setScanService(
-        new ScanService(loop, controlServer, partitionClient, partitionHost::findOwner));
+        new ScanService(
+            loop,
+            controlServer,
+            partitionClient,
+            () -> directory.getMap() != null,
+            partitionHost::findOwner));
     PartitionQueries partitionQueries = new PartitionQueries(directory, controlClient);
     queryService = new QueryService(loop, controlServer, partitionQueries, partitionHost);
     parentService =

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -36,19 +37,25 @@ final class ScanRouter {
 
   private final AdminClient admin;
   private final PartitionClient partitions;
+  private final BooleanSupplier hasMap;
 
   /** The names of the relays of each path's last working route. */
   private final Map<Path, List<String>> routes = new HashMap<>();
 
   private final Map<Path, CompletableFuture<List<String>>> searches = new HashMap<>();
 
-  ScanRouter(ControlServer server, PartitionClient partitions) {
+  ScanRouter(ControlServer server, PartitionClient partitions, BooleanSupplier hasMap) {
+    this.hasMap = hasMap;
     this.partitions = partitions;
     admin = partitions.getAdmin();
     server.register(RELAY_METHOD, Role.NODE, this::handleRequest);
   }
 
   private void handleRequest(WireReader request, ControlCallback reply) {
+    if (!hasMap.getAsBoolean()) {
+      reply.onFailure("the relay has no cluster map");
+      return;
+    }
     sendOnRoute(request.readList(WireReader::readString), request.readVarInt(), request.readBytes())
         .whenComplete((body, failure) -> {
           if (failure == null) {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +45,11 @@ public final class ScanService {
       EventLoop loop,
       ControlServer server,
       PartitionClient partitions,
+      BooleanSupplier hasMap,
       IntFunction<@Nullable PartitionOwner> owners) {
     this.loop = loop;
     this.partitions = partitions;
-    router = new ScanRouter(server, partitions);
+    router = new ScanRouter(server, partitions, hasMap);
     this.owners = owners;
     server.register(SCAN_METHOD, Role.NODE, this::handleRequest);
   }

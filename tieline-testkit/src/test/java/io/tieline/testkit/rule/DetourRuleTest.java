@@ -1,11 +1,16 @@
 package io.tieline.testkit.rule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.grid.GridApplication;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.runtime.wire.WireWriter;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +26,24 @@ final class DetourRuleTest {
     fixture.runFor(2_000);
     remoteGateway.powerW = 100;
     assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_200L);
+  }
+
+  @Test
+  void nodeWithoutAMapRefusesToRelayAScan() {
+    RuleFixture fixture = new RuleFixture();
+    SimulatedNode sender = fixture.findOwner(RuleFixture.REGION);
+    SimulatedNode emptyNode = fixture.cluster.addNodes("a", 1).getFirst();
+    CompletableFuture<?> reply =
+        new AdminClient(sender.getLoop(), sender.getNode().getControlClient(), 0)
+            .call(
+                emptyNode.getInfo().endpoint(),
+                "rule.relay-scan",
+                new WireWriter()
+                    .writeList(List.<String>of(), WireWriter::writeString)
+                    .writeVarLong(1)
+                    .writeBytes(new byte[0]));
+    fixture.runFor(100);
+    assertThatThrownBy(() -> reply.getNow(null)).hasMessageContaining("no cluster map");
   }
 
   @ParameterizedTest
