@@ -35,10 +35,11 @@ final class PinnedCopies {
   /** Opens and closes links to match {@code map}. */
   void updatePins(ClusterMap map, SiteMap ownSite) {
     Set<Pin> required = new LinkedHashSet<>();
+    int holderCount = RelayLayout.countPinnedViewHolders(ownSite);
     for (SiteMap site : map.getSites()) {
       for (PartitionInfo partition : site.partitions()) {
         int relayIndex = RelayLayout.listRelays(map, partition, ownSite).indexOf(nodeName);
-        boolean holder = relayIndex >= 0 && relayIndex < RelayLayout.HOLDER_COUNT;
+        boolean holder = relayIndex >= 0 && relayIndex < holderCount;
         // A former holder keeps what its successor cannot get from the owner at present.
         boolean cutOff = cache.getPath(partition.id()).isEmpty();
         for (ActorAddress address : cache.listPinnedViews(partition.id())) {

@@ -16,8 +16,11 @@ public final class RelayLayout {
   /** The number of nodes per site that may subscribe to a partition in another site. */
   public static final int RELAY_COUNT = 3;
 
-  /** The number of relays, from the first, that always hold the partition's pinned views. */
+  /** The number of relays, from the first, that hold pinned views and fallback rows in any site. */
   public static final int HOLDER_COUNT = 2;
+
+  /** The smallest site that serves with two nodes down. */
+  private static final int MIN_NODES_FOR_TWO_FAILURES = 5;
 
   /** The largest site in which every subscriber connects to its relay directly. */
   public static final int MAX_FULL_MESH_NODES = 16;
@@ -26,6 +29,11 @@ public final class RelayLayout {
   public static final int INTERMEDIATE_COUNT = 3;
 
   private RelayLayout() {}
+
+  /** Returns the number of relays in {@code site}, from the first, that hold pinned views. */
+  public static int countPinnedViewHolders(SiteMap site) {
+    return site.nodes().size() < MIN_NODES_FOR_TWO_FAILURES ? HOLDER_COUNT : RELAY_COUNT;
+  }
 
   /**
    * Returns the names of the partition's relays in {@code site}, preferred one first. Each is in

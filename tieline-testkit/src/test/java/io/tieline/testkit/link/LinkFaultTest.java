@@ -228,6 +228,21 @@ class LinkFaultTest {
   }
 
   @Test
+  void pinnedViewSurvivesTheLossOfTwoRelaysInASiteOfFive() {
+    LinkTestCluster largeCluster = new LinkTestCluster(1, 2, 5);
+    ModelActor view = largeCluster.getRegion("a0");
+    largeCluster.addEvent(view);
+    largeCluster.runFor(SECOND);
+    largeCluster.blocked = LinkTestCluster::isCrossSite;
+    largeCluster.getNode("b0").loop.crash(false);
+    largeCluster.getNode("b1").loop.crash(false);
+    CheckedReader reader = largeCluster.subscribe("b4", view);
+    largeCluster.runFor(2 * SECOND);
+    assertThat(reader.hasCopy()).isTrue();
+    assertThat(reader.getSnapshot().getVersion()).isEqualTo(1);
+  }
+
+  @Test
   void viewsOfTheOwnSiteStayFreshDuringAPartition() {
     CheckedReader reader = cluster.subscribe("a2", region);
     cluster.blocked = LinkTestCluster::isCrossSite;
