@@ -47,6 +47,16 @@ class OwnershipTest {
   }
 
   @Test
+  void forcedRecoveryDuringACutLosesNothingIfItsVerificationIsSkipped() {
+    Simulation simulation = startSimulation();
+    SimulatedNode node = simulation.getCluster().listNodes().getFirst();
+    simulation.getFaults().injectFault(FaultKind.SITE_SPLIT, node, 20 * SECOND_NS);
+    simulation.getFaults().injectFault(FaultKind.FORCED_RECOVERY, node, 5 * SECOND_NS);
+    world.runFor(20 * SECOND_NS);
+    assertThat(simulation.checkRecovery()).isLessThan(10 * SECOND_NS);
+  }
+
+  @Test
   void everyReplicaHasAllAcknowledgedReadingsAfterPowerLossAndPauses() {
     Simulation simulation = startSimulation();
     SimulatedCluster cluster = simulation.getCluster();

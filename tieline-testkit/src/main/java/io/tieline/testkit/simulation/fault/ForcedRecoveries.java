@@ -2,6 +2,8 @@ package io.tieline.testkit.simulation.fault;
 
 import io.tieline.admin.recovery.RecoveryPlan;
 import io.tieline.admin.recovery.RecoveryPlanner;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.runtime.SimulatedLoop;
@@ -12,10 +14,16 @@ import java.util.Objects;
 
 /**
  * One node dies and a second restarts, and an operator repeats {@code force-recover} while other
- * faults continue. Two intact disks remain, so no acknowledged reading may be lost.
+ * faults continue. Two intact disks remain, so no acknowledged reading may be lost. If the site
+ * then waits for an unreachable one, the operator runs {@code skip-verification}.
  */
 final class ForcedRecoveries {
   private static final long MAX_RETRY_DELAY_NS = 800_000_000L;
+
+  /** The time after the fault's end in which the site may verify itself without the operator. */
+  private static final long VERIFICATION_TIMEOUT_NS = 5_000_000_000L;
+
+  private static final long STATUS_INTERVAL_NS = 500_000_000L;
 
   private final FaultContext context;
   private final NodeFaults nodeFaults;
@@ -53,6 +61,25 @@ final class ForcedRecoveries {
             deadNode,
             deadNode.getLoop())
         .scheduleAttempt();
+    context.world.schedule(
+        context.getDurationNs() + VERIFICATION_TIMEOUT_NS, () -> checkVerification(site));
+  }
+
+  private void checkVerification(String site) {
+    if (context.cluster.listNodes(site).stream().anyMatch(ForcedRecoveries::recommendsSkip)) {
+      context.world.writeLog("fault", "skip-verification " + site);
+      LossAcknowledgement.skipVerification(
+          context.createAdminClient(site), context.cluster.getNewestMap(site), site);
+    } else if (context.disruptions.isSiteExempt(site, context.world.getTimeNs())) {
+      context.world.schedule(STATUS_INTERVAL_NS, () -> checkVerification(site));
+    }
+  }
+
+  private static boolean recommendsSkip(SimulatedNode node) {
+    PartitionHost host = node.getNode().getPartitionHost();
+    return node.isRunning()
+        && host.listPartitionIds().stream()
+            .anyMatch(id -> host.findTopologyProblem(id).contains("skip-verification"));
   }
 
   private final class Operator {
