@@ -3,9 +3,11 @@
 
 While site-a is down, site-b's meter B is removed and added again for a new device, whose counter starts at 0. site-a is
 then taken over. Expected: B has only the new device's ten readings, and shows the last. --control omits the takeover.
+--restart restarts the source before it.
 """
 import contextlib
 import signal
+import sys
 import time
 
 from harness import (IS_CONTROL, TIELINE, TOPOLOGY_HEADER, Kafka, create_reading, get_field, get_view, run_reproduction, run_tieline,
@@ -20,8 +22,8 @@ def main():
         url, log_file, topology_file = cluster.get_url("site-b"), cluster.work_directory / "source.log", cluster.work_directory / "changed.csv"
         kafka = Kafka(cluster.work_directory / "kafka", stack)
         kafka.call_driver("create_topic", "readings", 1)
-        stack.enter_context(start_process(
-            [TIELINE, "source", "kafka", "--url", url, "--topic", "readings", "--bootstrap-servers", kafka.address], log_file))
+        command = [TIELINE, "source", "kafka", "--url", url, "--topic", "readings", "--bootstrap-servers", kafka.address]
+        source = stack.enter_context(start_process(command, log_file))
 
         def send_readings(sequences, power_w):
             for sequence in sequences:
@@ -39,6 +41,10 @@ def main():
             print(run_tieline("topology", "apply", topology_file, "--url", url).stdout)
         send_readings(range(5), 1000)
         wait_until(lambda: get_field(url, "meter/B", "reading_count") == 5, 30, "the new device's first readings are saved")
+        if "--restart" in sys.argv:
+            source.terminate()
+            source.wait(30)
+            stack.enter_context(start_process(command, log_file))
         if not IS_CONTROL:
             print(run_tieline("cluster", "take-over-site", "site-a", "--confirm", "--url", url).stdout)
         time.sleep(5)

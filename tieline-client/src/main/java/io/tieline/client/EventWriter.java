@@ -68,7 +68,7 @@ public final class EventWriter implements AutoCloseable {
     this.router = router;
     this.options = options;
     fieldNames = schema.fields().stream().map(EventField::name).toList();
-    stream = router.openStream(typeIndex, options.feed(), options.backfill(), this::reportResult);
+    stream = router.openStream(typeIndex, options.feed(), options.backfill(), new StreamListener());
     long feedMarkNs = options.manualFeed() ? Long.MIN_VALUE : StagingBuffer.CURRENT;
     staging = new StagingBuffer(loop.getLoop(), router, stream, fieldNames.size(), feedMarkNs);
     stream.setWatermark(staging::getWatermarkNs);
@@ -230,10 +230,22 @@ public final class EventWriter implements AutoCloseable {
     List<Long> tags = new ArrayList<>();
     stream.close(tags::add);
     staging.discardEvents(tags::add);
-    tags.forEach(tag -> reportResult(tag, EventResult.OWNER_UNREACHABLE));
+    tags.forEach(tag -> reportResult(tag, EventResult.OWNER_UNREACHABLE, ResultListener.NO_PARTITION));
   }
 
-  private void reportResult(long tag, EventResult result) {
+  private final class StreamListener implements ResultListener {
+    @Override
+    public void onResult(long tag, EventResult result) {
+      reportResult(tag, result, NO_PARTITION);
+    }
+
+    @Override
+    public void onResult(long tag, EventResult result, int partitionId) {
+      reportResult(tag, result, partitionId);
+    }
+  }
+
+  private void reportResult(long tag, EventResult result, int partitionId) {
     ResultListener listener = options.listener();
     if (tag < 0) {
       CompletableFuture<EventResult> future = futures.remove(tag);
@@ -242,7 +254,7 @@ public final class EventWriter implements AutoCloseable {
       }
     } else if (listener != null) {
       try {
-        listener.onResult(tag, result);
+        listener.onResult(tag, result, partitionId);
       } catch (Throwable exception) {
         LOGGER.error(
             "the result listener failed for tag {} with result {}", tag, result, exception);

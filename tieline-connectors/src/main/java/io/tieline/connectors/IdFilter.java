@@ -17,12 +17,6 @@ final class IdFilter {
     this.bits = bits;
   }
 
-  static IdFilter createFull() {
-    BitSet bits = new BitSet();
-    bits.set(0, BIT_COUNT);
-    return new IdFilter(bits);
-  }
-
   /** Parses what {@link #toString} returned. */
   static IdFilter parse(String text) {
     return new IdFilter(BitSet.valueOf(Base64.getDecoder().decode(text)));

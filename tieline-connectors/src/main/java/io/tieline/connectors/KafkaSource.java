@@ -296,7 +296,7 @@ public final class KafkaSource implements Source {
       if (record.value() != null) {
         sink.writeMessage(
             record.value(),
-            currentFilter.test(record),
+            currentFilter.test(record) ? MessageAge.CURRENT : MessageAge.BACKLOG,
             delivery,
             () -> partition + " offset " + offset);
       }

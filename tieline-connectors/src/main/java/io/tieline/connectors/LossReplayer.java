@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -55,7 +56,7 @@ final class LossReplayer implements AutoCloseable {
     replays.put(
         partition,
         new PartitionReplay(
-            partition, committed == null ? "" : committed.metadata(), sink.listLosses()));
+            partition, committed, sink.listLosses()));
   }
 
   PartitionReplay getReplay(TopicPartition partition) {
@@ -124,6 +125,7 @@ final class LossReplayer implements AutoCloseable {
     Set<TopicPartition> pendingPartitions = ConcurrentHashMap.newKeySet();
     pendingPartitions.addAll(records.partitions());
     pendingPolls.add(pendingPartitions);
+    Predicate<String> lossFilter = sink.createLossFilter();
     for (TopicPartition partition : records.partitions()) {
       PartitionReplay replay = getReplay(partition);
       ReplayRange range = replay.getRunningRange();
@@ -134,7 +136,7 @@ final class LossReplayer implements AutoCloseable {
         // A later record must arrive as a current one.
         if (range != null && offset < range.endOffset() && record.value() != null) {
           sink.replayMessage(
-              record.value(), range.ids(), delivery, () -> partition + " offset " + offset);
+              record.value(), replay.createIdFilter(offset, lossFilter), delivery, () -> partition + " offset " + offset);
         }
       }
       delivery.removeReference();

@@ -12,38 +12,38 @@ import io.tieline.formats.EventReader;
 import io.tieline.formats.MalformedInputException;
 import io.tieline.formats.TagTable;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.ingest.EventResult;
-import io.tieline.runtime.ControlCharacters;
+import io.tieline.protocol.ingest.ResultListener;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Parses broker messages and writes their events until each is saved, a duplicate or rejected. One
  * thread uses it; results arrive on the client's thread.
  */
 public final class MessageSink implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MessageSink.class);
-  private static final long LOG_INTERVAL_NS = 1_000_000_000L;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
+
+  /** The site index under which unknown sources are recorded. */
+  private static final int NO_SITE = -1;
 
   /** A refused event takes about a tenth of this. */
   private static final int HEAP_BYTES_PER_REFUSED_EVENT = 2_048;
 
+  final SourceStatistics statistics;
   private final String feed;
   private final EventSchema schema;
   private final EventLayout layout;
@@ -52,8 +52,9 @@ public final class MessageSink implements AutoCloseable {
   private final TielineClient client;
   private final EventWriter writer;
   private final EventWriter backfillWriter;
-  private final BacklogGaps backlogGaps = new BacklogGaps();
-  private final Set<String> ignoredNames = new HashSet<>();
+  private final KnownZeroDetector knownZeros;
+  private final AcknowledgingSites acknowledgingSites = new AcknowledgingSites();
+  private final List<SiteEpoch.Loss> initialLosses;
 
   private final TagTable<PendingEvent> pendingEvents = new TagTable<>();
   private final RefusedEvents refusedEvents =
@@ -63,18 +64,12 @@ public final class MessageSink implements AutoCloseable {
               1,
               Integer.MAX_VALUE));
   private final AtomicLong pendingBacklogCount = new AtomicLong();
-  private final AtomicLong messageCount = new AtomicLong();
-  private final AtomicLong savedCount = new AtomicLong();
-  private final AtomicLong duplicateCount = new AtomicLong();
-  private final AtomicLong rejectedCount = new AtomicLong();
-  private final AtomicLong missingCount = new AtomicLong();
-  private final AtomicLong warningCount = new AtomicLong();
-  private volatile long nextLogNs = System.nanoTime();
 
   /** When an event of a backlog was last written or answered. */
   private volatile long backlogProgressNs;
 
   private long nextEventNumber;
+  private long delayedKnownZeroCount;
   private long nextResendNs = System.nanoTime();
   private long requestedFeedMark = Long.MIN_VALUE;
   private boolean paused;
@@ -92,9 +87,12 @@ public final class MessageSink implements AutoCloseable {
     settings = client.getMap().getSettings();
     ActorSchema sourceType = settings.selectSourceType(type);
     schema = Objects.requireNonNull(sourceType.events());
+    statistics = new SourceStatistics(schema);
     layout = new EventLayout(schema);
     this.format = format;
-    WriterOptions options = WriterOptions.forType(sourceType.name()).withListener(this::onResult);
+    knownZeros = new KnownZeroDetector(settings, sourceType);
+    initialLosses = listLosses();
+    WriterOptions options = WriterOptions.forType(sourceType.name()).withListener(new WriterListener());
     writer = client.openWriter(options.withManualFeed(feed));
     backfillWriter = client.openWriter(options.withFeed(feed).withBackfill(true));
   }
@@ -108,6 +106,24 @@ public final class MessageSink implements AutoCloseable {
     return client.getMap().getSites().stream()
         .flatMap(site -> site.epoch().losses().stream())
         .toList();
+  }
+
+  /**
+   * Returns a test of whether a takeover may have lost events of a source that this sink wrote. An
+   * unknown source passes, because the lost site may have added it.
+   */
+  Predicate<String> createLossFilter() {
+    List<Integer> siteIndexes = new ArrayList<>(List.of(NO_SITE));
+    for (SiteMap site : client.getMap().getSites()) {
+      if (!initialLosses.containsAll(site.epoch().losses())) {
+        siteIndexes.add(site.getIndex());
+      }
+    }
+    return id -> acknowledgingSites.mayHaveAcknowledged(id, siteIndexes);
+  }
+
+  long getDelayedKnownZeroCount() {
+    return delayedKnownZeroCount;
   }
 
   String getFeed() {
@@ -125,44 +141,25 @@ public final class MessageSink implements AutoCloseable {
   }
 
   public SourceCounts getCounts() {
-    return new SourceCounts(
-        messageCount.get(),
-        savedCount.get(),
-        duplicateCount.get(),
-        rejectedCount.get(),
-        missingCount.get());
+    return statistics.getCounts();
   }
 
-  /**
-   * Writes a message's events, as backfill unless {@code current}. {@code origin} names the message
-   * in the log.
-   */
-  void writeMessage(byte[] payload, boolean current, Delivery delivery, Supplier<String> origin)
+  /** Writes a message's events. {@code origin} names the message in the log. */
+  void writeMessage(byte[] payload, MessageAge age, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
-    messageCount.incrementAndGet();
-    writeEvents(payload, current, delivery, origin, id -> true);
-  }
-
-  /** Counts the events of a message that cannot be read. */
-  void rejectMessage(long eventCount, Supplier<String> origin, String cause) {
-    messageCount.incrementAndGet();
-    rejectedCount.addAndGet(eventCount);
-    LOGGER.warn(
-        "rejecting {} events: {}: {}",
-        eventCount,
-        ControlCharacters.replaceAll(origin.get()),
-        cause);
+    statistics.recordMessage();
+    writeEvents(payload, age, delivery, origin, id -> true);
   }
 
   /** Writes a message's events of {@code ids} again, as backfill. */
-  void replayMessage(byte[] payload, IdFilter ids, Delivery delivery, Supplier<String> origin)
+  void replayMessage(byte[] payload, Predicate<String> ids, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
-    writeEvents(payload, false, delivery, origin, ids::mayContain);
+    writeEvents(payload, MessageAge.UNKNOWN, delivery, origin, ids);
   }
 
   private void writeEvents(
       byte[] payload,
-      boolean current,
+      MessageAge age,
       Delivery delivery,
       Supplier<String> origin,
       Predicate<String> idFilter)
@@ -177,6 +174,8 @@ public final class MessageSink implements AutoCloseable {
         if (error != null) {
           rejectInvalidEvent(delivery, origin, "line " + lineNumber + ": " + error);
         } else if (idFilter.test(id)) {
+          boolean delayedKnownZero = age == MessageAge.BACKLOG && knownZeros.isKnownZero(reader);
+          delayedKnownZeroCount += delayedKnownZero ? 1 : 0;
           addEvent(
               new PendingEvent(
                   nextEventNumber++,
@@ -185,12 +184,12 @@ public final class MessageSink implements AutoCloseable {
                   reader.getSequence(),
                   reader.getTimestampMs(),
                   reader.getFields().clone(),
-                  current,
+                  age == MessageAge.CURRENT || delayedKnownZero,
                   delivery,
                   origin));
         }
       }
-      reader.getIgnoredNames().forEach(this::reportIgnoredName);
+      reader.getIgnoredNames().forEach(statistics::reportIgnoredName);
     } catch (MalformedInputException exception) {
       for (long count = Math.max(1, countRowsAfter(payload, lineNumber)); count > 0; count--) {
         rejectInvalidEvent(delivery, origin, String.valueOf(exception.getMessage()));
@@ -201,7 +200,7 @@ public final class MessageSink implements AutoCloseable {
   /** The invalid events of a replayed message were counted when it was first read. */
   private void rejectInvalidEvent(Delivery delivery, Supplier<String> origin, String cause) {
     if (!delivery.isReplay()) {
-      recordRejection(origin, cause);
+      statistics.recordRejection(origin, cause);
     }
   }
 
@@ -210,31 +209,9 @@ public final class MessageSink implements AutoCloseable {
     delivery.addReference();
     // Kafka reports deleted records itself, and has no order among partitions.
     if (!delivery.isReplay() && delivery.deferralListener == null) {
-      reportGap(event);
+      statistics.reportGap(event);
     }
     writeEvent(event);
-  }
-
-  private void reportGap(PendingEvent event) {
-    long count =
-        backlogGaps.recordEvent(event.id(), event.generation(), event.sequence(), event.current());
-    if (count > 0) {
-      missingCount.addAndGet(count);
-      logWarning(() ->
-          "%s: %s %s lacks %d sequences below %d; the broker may have dropped them from a full queue"
-              .formatted(
-                  event.origin().get(),
-                  schema.idField(),
-                  CsvException.quoteText(event.id()),
-                  count,
-                  event.sequence()));
-    }
-  }
-
-  private void reportIgnoredName(String name) {
-    if (ignoredNames.size() < EventReader.MAX_IGNORED_NAME_COUNT && ignoredNames.add(name)) {
-      LOGGER.warn("ignoring the column {}", CsvException.quoteText(name));
-    }
   }
 
   private static long countRowsAfter(byte[] payload, long lineNumber) {
@@ -303,7 +280,19 @@ public final class MessageSink implements AutoCloseable {
     backfillWriter.flush(FLUSH_TIMEOUT);
   }
 
-  private void onResult(long tag, EventResult result) {
+  private final class WriterListener implements ResultListener {
+    @Override
+    public void onResult(long tag, EventResult result) {
+      handleResult(tag, result, NO_PARTITION);
+    }
+
+    @Override
+    public void onResult(long tag, EventResult result, int partitionId) {
+      handleResult(tag, result, partitionId);
+    }
+  }
+
+  private void handleResult(long tag, EventResult result, int partitionId) {
     PendingEvent event = pendingEvents.removeEvent(tag);
     if (event.isFromBacklog()) {
       backlogProgressNs = System.nanoTime();
@@ -313,14 +302,18 @@ public final class MessageSink implements AutoCloseable {
       refusedEvents.addEvent(event);
       return;
     }
-    IdFilter unknownIds = event.delivery().unknownIds;
-    if (unknownIds != null && result == EventResult.UNKNOWN_SOURCE) {
-      unknownIds.addId(event.id());
+    if (result == EventResult.UNKNOWN_SOURCE) {
+      acknowledgingSites.recordAcknowledgement(event.id(), NO_SITE);
+      IdFilter unknownIds = event.delivery().unknownIds;
+      if (unknownIds != null) {
+        unknownIds.addId(event.id());
+      }
     }
     if (result.isAcknowledged()) {
-      (result == EventResult.SAVED ? savedCount : duplicateCount).incrementAndGet();
+      acknowledgingSites.recordAcknowledgement(event.id(), PartitionInfo.getSiteIndex(partitionId));
+      statistics.recordAcknowledgement(result);
     } else {
-      recordRejection(
+      statistics.recordRejection(
           event.origin(),
           schema.idField()
               + " "
@@ -329,18 +322,6 @@ public final class MessageSink implements AutoCloseable {
               + result.name().toLowerCase(Locale.ROOT));
     }
     event.delivery().removeReference();
-  }
-
-  private void recordRejection(Supplier<String> origin, String cause) {
-    long count = rejectedCount.incrementAndGet();
-    logWarning(() -> "rejection " + count + ": " + origin.get() + ": " + cause);
-  }
-
-  private void logWarning(Supplier<String> message) {
-    if (warningCount.incrementAndGet() <= 10 || System.nanoTime() - nextLogNs >= 0) {
-      nextLogNs = System.nanoTime() + LOG_INTERVAL_NS;
-      LOGGER.warn("{}", ControlCharacters.replaceAll(message.get()));
-    }
   }
 
   @Override

@@ -48,6 +48,7 @@ final class MqttMarks {
   private boolean probePending;
   private boolean contested;
   private boolean receivedOwnMark;
+  private long knownZeroCount;
   private long publishedMark = EventWriter.createFeedMark();
   private long receivedMark = publishedMark;
 
@@ -93,10 +94,10 @@ final class MqttMarks {
     }
   }
 
-  /** Records a message that is not a mark, and returns whether it is current. */
-  boolean recordMessage(boolean retained) {
+  /** Records a message that is not a mark. */
+  MessageAge recordMessage(boolean retained) {
     if (retained) {
-      return false;
+      return MessageAge.UNKNOWN;
     }
     long nowMark = EventWriter.createFeedMark();
     boolean current =
@@ -107,7 +108,7 @@ final class MqttMarks {
     } else {
       minFeedMark = lastCurrentMark + silentAfterNs;
     }
-    return current;
+    return current ? MessageAge.CURRENT : MessageAge.BACKLOG;
   }
 
   /**
@@ -140,6 +141,12 @@ final class MqttMarks {
     if (probePending && receivedMark >= connectedMark) {
       probePending = false;
       onMessagesLost("has lost the subscriptions or overflowed the queue of the session");
+    }
+    if (knownZeroCount != sink.getDelayedKnownZeroCount()) {
+      // The broker may have dropped the readings after it, so the meter gets time to report.
+      knownZeroCount = sink.getDelayedKnownZeroCount();
+      lastCurrentMark = EventWriter.createFeedMark();
+      minFeedMark = lastCurrentMark + silentAfterNs;
     }
     if (receivedMark >= minFeedMark) {
       sink.advanceFeed(receivedMark);

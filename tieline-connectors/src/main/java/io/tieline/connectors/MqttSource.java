@@ -242,7 +242,7 @@ public final class MqttSource implements Source {
             .execute(delivery::removeReference);
       }
     } else if (message.discardedEventCount() > 0) {
-      sink.rejectMessage(
+      sink.statistics.rejectMessage(
           message.discardedEventCount(),
           origin,
           "the message has %d bytes, and needs a heap of %d times that"

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,10 @@ final class PartitionReplay {
 
   private final TopicPartition partition;
   private final OffsetHistory history;
+
+  /** An earlier process wrote the records below this offset. */
+  private final long firstOwnOffset;
+
   private @Nullable ReplayRange lostRange;
   private @Nullable ReplayRange refusedRange;
   private @Nullable ReplayRange runningRange;
@@ -42,8 +48,10 @@ final class PartitionReplay {
   private long retryTopologyRevision = -1;
   private long retryEndUnixMs;
 
-  /** See {@link OffsetHistory#OffsetHistory}. */
-  PartitionReplay(TopicPartition partition, String metadata, List<SiteEpoch.Loss> knownLosses) {
+  /** The source reads from {@code committed}, or else from the first record. */
+  PartitionReplay(TopicPartition partition, @Nullable OffsetAndMetadata committed, List<SiteEpoch.Loss> knownLosses) {
+    String metadata = committed == null ? "" : committed.metadata();
+    firstOwnOffset = committed == null ? 0 : committed.offset();
     this.partition = partition;
     history = new OffsetHistory(metadata, knownLosses);
     Matcher matcher = RETRY_METADATA.matcher(metadata);
@@ -62,7 +70,7 @@ final class PartitionReplay {
     OptionalLong startOffset = history.startReplay(losses);
     if (startOffset.isPresent()) {
       lostRange =
-          new ReplayRange(startOffset.getAsLong(), position, IdFilter.createFull())
+          new ReplayRange(startOffset.getAsLong(), position, new IdFilter(), true)
               .mergeWith(lostRange);
       retryEndUnixMs = nowUnixMs + RETRY_PERIOD_MS;
       LOGGER.warn(
@@ -115,6 +123,19 @@ final class PartitionReplay {
 
   @Nullable ReplayRange getRunningRange() {
     return runningRange;
+  }
+
+  /**
+   * Returns which sources the running pass writes from the record at {@code offset}. It omits those
+   * of sites that lost nothing, because a meter there may have been replaced since.
+   *
+   * @param lossFilter from {@link MessageSink#createLossFilter}
+   */
+  Predicate<String> createIdFilter(long offset, Predicate<String> lossFilter) {
+    ReplayRange range = Objects.requireNonNull(runningRange);
+    return id ->
+        range.ids().mayContain(id)
+            || (range.afterLoss() && (offset < firstOwnOffset || lossFilter.test(id)));
   }
 
   /** Returns the set to which the running pass adds the ids that the topology lacks. */

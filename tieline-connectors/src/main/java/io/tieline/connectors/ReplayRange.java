@@ -2,8 +2,15 @@ package io.tieline.connectors;
 
 import org.jspecify.annotations.Nullable;
 
-/** The events of {@code ids} in a Kafka partition, from {@code startOffset} to below the end. */
-record ReplayRange(long startOffset, long endOffset, IdFilter ids) {
+/**
+ * Events of a Kafka partition, from {@code startOffset} to below the end: those of {@code ids}, and
+ * if {@code afterLoss} also those that a takeover may have lost.
+ */
+record ReplayRange(long startOffset, long endOffset, IdFilter ids, boolean afterLoss) {
+  ReplayRange(long startOffset, long endOffset, IdFilter ids) {
+    this(startOffset, endOffset, ids, false);
+  }
+
   /** Returns a range that includes this one and {@code other}. */
   ReplayRange mergeWith(@Nullable ReplayRange other) {
     return other == null
@@ -11,10 +18,10 @@ record ReplayRange(long startOffset, long endOffset, IdFilter ids) {
         : new ReplayRange(
             Math.min(startOffset, other.startOffset),
             Math.max(endOffset, other.endOffset),
-            ids.createUnion(other.ids));
+            ids.createUnion(other.ids), afterLoss || other.afterLoss);
   }
 
   ReplayRange truncateTo(long offset) {
-    return new ReplayRange(Math.min(startOffset, offset), Math.min(endOffset, offset), ids);
+    return new ReplayRange(Math.min(startOffset, offset), Math.min(endOffset, offset), ids, afterLoss);
   }
 }

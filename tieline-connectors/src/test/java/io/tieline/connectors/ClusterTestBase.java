@@ -103,6 +103,10 @@ abstract class ClusterTestBase {
     }
   }
 
+  MessageSink createSink(EventFormat format, String feed) throws InterruptedException {
+    return new MessageSink(client, "", format, feed);
+  }
+
   View getTransformer() throws Exception {
     return client.get(TRANSFORMER);
   }
@@ -134,7 +138,7 @@ abstract class ClusterTestBase {
     }
 
     RunningSource(String feed, Function<MessageSink, Source> factory) throws InterruptedException {
-      sink = new MessageSink(client, "", EventFormat.JSON, feed);
+      sink = createSink(EventFormat.JSON, feed);
       source = factory.apply(sink);
       task =
           new FutureTask<>(() -> {

@@ -6,6 +6,7 @@ import io.tieline.protocol.cluster.SiteEpoch;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,7 @@ final class PartitionReplayTest {
   private static final List<SiteEpoch.Loss> LOSSES = List.of(new SiteEpoch.Loss(50_000, 60_000));
   private static final long NOW_UNIX_MS = 61_000;
 
-  private final PartitionReplay replay = new PartitionReplay(PARTITION, "", List.of());
+  private final PartitionReplay replay = new PartitionReplay(PARTITION, null, List.of());
 
   @BeforeEach
   void addMark() {
@@ -46,7 +47,7 @@ final class PartitionReplayTest {
 
     ReplayRange repeated = startPass(replay, 700, 1);
     PartitionReplay successor =
-        new PartitionReplay(PARTITION, replay.markOffset(NOW_UNIX_MS, 700), LOSSES);
+        new PartitionReplay(PARTITION, new OffsetAndMetadata(700, replay.markOffset(NOW_UNIX_MS, 700)), LOSSES);
     for (ReplayRange range : List.of(repeated, startPass(successor, 700, 1))) {
       assertThat(List.of(range.startOffset(), range.endOffset())).containsExactly(500L, 600L);
       assertThat(Stream.of("N", "M").filter(range.ids()::mayContain)).containsExactly("N");
@@ -63,7 +64,7 @@ final class PartitionReplayTest {
     replay.finishPass();
 
     PartitionReplay successor =
-        new PartitionReplay(PARTITION, replay.markOffset(NOW_UNIX_MS, 600), LOSSES);
+        new PartitionReplay(PARTITION, new OffsetAndMetadata(600, replay.markOffset(NOW_UNIX_MS, 600)), LOSSES);
     successor.addLosses(LOSSES, 600, NOW_UNIX_MS);
     assertThat(startPass(successor, 600, 0).startOffset()).isEqualTo(500);
     assertThat(startPass(replay, 600, 0).startOffset()).isEqualTo(500);
@@ -80,5 +81,15 @@ final class PartitionReplayTest {
     startPass(replay, 610, 0);
     replay.finishPass();
     assertThat(replay.getFirstRefusedOffset()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void omitsTheMetersOfOtherSitesOnlyWhereThisProcessKnowsThem() {
+    PartitionReplay successor =
+        new PartitionReplay(PARTITION, new OffsetAndMetadata(550, replay.markOffset(55_000, 550)), List.of());
+    successor.addLosses(LOSSES, 600, NOW_UNIX_MS);
+    startPass(successor, 600, 0);
+    assertThat(successor.createIdFilter(549, "A"::equals)).accepts("A", "B");
+    assertThat(successor.createIdFilter(550, "A"::equals)).accepts("A").rejects("B");
   }
 }

@@ -308,7 +308,11 @@ public final class IngestStream {
   }
 
   void reportResult(long tag, EventResult result) {
+    reportResult(tag, result, ResultListener.NO_PARTITION);
+  }
+
+  void reportResult(long tag, EventResult result, int partitionId) {
     pendingCount--;
-    listener.onResult(tag, result);
+    listener.onResult(tag, result, partitionId);
   }
 }

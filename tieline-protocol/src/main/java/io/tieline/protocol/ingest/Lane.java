@@ -232,7 +232,7 @@ final class Lane {
 
   private void reportResult(Batch batch, int index, EventResult result) {
     stream.releaseDeferredEvents(batch.sources()[index], batch.oldestNs(), batch.feedNs());
-    stream.reportResult(batch.tags()[index], result);
+    stream.reportResult(batch.tags()[index], result, queue.partitionId);
   }
 
   /** Verifies the routes of the waiting events, and redirects those whose source has moved. */

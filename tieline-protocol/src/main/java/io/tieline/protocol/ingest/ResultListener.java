@@ -3,6 +3,13 @@ package io.tieline.protocol.ingest;
 /** Receives the final result of each event. */
 @FunctionalInterface
 public interface ResultListener {
+  int NO_PARTITION = -1;
+
   /** {@code tag} is the value that was given with the event. */
   void onResult(long tag, EventResult result);
+
+  /** {@code partitionId} is that of the owner that acknowledged the event, if one did. */
+  default void onResult(long tag, EventResult result, int partitionId) {
+    onResult(tag, result);
+  }
 }

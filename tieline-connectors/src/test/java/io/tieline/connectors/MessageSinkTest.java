@@ -1,0 +1,38 @@
+package io.tieline.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.formats.EventFormat;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class MessageSinkTest extends ClusterTestBase {
+  private static void writeMessage(MessageSink sink, MessageAge age, String text) throws Exception {
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    Delivery delivery = new Delivery(() -> answered.complete(true));
+    sink.writeMessage(text.getBytes(StandardCharsets.UTF_8), age, delivery, () -> "test");
+    delivery.removeReference();
+    answered.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** Backfill puts no meter behind the feed, whose loss would then leave it reachable. */
+  @Test
+  void aLastGaspOfABacklogIsNoBackfill() throws Exception {
+    String reading = "{\"meter_id\":\"%s\",\"timestamp_ms\":1,\"sequence\":1,\"power_w\":0,\"voltage_mv\":%d}";
+    try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
+      writeMessage(sink, MessageAge.BACKLOG, reading.formatted("M1", 230_000));
+      writeMessage(sink, MessageAge.BACKLOG, reading.formatted("M2", 0));
+    }
+    waitUntil(() -> assertThat(getTransformer().getField("unreachable_meter_count")).isEqualTo(1));
+  }
+
+  @Test
+  void countsEachRowOfACsvMessageWithoutAValidHeader() throws Exception {
+    try (MessageSink sink = createSink(EventFormat.CSV, "broker")) {
+      writeMessage(sink, MessageAge.CURRENT, "meter_id,power_w\nM1,1\nM2,1\n\nM1,2\n");
+      assertThat(sink.getCounts().rejectedCount()).isEqualTo(3);
+    }
+  }
+}
