@@ -230,7 +230,8 @@ public final class EventWriter implements AutoCloseable {
     List<Long> tags = new ArrayList<>();
     stream.close(tags::add);
     staging.discardEvents(tags::add);
-    tags.forEach(tag -> reportResult(tag, EventResult.OWNER_UNREACHABLE, ResultListener.NO_PARTITION));
+    tags.forEach(
+        tag -> reportResult(tag, EventResult.OWNER_UNREACHABLE, ResultListener.NO_PARTITION));
   }
 
   private final class StreamListener implements ResultListener {

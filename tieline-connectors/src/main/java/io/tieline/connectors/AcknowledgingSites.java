@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Which sites have acknowledged events of which sources, in at most 2 MiB per site. Thread-safe. */
+/**
+ * Which sites have acknowledged events of which sources, in at most 2 MiB per site. Thread-safe.
+ */
 final class AcknowledgingSites {
   private static final int BIT_COUNT = 16_777_213;
 

@@ -53,10 +53,7 @@ final class LossReplayer implements AutoCloseable {
    * its start.
    */
   void addPartition(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
-    replays.put(
-        partition,
-        new PartitionReplay(
-            partition, committed, sink.listLosses()));
+    replays.put(partition, new PartitionReplay(partition, committed, sink.listLosses()));
   }
 
   PartitionReplay getReplay(TopicPartition partition) {
@@ -136,7 +133,10 @@ final class LossReplayer implements AutoCloseable {
         // A later record must arrive as a current one.
         if (range != null && offset < range.endOffset() && record.value() != null) {
           sink.replayMessage(
-              record.value(), replay.createIdFilter(offset, lossFilter), delivery, () -> partition + " offset " + offset);
+              record.value(),
+              replay.createIdFilter(offset, lossFilter),
+              delivery,
+              () -> partition + " offset " + offset);
         }
       }
       delivery.removeReference();

@@ -1,6 +1,5 @@
 package io.tieline.connectors;
 
-
 /** What a source knows about the time for which a message has waited at the broker. */
 enum MessageAge {
   CURRENT,

@@ -92,7 +92,8 @@ public final class MessageSink implements AutoCloseable {
     this.format = format;
     knownZeros = new KnownZeroDetector(settings, sourceType);
     initialLosses = listLosses();
-    WriterOptions options = WriterOptions.forType(sourceType.name()).withListener(new WriterListener());
+    WriterOptions options =
+        WriterOptions.forType(sourceType.name()).withListener(new WriterListener());
     writer = client.openWriter(options.withManualFeed(feed));
     backfillWriter = client.openWriter(options.withFeed(feed).withBackfill(true));
   }
@@ -152,7 +153,8 @@ public final class MessageSink implements AutoCloseable {
   }
 
   /** Writes a message's events of {@code ids} again, as backfill. */
-  void replayMessage(byte[] payload, Predicate<String> ids, Delivery delivery, Supplier<String> origin)
+  void replayMessage(
+      byte[] payload, Predicate<String> ids, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
     writeEvents(payload, MessageAge.UNKNOWN, delivery, origin, ids);
   }

@@ -49,7 +49,10 @@ final class PartitionReplay {
   private long retryEndUnixMs;
 
   /** The source reads from {@code committed}, or else from the first record. */
-  PartitionReplay(TopicPartition partition, @Nullable OffsetAndMetadata committed, List<SiteEpoch.Loss> knownLosses) {
+  PartitionReplay(
+      TopicPartition partition,
+      @Nullable OffsetAndMetadata committed,
+      List<SiteEpoch.Loss> knownLosses) {
     String metadata = committed == null ? "" : committed.metadata();
     firstOwnOffset = committed == null ? 0 : committed.offset();
     this.partition = partition;

@@ -18,10 +18,12 @@ record ReplayRange(long startOffset, long endOffset, IdFilter ids, boolean after
         : new ReplayRange(
             Math.min(startOffset, other.startOffset),
             Math.max(endOffset, other.endOffset),
-            ids.createUnion(other.ids), afterLoss || other.afterLoss);
+            ids.createUnion(other.ids),
+            afterLoss || other.afterLoss);
   }
 
   ReplayRange truncateTo(long offset) {
-    return new ReplayRange(Math.min(startOffset, offset), Math.min(endOffset, offset), ids, afterLoss);
+    return new ReplayRange(
+        Math.min(startOffset, offset), Math.min(endOffset, offset), ids, afterLoss);
   }
 }

@@ -20,7 +20,8 @@ class MessageSinkTest extends ClusterTestBase {
   /** Backfill puts no meter behind the feed, whose loss would then leave it reachable. */
   @Test
   void aLastGaspOfABacklogIsNoBackfill() throws Exception {
-    String reading = "{\"meter_id\":\"%s\",\"timestamp_ms\":1,\"sequence\":1,\"power_w\":0,\"voltage_mv\":%d}";
+    String reading =
+        "{\"meter_id\":\"%s\",\"timestamp_ms\":1,\"sequence\":1,\"power_w\":0,\"voltage_mv\":%d}";
     try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
       writeMessage(sink, MessageAge.BACKLOG, reading.formatted("M1", 230_000));
       writeMessage(sink, MessageAge.BACKLOG, reading.formatted("M2", 0));

@@ -47,7 +47,8 @@ final class PartitionReplayTest {
 
     ReplayRange repeated = startPass(replay, 700, 1);
     PartitionReplay successor =
-        new PartitionReplay(PARTITION, new OffsetAndMetadata(700, replay.markOffset(NOW_UNIX_MS, 700)), LOSSES);
+        new PartitionReplay(
+            PARTITION, new OffsetAndMetadata(700, replay.markOffset(NOW_UNIX_MS, 700)), LOSSES);
     for (ReplayRange range : List.of(repeated, startPass(successor, 700, 1))) {
       assertThat(List.of(range.startOffset(), range.endOffset())).containsExactly(500L, 600L);
       assertThat(Stream.of("N", "M").filter(range.ids()::mayContain)).containsExactly("N");
@@ -64,7 +65,8 @@ final class PartitionReplayTest {
     replay.finishPass();
 
     PartitionReplay successor =
-        new PartitionReplay(PARTITION, new OffsetAndMetadata(600, replay.markOffset(NOW_UNIX_MS, 600)), LOSSES);
+        new PartitionReplay(
+            PARTITION, new OffsetAndMetadata(600, replay.markOffset(NOW_UNIX_MS, 600)), LOSSES);
     successor.addLosses(LOSSES, 600, NOW_UNIX_MS);
     assertThat(startPass(successor, 600, 0).startOffset()).isEqualTo(500);
     assertThat(startPass(replay, 600, 0).startOffset()).isEqualTo(500);
@@ -86,7 +88,8 @@ final class PartitionReplayTest {
   @Test
   void omitsTheMetersOfOtherSitesOnlyWhereThisProcessKnowsThem() {
     PartitionReplay successor =
-        new PartitionReplay(PARTITION, new OffsetAndMetadata(550, replay.markOffset(55_000, 550)), List.of());
+        new PartitionReplay(
+            PARTITION, new OffsetAndMetadata(550, replay.markOffset(55_000, 550)), List.of());
     successor.addLosses(LOSSES, 600, NOW_UNIX_MS);
     startPass(successor, 600, 0);
     assertThat(successor.createIdFilter(549, "A"::equals)).accepts("A", "B");

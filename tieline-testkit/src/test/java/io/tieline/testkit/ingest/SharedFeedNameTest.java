@@ -65,6 +65,20 @@ class SharedFeedNameTest {
   }
 
   @Test
+  void aWriterKeepsItsNameAfterAnotherHasRunBriefly() {
+    IngestStream first = fixture.startFeed(FEED, 0, 2);
+    fixture.runForMs(1_500);
+    first.close();
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(1_000);
+    IngestStream other = fixture.startFeed(FEED, 0, 1);
+    fixture.runForMs(500);
+    other.close();
+    fixture.runForMs(1_000);
+    fixture.assertThroughout(4_000, () -> assertStatus(0, FRESH));
+  }
+
+  @Test
   void anHttpGatewayVouchesForAnotherOfTheSameName() {
     FeedToken firstToken = null;
     FeedToken secondToken = null;
