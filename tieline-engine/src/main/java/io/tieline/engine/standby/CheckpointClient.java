@@ -166,7 +166,8 @@ public final class CheckpointClient {
       return CompletableFuture.failedFuture(
           new AdminException("the map no longer lists partition " + partitionId));
     }
-    return (known == null
+    // An owner of a former epoch may be lost, and its timeout would fail the whole copy.
+    return (known == null || !partition.replicas().contains(known.name())
             ? admin.findOwner(map, partition)
             : CompletableFuture.completedFuture(known))
         .thenCompose(owner -> {

@@ -18,6 +18,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,24 @@ final class SiteLossTest {
         .allSatisfy(node ->
             assertThat(node.getNode().getPartitionHost().listPartitionIds())
                 .allMatch(id -> PartitionInfo.getSiteIndex(id) == 1));
+  }
+
+  @Test
+  void theFormerStandbyCopiesAReturningSiteWithoutCallingItsLostOwners() {
+    fixture.destroySite("a");
+    cluster.waitForResult(fixture.startTakeover("a"));
+    fixture.waitUntilFresh(5_000);
+    for (SimulatedNode node : cluster.addNodes("a", 3)) {
+      cluster.waitForResult(
+          new MembershipEditor(cluster.createAdminClient("c"), fixture.getMap(), message -> {})
+              .addNode(node.getInfo()));
+    }
+    List<String> logLines = new ArrayList<>();
+    fixture.world.setLogSink(logLines::add);
+
+    cluster.waitForResult(fixture.startMove("a", "a"));
+
+    assertThat(logLines).isNotEmpty().noneMatch(line -> line.contains("could not copy site a"));
   }
 
   @Test
