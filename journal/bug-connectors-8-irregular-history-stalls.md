@@ -11,4 +11,4 @@ history fell from 4,469 to 1,015 ns, and one with microseconds as its sequence f
 
 **Cost.** One counter in the snapshot.
 
-**Test.** `BoundedWorkTest.workPerEventStaysSmallAtTheCapOfPages`. `connectors/ingest_history_stalls_partition.py` passes.
+**Test.** `BoundedWorkTest.workPerEventStaysSmallAtTheCapOfPages`. `connectors/ingest_history_stalls_partition.py` passed 2 of 3 runs on overloaded cores, and rejected no reading in any. The third stalled for 2.6 s. Elections still occurred there, also in the control.

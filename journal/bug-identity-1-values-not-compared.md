@@ -23,5 +23,9 @@ resend of a stopped clock beyond its digests failed a retry of 65,000 readings a
 The last row remains a loss. Deciding it needs a digest of every reading, which is unbounded state.
 
 **Cost.** 72 B of memory and about 35 B of snapshot per meter, and up to 8 MiB per partition for each of two tables. Events have a new log entry type, and the sequence state version 3.
+`ApplyBenchmark` with batches of 500, two runs each on shared, busy cores: counters took 428 and 402 ns before, and 462 and 637 ns after; timestamps 328 and 343, then 603 and 512.
+With all fixes of this release, mostly this one, 2M meters cost (medians of 3): a backup 124 MB instead of 44, cross-site traffic 133 Mbit/s instead of 57, a standby lag of up to
+13.5 s instead of 11.9, 573 MiB per node instead of 437, an acknowledgement p99 of 35.6 ms instead of 23.5, and 2.9 cores instead of 2.6.
+A resend of a stopped or boot-relative clock's reading from before the upgrade gets `expired`.
 
 **Tests.** `EventIdentityTest`, `ResendTest`. `identity/constant_timestamp.py` passes.

@@ -4,7 +4,7 @@ Found by the views tester, a model. Meters reported every 5 s on clocks that tic
 
 **Cause.** Only ticks of 10 and 60 s were known. After any other tick the clock counted as running, so its next repeated timestamp was a delay.
 
-**Fix.** A clock that has stood still learns its tick, as the greatest common divisor of its steps. A fast clock that steps back to within 1 s of the cluster's is now
+**Fix.** A clock that has stood still learns its tick, as the greatest common divisor of its steps. A fast clock that steps back to within 6 s of the cluster's is now
 current at once, since no delay causes that; it was held for 4 s.
 
 **Indistinguishable histories, still open.** The meter is held in each, which sends no command.

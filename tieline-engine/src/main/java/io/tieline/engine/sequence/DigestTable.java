@@ -113,10 +113,15 @@ final class DigestTable {
     return match;
   }
 
-  /** Returns whether the oldest quarter of a list has the key of {@code digest}. */
+  /**
+   * Returns whether a list has its maximum length, and the key of {@code digest} in its oldest
+   * quarter.
+   */
   boolean hasPinnedKey(int handle, long digest) {
     long header = readHeader(handle);
-    for (int index = 0; index < countPinnedDigests(extractCount(header)); index++) {
+    for (int index = 0;
+        extractCount(header) == maxCapacity && index < countPinnedDigests(maxCapacity);
+        index++) {
       long pinned = readDigest(records.getArray(handle), records.getOffset(handle), header, index);
       if ((pinned ^ digest) >>> HASH_BITS == 0) {
         return true;

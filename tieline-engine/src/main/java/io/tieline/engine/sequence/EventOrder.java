@@ -86,7 +86,7 @@ final class EventOrder {
     }
     if (step > 0
         && recent.continuesBacklog()
-        && !recent.hasHiddenHead()
+        && !recent.hasDisorderedBackfill()
         && history.getHeadSequence() - sequence <= MAX_REORDER_DISTANCE) {
       // The backlog of a fast clock passes the timestamp of a head from after the correction.
       return false;
@@ -124,7 +124,8 @@ final class EventOrder {
    * head is then no step, but an old event from before a counter reset.
    */
   private boolean mayFollowMisplacedHead() {
-    return recent.isEnabled() && (recent.hasHiddenHead() || recent.isOnSourceClock(MAX_JITTER_MS));
+    return recent.isEnabled()
+        && (recent.hasDisorderedBackfill() || recent.isOnSourceClock(MAX_JITTER_MS));
   }
 
   /**

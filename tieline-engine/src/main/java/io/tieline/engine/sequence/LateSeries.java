@@ -26,6 +26,15 @@ final class LateSeries {
   /** This many successive intervals at the pace of the timestamps are no coincidence. */
   private static final int CURRENT_INTERVAL_COUNT = 2;
 
+  /** A gateway that posts at another interval than its meter's is off by up to a third. */
+  static final int PACE_TOLERANCE_PERCENT = 40;
+
+  /** A used counter with a fitting timestamp is most likely a resend, and needs a closer match. */
+  static final int USED_COUNTER_TOLERANCE_PERCENT = 25;
+
+  /** Events of a stopped clock that arrive more often than this are a backlog. */
+  private static final long MIN_STOPPED_INTERVAL_MS = 700;
+
   /** The counter of a backlog or resend can skip readings that were lost or invalid. */
   private static final long MAX_SEQUENCE_STEP = 4;
 
@@ -36,6 +45,9 @@ final class LateSeries {
 
   /** The history's first sequence before the series went below it, or 0. */
   long formerFirstSequence;
+
+  /** Whether backfill below the head has a later timestamp, which may follow a counter reset. */
+  boolean hasLaterBackfill;
 
   /** The first event of the latest burst, and its arrival time, or 0. */
   private long burstWallClockMs;
@@ -59,6 +71,7 @@ final class LateSeries {
   void clear() {
     shownTimestampMs = NO_TIMESTAMP;
     formerFirstSequence = 0;
+    hasLaterBackfill = false;
     burstWallClockMs = 0;
     burstSequence = 0;
     burstTimestampMs = 0;
@@ -76,7 +89,8 @@ final class LateSeries {
    * @param gapMs the duration of the step that the event splits. An event is no evidence if that
    *     has room for a missing reading.
    */
-  boolean recordArrival(long sequence, long timestampMs, long gapMs, long wallClockMs) {
+  boolean recordArrival(
+      long sequence, long timestampMs, long gapMs, int tolerancePercent, long wallClockMs) {
     long elapsedMs = wallClockMs - burstWallClockMs;
     if (pacedIntervalCount < CURRENT_INTERVAL_COUNT && Math.abs(elapsedMs) > MAX_BURST_MS) {
       long advanceMs = timestampMs - burstTimestampMs;
@@ -84,7 +98,9 @@ final class LateSeries {
           burstWallClockMs != 0
               && sequence > burstSequence
               && gapMs <= advanceMs + advanceMs / 2
-              && (advanceMs == 0 || Math.abs(advanceMs - elapsedMs) <= elapsedMs / 4);
+              && (advanceMs == 0
+                  ? sequence - burstSequence <= elapsedMs / MIN_STOPPED_INTERVAL_MS
+                  : Math.abs(advanceMs - elapsedMs) <= elapsedMs * tolerancePercent / 100);
       maxGapMs = paced ? advanceMs + advanceMs / 2 : maxGapMs;
       // A retry of the burst neither continues nor ends the series.
       pacedIntervalCount =
@@ -104,9 +120,15 @@ final class LateSeries {
     lastWallClockMs = wallClockMs;
   }
 
-  /** Returns whether an event directly follows a late one in its counter and in its burst. */
-  boolean continuesBacklog(long sequence, long wallClockMs) {
-    return lastOutcome == SequenceOutcome.LATE && isNear(sequence) && isInBurst(wallClockMs);
+  /**
+   * Returns whether an event directly follows a late one in its counter, and sooner than a current
+   * one can.
+   */
+  boolean continuesBacklog(long sequence, long timestampMs, long wallClockMs) {
+    boolean fast =
+        isInBurst(wallClockMs)
+            || 4 * (wallClockMs - burstWallClockMs) < timestampMs - burstTimestampMs;
+    return lastOutcome == SequenceOutcome.LATE && isNear(sequence) && fast;
   }
 
   /** Returns whether an event follows a duplicate, in its counter or else in its burst. */
@@ -125,7 +147,10 @@ final class LateSeries {
 
   void encode(WireWriter output) {
     output.writeVarLong(shownTimestampMs - NO_TIMESTAMP).writeVarLong(formerFirstSequence);
-    output.writeVarLong(burstWallClockMs).writeVarLong(burstSequence);
+    output
+        .writeBoolean(hasLaterBackfill)
+        .writeVarLong(burstWallClockMs)
+        .writeVarLong(burstSequence);
     output.writeVarLong(burstTimestampMs).writeByte(pacedIntervalCount).writeVarLong(maxGapMs);
     output
         .writeByte(lastOutcome.ordinal())
@@ -136,6 +161,7 @@ final class LateSeries {
   void decode(WireReader input) {
     shownTimestampMs = input.readVarLong() + NO_TIMESTAMP;
     formerFirstSequence = input.readVarLong();
+    hasLaterBackfill = input.readBoolean();
     burstWallClockMs = input.readVarLong();
     burstSequence = input.readVarLong();
     burstTimestampMs = input.readVarLong();

@@ -64,6 +64,7 @@ final class RecentEvents {
   private long timestampMs;
   private long digest;
   private boolean repeatableTimestamp;
+  private boolean followsHeadTimestamp;
   private @Nullable Match match;
 
   @SuppressWarnings("NullAway.Init") // Set by startEvent.
@@ -138,6 +139,7 @@ final class RecentEvents {
     evidence = eventEvidence;
     digest = DigestTable.createDigest(generation, sequence, timestampMs, evidence.hashValues());
     repeatableTimestamp = isRepeatable(timestampMs, headMs);
+    followsHeadTimestamp = timestampMs > headMs;
     match = null;
     int length = seriesRecords.getLength(handle);
     if (length == 0) {
@@ -183,7 +185,13 @@ final class RecentEvents {
    * Returns whether its {@link LateSeries} shows that it is a current reading.
    */
   boolean recordLateArrival(long gapMs) {
-    return enabled && !backfill && series.recordArrival(sequence, timestampMs, gapMs, wallClockMs);
+    return recordLateArrival(gapMs, LateSeries.PACE_TOLERANCE_PERCENT);
+  }
+
+  boolean recordLateArrival(long gapMs, int tolerancePercent) {
+    return enabled
+        && !backfill
+        && series.recordArrival(sequence, timestampMs, gapMs, tolerancePercent, wallClockMs);
   }
 
   /**
@@ -191,7 +199,7 @@ final class RecentEvents {
    * firstSequence} is the history's first one now.
    */
   boolean recordPrecedence(long firstSequence) {
-    if (enabled && !backfill && sequence < firstSequence) {
+    if (enabled && sequence < firstSequence) {
       series.formerFirstSequence = Math.max(series.formerFirstSequence, firstSequence);
     }
     return precedesFormerFirstEvent();
@@ -202,7 +210,7 @@ final class RecentEvents {
   }
 
   boolean continuesBacklog() {
-    return enabled && series.continuesBacklog(sequence, wallClockMs);
+    return enabled && series.continuesBacklog(sequence, timestampMs, wallClockMs);
   }
 
   boolean continuesResend() {
@@ -222,6 +230,13 @@ final class RecentEvents {
   /** Returns whether the head is backfill that is older than the shown event. */
   boolean hasHiddenHead() {
     return series.shownTimestampMs != LateSeries.NO_TIMESTAMP;
+  }
+
+  /**
+   * Returns whether backfill since the shown event has put sequences and timestamps out of order.
+   */
+  boolean hasDisorderedBackfill() {
+    return hasHiddenHead() || series.hasLaterBackfill;
   }
 
   boolean hasOneClock() {
@@ -274,14 +289,15 @@ final class RecentEvents {
   void finishEvent(SequenceOutcome outcome) {
     if (outcome == SequenceOutcome.LATE) {
       addSavedDigest();
-      if (backfill && !hasHiddenHead()) {
-        return;
-      }
+      series.hasLaterBackfill |= backfill && followsHeadTimestamp;
     } else if (outcome == SequenceOutcome.CONFLICT && !wasRejected()) {
       rejectedDigests.addDigest(handle, getAttemptDigest(), true);
       rejectedDigests.setAttribute(handle, getMinute());
     }
-    series.setLastEvent(outcome, sequence, wallClockMs);
+    // An undeclared event after backfill is more likely current than a part of that backlog.
+    if (!backfill || outcome != SequenceOutcome.LATE) {
+      series.setLastEvent(outcome, sequence, wallClockMs);
+    }
     savedDigests.setAttribute(handle, savedDigests.getAttribute(handle) | HAS_SERIES);
     series.encode(encoded.reset());
     seriesRecords.writeRecord(handle, encoded.getArray(), 0, encoded.getLength());

@@ -49,6 +49,8 @@ final class ResendClassifier {
       outcome = SequenceOutcome.CONFLICT;
     } else {
       boolean shown = active && sequence == history.getHeadSequence() && !recent.hasHiddenHead();
+      int tolerancePercent =
+          numbered ? LateSeries.USED_COUNTER_TOLERANCE_PERCENT : LateSeries.PACE_TOLERANCE_PERCENT;
       boolean resend =
           recent.compareWithSaved() == Match.SAME
               || (shown
@@ -56,7 +58,7 @@ final class ResendClassifier {
                   : !followsConflict
                       && !mayBeRejected
                       && isIdentifiedByTimestamp(history, range, sequence, timestampMs)
-                      && !recent.recordLateArrival(LateSeries.NO_GAP));
+                      && !recent.recordLateArrival(LateSeries.NO_GAP, tolerancePercent));
       outcome = resend ? SequenceOutcome.DUPLICATE : SequenceOutcome.EXPIRED;
     }
     if (outcome == SequenceOutcome.DUPLICATE) {

@@ -117,6 +117,11 @@ public final class SequenceTracker {
     tailEditor.startBatch(wallClockMs, true);
   }
 
+  /** Returns false for the timestamps of a clock that counts from the device's start. */
+  public static boolean isUnixTime(long timestampMs) {
+    return History.isInTimeDomain(timestampMs);
+  }
+
   /** Returns {@code hash} with the {@code value} of one more field; a hash starts as 0. */
   public static long addToHash(long hash, int field, long value) {
     return DigestTable.mixBits(hash + value + (field + 1) * FIELD_HASH_MULTIPLIER);

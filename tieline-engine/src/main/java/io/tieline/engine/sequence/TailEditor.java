@@ -189,6 +189,8 @@ final class TailEditor {
     if (bitIndex < 0 || bitIndex >= WINDOW_BITS || (window >>> bitIndex & 1) == 0) {
       return confirmDuplicate();
     }
+    // An event in a gap is never part of a current series, but it can start a backlog.
+    recent.recordLateArrival(LateSeries.KNOWN_GAP);
     long bitmap = (window & WINDOW_MASK) - (1L << bitIndex);
     int shift = Long.numberOfTrailingZeros(bitmap);
     summaries.setGapWindow(

@@ -127,6 +127,8 @@ class FleetStateTest {
     assertCycles(41, 80, NEWEST);
     assertCycle(40, LATE);
     assertCycles(20, 41, DUPLICATE);
+    // With the digests: 3 B for each of the 80 steps, and 6 B for each of 15 digests.
+    assertThat(sources.writeSnapshot().length / sourceCount).isLessThan(3 * 80 + 6 * 15);
   }
 
   @ParameterizedTest

@@ -102,6 +102,8 @@ class ResendTest {
     recordFleetCycles(140, 0);
     int totalBytes = IntStream.range(0, FLEET_SIZE).map(sources::countRecentBytes).sum();
     assertThat(totalBytes).isLessThan((4 << 20) + 40 * FLEET_SIZE);
+    sources.value = 1;
+    assertThat(sources.recordEvent(1, 0, 21, START_MS)).isEqualTo(EXPIRED);
   }
 
   @Test

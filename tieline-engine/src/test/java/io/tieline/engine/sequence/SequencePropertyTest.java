@@ -42,6 +42,7 @@ class SequencePropertyTest {
   private static final class Meter {
     final List<Event> events = new ArrayList<>();
     final BitSet saved = new BitSet();
+    final List<Integer> saveOrder = new ArrayList<>();
 
     /** The resends that resembled a step back. They and those between them stay undecided. */
     final BitSet undecided = new BitSet();
@@ -91,6 +92,11 @@ class SequencePropertyTest {
                   && other.getValue().stream()
                       .anyMatch(otherAge ->
                           4 * Math.abs(otherAge - age) <= direction * (other.getKey() - cycle)));
+    }
+
+    /** The latest three quarters of 511 digests; a new generation shortens that list. */
+    int countKeptDigests(int index) {
+      return events.get(index).generation < generation ? 127 : 383;
     }
 
     int selectOldIndex(SplittableRandom random) {
@@ -163,6 +169,7 @@ class SequencePropertyTest {
     }
     if (expected == DUPLICATE
         && outcome == EXPIRED
+        && meter.saveOrder.size() - meter.saveOrder.indexOf(index) > meter.countKeptDigests(index)
         && (meter.resemblesStepBack()
             || (meter.undecided.previousSetBit(index) >= 0 && index < meter.undecided.length()))) {
       meter.undecided.set(index);
@@ -178,6 +185,9 @@ class SequencePropertyTest {
       assertThat(outcome)
           .as("%s, index %d of %d", event, index, meter.events.size())
           .isEqualTo(expected);
+      if (expected != DUPLICATE) {
+        meter.saveOrder.add(index);
+      }
       meter.saved.set(index);
     }
   }

@@ -237,6 +237,20 @@ class CurrentEventTest {
   }
 
   @Test
+  void repeatedTimestampOfACoarseClockIsHeldBeyondItsTick() {
+    long timestampMs = reportLive(20, timeMs -> timeMs / 8_000 * 8_000 + 123);
+    cluster.runForMs(30_000);
+    assertThat(report(timestampMs, false)).isEqualTo(DEGRADED);
+  }
+
+  @Test
+  void fastCoarseClockThatIsCorrectedStaysLive() {
+    cluster.runForMs(7_500 - getNowMs() % 4_000);
+    reportLive(10, timeMs -> (timeMs + 47_000) / 4_000 * 4_000);
+    reportLive(10, timeMs -> timeMs / 4_000 * 4_000);
+  }
+
+  @Test
   void fastClockThatIsCorrectedStaysLive() {
     reportLive(3, timeMs -> timeMs + 45_000);
     long timestampMs = reportLive(3, timeMs -> timeMs);

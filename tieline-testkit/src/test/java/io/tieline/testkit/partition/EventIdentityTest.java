@@ -301,6 +301,52 @@ class EventIdentityTest {
   }
 
   @Test
+  void rejectsACurrentSeriesThatIsPostedAtAnotherInterval() {
+    saveCurrentReadings(1, 3, false, 0);
+    long nextIndex = 0;
+    for (long elapsedMs = 0; elapsedMs <= 18_000; elapsedMs += 3_000) {
+      cluster.runForMs(3_000);
+      for (; nextIndex * INTERVAL_MS <= elapsedMs; nextIndex++) {
+        assertThat(saveReading(createReading(0, NULL, nextIndex * INTERVAL_MS - HOUR_MS, 9)))
+            .isEqualTo(nextIndex < 2 ? SAVED : SEQUENCE_CONFLICT);
+      }
+    }
+  }
+
+  @Test
+  void rejectsCurrentReadingsOfAResetCounterAfterItsBackfill() {
+    saveCurrentReadings(501, 504, true, 0);
+    List<Reading> backlog =
+        LongStream.rangeClosed(1, 3)
+            .mapToObj(sequence -> measureReading(sequence, -1_500, 9))
+            .toList();
+    Reading current = measureReading(4, -1_500, 9);
+    assertThat(saveReadings(true, backlog)).containsOnly(SAVED);
+    assertThat(saveReading(current)).isEqualTo(SEQUENCE_CONFLICT);
+    assertThat(saveReading(measureReading(5, -1_500, 9))).isEqualTo(SEQUENCE_CONFLICT);
+  }
+
+  @Test
+  void savesTheBacklogOfAStoppedClockInSeveralRequests() {
+    assertThat(saveReading(createReading(0, 101, 0, 101))).isEqualTo(SAVED);
+    for (long sequence = 1; sequence <= 100; sequence++) {
+      assertThat(saveReading(createReading(0, sequence, 0, sequence))).isEqualTo(SAVED);
+      cluster.runForMs(sequence % 25 == 0 ? 1_000 : 0);
+    }
+  }
+
+  @Test
+  void savesTheBacklogOfACorrectedClockInTwoRequests() {
+    saveCurrentReadings(1, 3, true, 10_000);
+    List<Reading> backlog =
+        LongStream.range(4, 12).mapToObj(sequence -> measureReading(sequence, 10_000, 0)).toList();
+    saveCurrentReadings(12, 12, true, 0);
+    assertThat(saveReadings(false, backlog.subList(0, 6))).containsOnly(SAVED);
+    cluster.runForMs(1_200);
+    assertThat(saveReadings(false, backlog.subList(6, 8))).containsOnly(SAVED);
+  }
+
+  @Test
   void savesALateReadingThatLeftNoGap() {
     for (int index = 0; index < 60; index++) {
       assertThat(saveReading(measureReading(NULL, -(index * index % 97), 1))).isEqualTo(SAVED);

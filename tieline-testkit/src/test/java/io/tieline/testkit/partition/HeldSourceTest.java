@@ -121,6 +121,21 @@ class HeldSourceTest {
   }
 
   @Test
+  void expiredResendLeavesALastGaspAKnownZero() {
+    long endMs = cluster.loop.getWallClockMs();
+    Reading first = new Reading("A", 0, 1, endMs - 6, List.of(5L, NULL, NULL));
+    cluster.save("gateway", List.of(first));
+    for (long generation = 1; generation <= 6; generation++) {
+      cluster.save(
+          "gateway",
+          List.of(new Reading("A", generation, 1, endMs - 6 + generation, List.of(0L, 0L, NULL))));
+    }
+    assertThat(cluster.save("gateway", List.of(first))).containsExactly(EventResult.EXPIRED);
+    runFeed("gateway", 7_000);
+    assertThat(readCounts("meter/A")).isEqualTo(new Counts(1, 0, 0));
+  }
+
+  @Test
   void retiredFeedLeavesSilentMetersAndClosedFeedLeavesLiveOnes() {
     saveReading("retired", "A", 1);
     saveReading("closed", "B", 2);

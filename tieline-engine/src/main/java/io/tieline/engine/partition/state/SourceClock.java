@@ -178,9 +178,9 @@ final class SourceClock {
   /** Returns whether a fast clock has stepped back to the wall clock, which no delay causes. */
   private boolean isCorrected() {
     return formatVersion > 2
-        && getAdvanceMs() < 0
+        && (setBack || getAdvanceMs() < 0)
         && getLagMs() > MAX_LAG_MS
-        && isNearWallClock(MAX_JITTER_MS);
+        && isNearWallClock(MAX_LAG_MS);
   }
 
   /** Returns whether the event after a current one is current. */
@@ -212,7 +212,8 @@ final class SourceClock {
     }
     // The baseline stays, because a coarse clock returns to it with its next tick. One short step
     // does not show that a running clock has stopped, because a backlog can start with it.
-    return (rate != Rate.RUNNING && isStoppedStep(stepMs))
+    boolean missedTick = rate == Rate.COARSE && elapsedMs > MAX_LAG_MS;
+    return (rate != Rate.RUNNING && !missedTick && isStoppedStep(stepMs))
         || isShortCounterGap(stepMs)
         || isWithinCoarseTick(stepMs);
   }

@@ -29,6 +29,9 @@ final class SourceUpdater {
   /** This many views are dirty at a time, so that the copies of their rows stay in the cache. */
   private static final int GROUP_VIEW_COUNT = 16;
 
+  /** An event that precedes the shown one by more is taken for one of a clock that was reset. */
+  private static final long MAX_RESEND_AGE_MS = 30 * 86_400_000L;
+
   private static final int NO_VIEW = -1;
 
   private record InvalidEvent(int handle, long timestampMs) {}
@@ -292,7 +295,12 @@ final class SourceUpdater {
             new StagedEvidence(event, type, source, clocks.estimateClockMs(handle, source)));
     if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
       buffers.refuseEvent(index, outcome.getResult().ordinal());
-      if (!outcome.getResult().isAcknowledged()) {
+      boolean mayBeOldResend =
+          outcome == SequenceOutcome.EXPIRED
+              && event.getTimestampMs() < previousTimestampMs
+              && previousTimestampMs - event.getTimestampMs() < MAX_RESEND_AGE_MS
+              && SequenceTracker.isUnixTime(event.getTimestampMs());
+      if (!outcome.getResult().isAcknowledged() && !mayBeOldResend) {
         endKnownZero(handle);
       }
       return;
