@@ -282,6 +282,11 @@ public final class MeterHistory implements ReadingHistory {
     return acknowledgedCount;
   }
 
+  /** Returns the time of the earliest acknowledgement in effect, or {@link #NEVER}. */
+  long getFirstAcknowledgementNs() {
+    return acknowledgedCount == 0 ? NEVER : orderedTimesNs[0];
+  }
+
   boolean hasFeed() {
     return !feedDependencies.isEmpty();
   }

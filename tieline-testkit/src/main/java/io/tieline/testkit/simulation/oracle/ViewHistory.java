@@ -176,10 +176,11 @@ public final class ViewHistory {
     long energyWh = getSum(snapshot, "energy_wh");
     Predicate<MeterHistory> isHeld = meter -> meter.decodeNumber(powerW, energyWh) > 0;
     if (isUndetermined) {
+      // A row may lack a meter's readings only if its proof precedes the first acknowledgement.
       return knownMeters.stream()
           .sorted(
               Comparator.comparing((MeterHistory meter) -> !isHeld.test(meter))
-                  .thenComparingInt(MeterHistory::getAcknowledgedCount))
+                  .thenComparingLong(meter -> -meter.getFirstAcknowledgementNs()))
           .limit(getSum(snapshot, "meter_count"))
           .toList();
     }
