@@ -10,7 +10,7 @@ confirmation while two writers overlap, and after 3 s makes both continue under 
 **Failed attempt.** At first every message counted. Two simulation seeds delivered a dead process's query after its successor's, which then gave up its name.
 A query now proves that it is recent with the last token received.
 
-**Open.** A process that starts while the other is stopped or cut off cannot be told from a restart. Nor are HTTP gateways detected: one gateway with
+**Open.** A process that starts while the other is stopped or cut off, or overlaps it for under 3 s, cannot be told from a restart. Nor are HTTP gateways detected: one gateway with
 concurrent requests has several chains of tokens too.
 
 **Cost.** Default names change. Views are stale during an overlap of over 1 s. `QUERY` and `CONFIRM_FEED` have a further field.

@@ -1,6 +1,7 @@
 # Last gasps in a broker's backlog blocked a rule
 
 Found by the gateways tester, a model. Six of ten meters sent a last gasp during a restart of the MQTT source, and a justified `shed` never came.
+The commands tester, a model, found the same for Kafka after the fix of connectors-14 (commands-3).
 
 **Cause.** A backlog is backfill, which stays held until the next current reading. A meter without supply sends none.
 
@@ -9,4 +10,4 @@ behind for 6 s, because the broker may have dropped the readings after it. The o
 
 **Cost.** Those 6 s. A source without the application on its class path warns, and behaves as before.
 
-**Tests.** `MessageSinkTest.aLastGaspOfABacklogIsNoBackfill`. `connectors/gateways_6_delayed_last_gasp_blocks_rule.py` passes, also with `--kafka`.
+**Tests.** `MessageSinkTest.aLastGaspOfABacklogIsNoBackfill`. `connectors/gateways_6_delayed_last_gasp_blocks_rule.py` and `connectors/commands_3_kafka_restart_last_gasp.py` pass.

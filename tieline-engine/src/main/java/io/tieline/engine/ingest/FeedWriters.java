@@ -1,8 +1,6 @@
 package io.tieline.engine.ingest;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,23 +16,22 @@ final class FeedWriters {
 
   private static final long MAX_TOKEN_AGE_NS = 1_000_000_000L;
   private static final long MAX_HANDOVER_NS = 3_000_000_000L;
-  private static final long RETENTION_NS = 60_000_000_000L;
-  private static final int MAX_WRITER_COUNT = 64;
+
+  /** A writer that is silent for this long starts its overlap anew. */
+  private static final long RETENTION_NS = 1_000_000_000L;
 
   private static final class Writer {
-    final int id;
     final long firstSeenNs;
     long lastSeenNs;
     boolean conflicting;
 
-    Writer(int id, long firstSeenNs) {
-      this.id = id;
+    Writer(long firstSeenNs) {
       this.firstSeenNs = firstSeenNs;
     }
   }
 
-  /** By feed name, in the order of their first message. */
-  private final Map<String, List<Writer>> writersByFeed = new HashMap<>();
+  /** By feed name and writer id. */
+  private final Map<String, Map<Integer, Writer>> writersByFeed = new HashMap<>();
 
   private long nextSweepNs;
 
@@ -50,44 +47,34 @@ final class FeedWriters {
   }
 
   boolean acceptsConfirmation(String feed, int writerId, long nowNs) {
-    boolean superseding = false;
-    for (Writer writer : writersByFeed.getOrDefault(feed, List.of())) {
-      if (writer.id == writerId
-          ? writer.conflicting
-          : superseding || nowNs - writer.lastSeenNs <= ACTIVE_TIMEOUT_NS) {
-        return false;
-      }
-      superseding |= writer.id == writerId;
-    }
-    return true;
+    return writersByFeed.getOrDefault(feed, Map.of()).entrySet().stream()
+        .noneMatch(entry ->
+            entry.getKey() == writerId
+                ? entry.getValue().conflicting
+                : nowNs - entry.getValue().lastSeenNs <= ACTIVE_TIMEOUT_NS);
   }
 
   private Writer recordWriter(String feed, int writerId, long nowNs) {
     if (nowNs >= nextSweepNs) {
       nextSweepNs = nowNs + RETENTION_NS;
-      writersByFeed
-          .values()
-          .forEach(writers -> writers.removeIf(other -> nowNs - other.lastSeenNs > RETENTION_NS));
-      writersByFeed.values().removeIf(List::isEmpty);
+      writersByFeed.values().forEach(writers -> removeSilentWriters(writers, nowNs));
+      writersByFeed.values().removeIf(Map::isEmpty);
     }
-    List<Writer> writers = writersByFeed.computeIfAbsent(feed, key -> new ArrayList<>());
-    Writer writer = null;
-    for (Writer other : writers) {
-      if (other.id == writerId) {
-        writer = other;
-      } else if (writer != null && nowNs - other.firstSeenNs > MAX_HANDOVER_NS) {
+    Map<Integer, Writer> writers = writersByFeed.computeIfAbsent(feed, key -> new HashMap<>());
+    removeSilentWriters(writers, nowNs);
+    Writer writer = writers.computeIfAbsent(writerId, key -> new Writer(nowNs));
+    writer.lastSeenNs = nowNs;
+    for (Writer other : writers.values()) {
+      if (other != writer
+          && other.lastSeenNs - Math.max(other.firstSeenNs, writer.firstSeenNs) > MAX_HANDOVER_NS) {
         writer.conflicting = true;
         other.conflicting = true;
       }
     }
-    if (writer == null) {
-      if (writers.size() == MAX_WRITER_COUNT) {
-        writers.removeFirst();
-      }
-      writer = new Writer(writerId, nowNs);
-      writers.add(writer);
-    }
-    writer.lastSeenNs = nowNs;
     return writer;
+  }
+
+  private static void removeSilentWriters(Map<Integer, Writer> writers, long nowNs) {
+    writers.values().removeIf(writer -> nowNs - writer.lastSeenNs > RETENTION_NS);
   }
 }
