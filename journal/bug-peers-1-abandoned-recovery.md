@@ -9,6 +9,9 @@ started, and the four deleted their logs.
 The same record decides whether a discarded log is reported as a loss. A joined replica without a leader now votes by the same rule; its refusal had blocked a
 recovered node that restarted before its first election (history seed 20452 on 978cbfc2).
 
+The followups tester, a model, repeated it with the recovered node's clock 10 minutes ahead. A recovery id in the voter's future now gets no vote either. If the four stop
+before their clocks reach that id and start after it, the abandoned recovery still wins.
+
 **Cost.** One metadata record per active group and at most one sync per node, each second.
 
 **Tests.** `ForcedRecoveryTest.abandonedRecoveryDoesNotReplaceRestartedVotersThatContinuedWithoutIt`. The tester's script passes, also with `--removed`.

@@ -52,6 +52,17 @@ final class ForcedRecovery {
     }
   }
 
+  /**
+   * Returns whether {@code group} is known to have stopped before the sender's recovery. An id in
+   * the future shows no order.
+   */
+  static boolean hasStoppedBefore(RaftGroup group, Message.Header header) {
+    return (group.getBarrierState() != JoinBarrier.State.JOINED
+            || group.election.getLeaderlessNs() >= MIN_LEADERLESS_NS)
+        && !group.getMetadata().hasContinuedAfter(header)
+        && header.recoveryId() <= group.getMedianWallClockMs();
+  }
+
   private static void recoverGroup(RaftGroup group, ControlCallback reply) {
     HostContext context = group.context;
     GroupLog log = group.log;

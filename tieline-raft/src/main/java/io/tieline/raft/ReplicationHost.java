@@ -404,8 +404,7 @@ public final class ReplicationHost {
       // A sender that neither leads nor has joined may be the disk of an abandoned recovery.
       if (header.barrierState() != JoinBarrier.State.JOINED
           && !(message instanceof Message.Append)) {
-        if ((joined && group.election.getLeaderlessNs() < ForcedRecovery.MIN_LEADERLESS_NS)
-            || group.getMetadata().hasContinuedAfter(header)
+        if (!ForcedRecovery.hasStoppedBefore(group, header)
             || !(message instanceof Message.VoteRequest request)) {
           return false;
         }

@@ -245,9 +245,9 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @CsvSource({"false, 0", "true, 0", "true, 600000"})
   void abandonedRecoveryDoesNotReplaceRestartedVotersThatContinuedWithoutIt(
-      boolean othersWereStopped) {
+      boolean othersWereStopped, long clockErrorMs) {
     changeVoters(FIVE_VOTERS);
     cluster.waitForReplication(GROUP, FIVE_VOTERS);
     List<TestNode> others = List.of(a, b, c, d);
@@ -258,6 +258,7 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     cluster.isolate(e);
     e.lostHistory = abandonedHistory;
     e.restart();
+    e.getLoop().stepWallClock(clockErrorMs);
     cluster.world.runFor(3 * SECOND);
     waitForResult(
         planner.forceRecovery(new RecoveryPlan.Source(describeNode(e), e.getStatus(GROUP))));

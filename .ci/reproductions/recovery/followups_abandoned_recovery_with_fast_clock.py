@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""P1, DUR-3: one disk of an abandoned forced recovery erases the other four if that node's wall clock was ahead.
+
+As peers-1, but a1's clock is 10 minutes ahead during its recovery, and correct afterwards. --control keeps it correct.
+"""
+import time
+
+from harness import Gateway, log, run_scenario
+from wrong_clock import offset_wall_clock
+
+
+def run_test(cluster, is_control):
+    cluster.create("a", 5)
+    gateway, names = Gateway(cluster), list(cluster.nodes)
+    gateway.send_rounds(2)
+    cluster.kill_nodes(*names)
+    with offset_wall_clock(0 if is_control else 600):
+        cluster.start_nodes("a1")
+    time.sleep(4)
+    cluster.run_command("cluster", "force-recover", "--site", "a", "--confirm")
+    cluster.kill_nodes("a1")
+    cluster.start_nodes(*names[1:])
+    gateway.send_rounds(30)
+    cluster.kill_nodes(*names[1:])
+    cluster.start_nodes(*names)
+    time.sleep(8)
+    violations = gateway.wait_for_match(10, via="a2")
+    log(cluster.get_status(via=["a2"]))
+    return violations[:3]
+
+
+run_scenario(run_test)
