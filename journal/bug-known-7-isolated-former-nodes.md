@@ -6,8 +6,7 @@ while cut off. They then stopped without any report. A corrupt `site-taken-over`
 **Cause.** Nothing recorded that service, and a corrupt marker read as a missing one.
 
 **Fix.** Each handshake states how long ago the node served; `ServiceRecorder` keeps that on disk while the standby is unreachable. The node
-that refuses the handshake commits a loss to the site's catalog. An owner that finds its epoch replaced by a move does the same, unless it
-restarts first. The marker counts by its existence.
+that refuses the handshake commits a loss to the site's catalog. An owner that finds its epoch replaced by a move does the same. The marker counts by its existence.
 
 **Cost.** The map and catalog have format 3. A cut-off node writes a small file each second. The report also appears if the nodes served but
 got no event. It compares the refusing node's clock with that of the takeover command.

@@ -94,7 +94,8 @@ final class ServiceRecorder {
   }
 
   /**
-   * A move suspends every owner before its commit, so only disks from before it can have one now.
+   * A move suspends every owner before its commit, so only disks from before it can have one now,
+   * or have served in isolation since.
    */
   private void reportFormerOwners(PartitionHost partitions) {
     ClusterMap map = Objects.requireNonNull(directory.getMap());
@@ -102,14 +103,24 @@ final class ServiceRecorder {
     lastMap = map;
     long nowUnixMs = loop.getWallClockMs();
     long startUnixMs = nowUnixMs - (loop.getNowNs() - startNs) / 1_000_000;
-    for (SiteMap site : former.getSites()) {
-      // A deposed owner that has missed its suspension keeps its proof for a second.
-      if (site.epoch().pendingMove() == null
-          && site.epoch().number() < map.getSites().get(site.getIndex()).epoch().number()
-          && site.partitions().stream()
+    long isolatedUnixMs = saved ? nowUnixMs - (loop.getNowNs() - servedNs) / 1_000_000 : 0;
+    for (SiteMap site : streamLocalSites(former).toList()) {
+      SiteEpoch current = map.getSites().get(site.getIndex()).epoch();
+      // A node that knew of the pending move had suspended its partitions.
+      if (site.epoch().pendingMove() != null || site.epoch().number() == current.number()) {
+        continue;
+      }
+      if (isolatedUnixMs > current.departureUnixMs()
+          || site.partitions().stream()
               .map(partition -> partitions.findOwner(partition.id()))
               .anyMatch(owner -> owner != null && owner.hasCurrentProof())) {
-        scheduleReport(site.getIndex(), epoch -> epoch.withFormerOwnership(startUnixMs, nowUnixMs));
+        // Earlier processes may have served too.
+        long lossStartUnixMs =
+            current.departureUnixMs() != 0
+                ? current.departureUnixMs()
+                : saved ? Math.min(isolatedUnixMs, startUnixMs) : startUnixMs;
+        scheduleReport(
+            site.getIndex(), epoch -> epoch.withFormerOwnership(lossStartUnixMs, nowUnixMs));
       }
     }
   }

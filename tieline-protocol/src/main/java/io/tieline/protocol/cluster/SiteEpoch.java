@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingMove the planned move for which the partitions are suspended, or null
  * @param unacknowledgedLoss when former nodes served after a takeover or move, until an operator
  *     has acknowledged that; otherwise null
+ * @param departureUnixMs a time just before the site last moved off its own nodes; 0 if unknown
  */
 public record SiteEpoch(
     long number,
@@ -30,15 +31,17 @@ public record SiteEpoch(
     long minNodeEpoch,
     List<Loss> losses,
     @Nullable Move pendingMove,
-    @Nullable Loss unacknowledgedLoss) {
+    @Nullable Loss unacknowledgedLoss,
+    long departureUnixMs) {
   public static final SiteEpoch INITIAL =
-      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null);
+      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null, 0);
 
   private static final int MAX_LOSS_COUNT = 8;
 
   // The flags of the optional fields.
   private static final int HAS_MOVE = 1;
   private static final int HAS_UNACKNOWLEDGED_LOSS = 2;
+  private static final int HAS_DEPARTURE = 4;
 
   /** The site may lack the events that were acknowledged between these times. */
   public record Loss(long startUnixMs, long endUnixMs) {
@@ -64,7 +67,8 @@ public record SiteEpoch(
         minNodeEpoch,
         losses,
         null,
-        unacknowledgedLoss);
+        unacknowledgedLoss,
+        departureUnixMs);
   }
 
   /**
@@ -81,7 +85,8 @@ public record SiteEpoch(
         hostSite.isEmpty() ? newNumber : minNodeEpoch,
         appendLoss(losses, loss),
         null,
-        unacknowledgedLoss);
+        unacknowledgedLoss,
+        departureUnixMs);
   }
 
   private static List<Loss> appendLoss(List<Loss> others, Loss loss) {
@@ -134,7 +139,8 @@ public record SiteEpoch(
         minNodeEpoch,
         appendLoss(others, loss),
         pendingMove,
-        loss);
+        loss,
+        departureUnixMs);
   }
 
   /** Returns the loss with which this epoch began; null if it began without one. */
@@ -153,17 +159,54 @@ public record SiteEpoch(
 
   public SiteEpoch withAcknowledgedLoss() {
     return new SiteEpoch(
-        number, seedId, hostSite, idleNodes, minNodeEpoch, losses, pendingMove, null);
+        number,
+        seedId,
+        hostSite,
+        idleNodes,
+        minNodeEpoch,
+        losses,
+        pendingMove,
+        null,
+        departureUnixMs);
   }
 
   public SiteEpoch withPendingMove(@Nullable Move move) {
     return new SiteEpoch(
-        number, seedId, hostSite, idleNodes, minNodeEpoch, losses, move, unacknowledgedLoss);
+        number,
+        seedId,
+        hostSite,
+        idleNodes,
+        minNodeEpoch,
+        losses,
+        move,
+        unacknowledgedLoss,
+        departureUnixMs);
+  }
+
+  public SiteEpoch withDeparture(long unixMs) {
+    return new SiteEpoch(
+        number,
+        seedId,
+        hostSite,
+        idleNodes,
+        minNodeEpoch,
+        losses,
+        pendingMove,
+        unacknowledgedLoss,
+        unixMs);
   }
 
   public SiteEpoch withIdleNodes(List<NodeInfo> nodes) {
     return new SiteEpoch(
-        number, seedId, hostSite, nodes, minNodeEpoch, losses, pendingMove, unacknowledgedLoss);
+        number,
+        seedId,
+        hostSite,
+        nodes,
+        minNodeEpoch,
+        losses,
+        pendingMove,
+        unacknowledgedLoss,
+        departureUnixMs);
   }
 
   /** Returns the seed id of the pending move, or 0. */
@@ -182,7 +225,11 @@ public record SiteEpoch(
         .writeList(losses, (writer, loss) -> loss.write(writer))
         .writeByte(
             (pendingMove == null ? 0 : HAS_MOVE)
-                | (unacknowledgedLoss == null ? 0 : HAS_UNACKNOWLEDGED_LOSS));
+                | (unacknowledgedLoss == null ? 0 : HAS_UNACKNOWLEDGED_LOSS)
+                | (departureUnixMs == 0 ? 0 : HAS_DEPARTURE));
+    if (departureUnixMs != 0) {
+      output.writeLong(departureUnixMs);
+    }
     if (unacknowledgedLoss != null) {
       unacknowledgedLoss.write(output);
     }
@@ -203,12 +250,21 @@ public record SiteEpoch(
     long minNodeEpoch = input.readVarLong();
     List<Loss> losses = input.readList(Loss::read);
     int flags = input.readByte();
+    long departureUnixMs = (flags & HAS_DEPARTURE) == 0 ? 0 : input.readLong();
     Loss unacknowledgedLoss = (flags & HAS_UNACKNOWLEDGED_LOSS) == 0 ? null : Loss.read(input);
     Move move =
         (flags & HAS_MOVE) == 0
             ? null
             : new Move(input.readLong(), input.readString(), input.readVarInt());
     return new SiteEpoch(
-        number, seedId, hostSite, idleNodes, minNodeEpoch, losses, move, unacknowledgedLoss);
+        number,
+        seedId,
+        hostSite,
+        idleNodes,
+        minNodeEpoch,
+        losses,
+        move,
+        unacknowledgedLoss,
+        departureUnixMs);
   }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replicas and nodes that a move or a takeover has left behind. */
@@ -149,8 +150,9 @@ final class FormerEpochTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void idleNodesThatServedFromDisksOfBeforeTheMoveAreReported(boolean hasEmptyDisk) {
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void idleNodesThatServedFromDisksOfBeforeTheMoveAreReported(
+      boolean hasEmptyDisk, boolean restarts) {
     List<Map<String, byte[]>> images =
         nodes.stream()
             .map(node ->
@@ -165,6 +167,10 @@ final class FormerEpochTest {
     restartFromImages(images);
     cluster.waitUntil("a former replica accepts events", 5_000 * MS, this::acceptsEvents);
     fixture.world.runFor(500 * MS);
+    if (restarts) {
+      nodes.forEach(SimulatedNode::losePower);
+      nodes.forEach(SimulatedNode::start);
+    }
     cluster.getNetwork().heal();
     fixture.world.runFor(4_000 * MS);
     assertThat(fixture.getStatus().sites().getFirst().groups().getFirst().problems())

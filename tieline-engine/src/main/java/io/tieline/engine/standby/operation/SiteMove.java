@@ -50,6 +50,10 @@ public final class SiteMove {
   private final SiteSeeder seeder;
   private final CheckpointClient client;
   private ClusterMap map;
+
+  /** The time of the first trial, by the earliest of the clocks that took part. */
+  private long trialUnixMs;
+
   private boolean requiresNextStandby = true;
   private List<NodeInfo> usableNodes = List.of();
   private @Nullable StandbyPreparer nextStandby;
@@ -143,6 +147,10 @@ public final class SiteMove {
     SiteMap placed = placeSite(getSite(), seeder.createSeedId());
     return client
         .captureSite(placed.getIndex(), 0, 1)
+        .thenApply(located -> {
+          trialUnixMs = located.copy().completeUnixMs();
+          return located;
+        })
         .thenCompose(located ->
             seeder.stageSeeds(
                 placed,
@@ -236,7 +244,12 @@ public final class SiteMove {
                     seedId,
                     destinationName,
                     site.isHosted() ? site.epoch().idleNodes() : site.nodes());
-    SiteMap placed = SiteSeeder.placeGroups(site, epoch, listDestinationNodes(), usableNodes);
+    SiteMap placed =
+        SiteSeeder.placeGroups(
+            site,
+            site.isHosted() ? epoch : epoch.withDeparture(trialUnixMs),
+            listDestinationNodes(),
+            usableNodes);
     List<String> hostDrainingNodes = ClusterSurvey.getSite(map, destinationName).drainingNodes();
     return placed.withNodes(
         placed.nodes(),
