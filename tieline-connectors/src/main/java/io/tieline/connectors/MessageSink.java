@@ -16,6 +16,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.protocol.ingest.ResultListener;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -175,6 +176,9 @@ public final class MessageSink implements AutoCloseable {
         String id = reader.getId();
         if (error != null) {
           rejectInvalidEvent(delivery, origin, "line " + lineNumber + ": " + error);
+          if (age != MessageAge.UNKNOWN && !id.isEmpty()) {
+            addEvent(createInvalidEvent(reader, delivery, origin));
+          }
         } else if (idFilter.test(id)) {
           boolean delayedKnownZero = age == MessageAge.BACKLOG && knownZeros.isKnownZero(reader);
           delayedKnownZeroCount += delayedKnownZero ? 1 : 0;
@@ -204,6 +208,21 @@ public final class MessageSink implements AutoCloseable {
     if (!delivery.isReplay()) {
       statistics.recordRejection(origin, cause);
     }
+  }
+
+  /** The owner must see that the source has reported, because that ends a known zero. */
+  private PendingEvent createInvalidEvent(
+      EventReader reader, Delivery delivery, Supplier<String> origin) {
+    return new PendingEvent(
+        nextEventNumber++,
+        reader.getId(),
+        PendingEvent.INVALID_GENERATION,
+        ActorSchema.NULL,
+        reader.getTimestampMs() < 0 ? EventValidator.MAX_SEQUENCE : reader.getTimestampMs(),
+        new long[schema.fields().size()],
+        true,
+        delivery,
+        origin);
   }
 
   private void addEvent(PendingEvent event) throws InterruptedException {
@@ -314,7 +333,7 @@ public final class MessageSink implements AutoCloseable {
     if (result.isAcknowledged()) {
       acknowledgingSites.recordAcknowledgement(event.id(), PartitionInfo.getSiteIndex(partitionId));
       statistics.recordAcknowledgement(result);
-    } else {
+    } else if (!event.isInvalid()) {
       statistics.recordRejection(
           event.origin(),
           schema.idField()

@@ -13,6 +13,13 @@ record PendingEvent(
     boolean current,
     Delivery delivery,
     Supplier<String> origin) {
+  /** Makes the owner reject an event that the source has already counted as invalid. */
+  static final long INVALID_GENERATION = -1;
+
+  boolean isInvalid() {
+    return generation == INVALID_GENERATION;
+  }
+
   boolean isFromBacklog() {
     return !current && !delivery.isReplay();
   }

@@ -16,9 +16,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * Any thread may call {@link #addEvent}; the source's thread calls the rest.
  */
 final class RefusedEvents {
+  private record Key(String id, boolean invalid) {}
+
   private final int maxSourceCount;
   private final Queue<PendingEvent> addedEvents = new ConcurrentLinkedQueue<>();
-  private final Map<String, PendingEvent> newestEvents = new LinkedHashMap<>();
+  private final Map<Key, PendingEvent> newestEvents = new LinkedHashMap<>();
   private final List<PendingEvent> otherEvents = new ArrayList<>();
   private boolean full;
 
@@ -59,7 +61,8 @@ final class RefusedEvents {
         // A replay limits its own unanswered events.
         full |= !event.delivery().isReplay();
       } else if (event.current()) {
-        newestEvents.merge(event.id(), event, RefusedEvents::deferOlderEvent);
+        newestEvents.merge(
+            new Key(event.id(), event.isInvalid()), event, RefusedEvents::deferOlderEvent);
         full |= newestEvents.size() >= maxSourceCount;
       } else {
         deferEvent(event);

@@ -10,11 +10,16 @@ import org.junit.jupiter.api.Test;
 
 class MessageSinkTest extends ClusterTestBase {
   private static void writeMessage(MessageSink sink, MessageAge age, String text) throws Exception {
+    startMessage(sink, age, text).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private static CompletableFuture<Boolean> startMessage(
+      MessageSink sink, MessageAge age, String text) throws Exception {
     CompletableFuture<Boolean> answered = new CompletableFuture<>();
     Delivery delivery = new Delivery(() -> answered.complete(true));
     sink.writeMessage(text.getBytes(StandardCharsets.UTF_8), age, delivery, () -> "test");
     delivery.removeReference();
-    answered.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    return answered;
   }
 
   /** Backfill puts no meter behind the feed, whose loss would then leave it reachable. */
@@ -27,6 +32,20 @@ class MessageSinkTest extends ClusterTestBase {
       writeMessage(sink, MessageAge.BACKLOG, reading.formatted("M2", 0));
     }
     waitUntil(() -> assertThat(getTransformer().getField("unreachable_meter_count")).isEqualTo(1));
+  }
+
+  @Test
+  void anInvalidReadingWaitsForItsOwnerAndCountsOnce() throws Exception {
+    try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
+      signalNodes("STOP");
+      CompletableFuture<Boolean> answered =
+          startMessage(sink, MessageAge.CURRENT, "{\"meter_id\":\"M1\",\"power_w\":NaN}");
+      boolean answeredWithoutOwner = answered.isDone();
+      signalNodes("CONT");
+      answered.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      assertThat(answeredWithoutOwner).isFalse();
+      assertThat(sink.getCounts()).isEqualTo(new SourceCounts(1, 0, 0, 1, 0));
+    }
   }
 
   @Test

@@ -35,7 +35,9 @@ final class JsonMessageReader extends JsonEventReader {
     boolean isObject = scanner.text[start] == '{';
     boolean valid = parseObject();
     if (!valid) {
+      int parsedIdLength = idLength;
       clearEvent();
+      idLength = parsedIdLength;
       rejectEvent(scanner.describeError());
     }
     if (!valid || !isObject) {
