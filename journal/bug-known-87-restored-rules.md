@@ -6,9 +6,9 @@
 
 **Fix.** `rules apply` stores the cluster id with each rule, and the id moves with it. An armed rule with another id than the map's decides
 and sends nothing. It is blocked with the reason `restored_from_backup`, and `cluster restore` says so. Applying it again supersedes the
-backup's pending command. A rule of an earlier format belongs to the cluster in its partition's settings.
+backup's pending command. A restore gives a rule of an earlier format the backup's id.
 
-**Cost.** A real restore needs `rules apply` too. So may a cluster that an earlier release restored, once after the upgrade. 8 bytes per
+**Cost.** A real restore needs `rules apply` too. 8 bytes per
 stored rule.
 
 **Test.** `CommandDeliveryTest.aRestoredRuleSendsNothingUntilItIsAppliedAgain` failed before the fix.

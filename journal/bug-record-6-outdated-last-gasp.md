@@ -6,7 +6,7 @@
 **Cause.** The feed alone confirmed a known zero, and a rejected event changed nothing. Likewise, a last gasp from old disks or a standby
 copy was confirmed at once, although the readings after it may be lost.
 
-**Fix.** A rejected event that is not backfill makes a known zero held, unless it is invalid and older than the last gasp. After a restart
+**Fix.** A rejected event that is not backfill makes a known zero held, unless it is evidently older than the last gasp. After a restart
 of all replicas, an earlier known zero passes no hold for one silence timeout, in which a meter with supply reports again.
 
 **Cost.** A command that needs such a last gasp comes up to 6 s later after a power loss.

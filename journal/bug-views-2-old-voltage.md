@@ -6,7 +6,7 @@ hold.
 **Cause.** An omitted field kept its value without an age, and any reading confirmed every field.
 
 **Fix.** A `CarriedField` keeps the age in the row, from the source's timestamps. The extremes leave out a voltage that is over 6 s old or
-of unknown age. A scan dates a source by the carried field that the condition depends on, and subtracts an expired value like a held one. A
+of unknown age. A scan dates a source by the carried field that the condition depends on. A
 rule on a meter's own voltage, or a hold on a sum of old energies, is blocked with `depends_on_old`. Clearing an omitted voltage was
 rejected: a meter that has it in every second reading could then pass no hold.
 

@@ -4,6 +4,7 @@ import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.EpochState;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.rule.RuleBook;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
@@ -105,7 +106,11 @@ final class EpochGate {
     // A partition without actors has none that can be obsolete, and a split creates one during a
     // cut.
     boolean needsVerification = loss != null && state.getGraph().getViews().getCount() > 0;
-    if ((!needsVerification || proposer.test(Verification.RESTORED.encodeEntry()))
+    long formerClusterId = state.getGraph().getSettings().clusterId();
+    boolean restored =
+        loss != null && !site.isHosted() && formerClusterId != map.getSettings().clusterId();
+    if ((!restored || proposer.test(RuleBook.encodeClusterAssignment(formerClusterId)))
+        && (!needsVerification || proposer.test(Verification.RESTORED.encodeEntry()))
         && proposer.test(ChangeCommands.encodeEpoch(next, loss, topologyVersion))) {
       proposed = next;
     }

@@ -1,7 +1,6 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.owner.PartitionOwner;
-import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Records how many sources met a condition on an extreme in both of two consecutive scans. */
@@ -11,9 +10,6 @@ final class ExtremeRecorder extends WeightRecorder {
   /** The time of the first of the consecutive steps that count a source, by handle. */
   private Long2LongHashMap countedSinceMs = new Long2LongHashMap(NOT_COUNTED);
 
-  /** {@link SourceScan#carriedSinceMs} of the last scan. */
-  private Map<Long, Long> carriedSinceMs = Map.of();
-
   ExtremeRecorder(PartitionOwner owner) {
     super(owner);
   }
@@ -21,12 +17,6 @@ final class ExtremeRecorder extends WeightRecorder {
   @Override
   void recordScan(SourceScan scan) {
     long nowMs = owner.getTimeMs();
-    carriedSinceMs = scan.carriedSinceMs;
-    for (long handle : carriedSinceMs.keySet()) {
-      if (!scan.matchingHandles.contains((int) handle)) {
-        onHeldChanged((int) handle, true);
-      }
-    }
     Long2LongHashMap previous = countedSinceMs;
     countedSinceMs = new Long2LongHashMap(NOT_COUNTED);
     long retainedCount = 0;
@@ -47,10 +37,7 @@ final class ExtremeRecorder extends WeightRecorder {
   public void onHeldChanged(int handle, boolean held) {
     long sinceMs = countedSinceMs.remove(handle);
     if (sinceMs != NOT_COUNTED) {
-      long frozenMs =
-          Math.max(
-              sinceMs,
-              carriedSinceMs.getOrDefault((long) handle, graph.getSources().getActivityMs(handle)));
+      long frozenMs = Math.max(sinceMs, graph.getSources().getActivityMs(handle));
       subtractWeight(Math.max(0, findFirstStep(frozenMs + 1) - 1), 1);
     }
   }

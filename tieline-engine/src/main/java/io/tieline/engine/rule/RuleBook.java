@@ -103,6 +103,9 @@ public final class RuleBook {
     }
     List<Rule> deferredRules = new ArrayList<>();
     for (RuleState state : List.copyOf(rules.values())) {
+      if (state.clusterId == RuleState.NO_CLUSTER) {
+        state.clusterId = namedClusterId;
+      }
       if (!names.contains(state.rule.name()) && state.moving) {
         deferredRules.add(state.rule);
       } else if (!names.contains(state.rule.name())) {
@@ -113,7 +116,7 @@ public final class RuleBook {
     arrivals.keySet().removeAll(removedNames);
     for (Rule rule : listedRules) {
       RuleState state = rules.get(rule.name());
-      long formerClusterId = state == null ? graph.getSettings().clusterId() : state.clusterId;
+      long formerClusterId = state == null ? RuleState.NO_CLUSTER : state.clusterId;
       long clusterId = namedClusterId == RuleState.NO_CLUSTER ? formerClusterId : namedClusterId;
       if (state != null && state.rule.equals(rule) && state.clusterId == clusterId) {
         continue;
@@ -166,15 +169,9 @@ public final class RuleBook {
     rules.put(rule.name(), new RuleState(rule, index, clusterId));
   }
 
-  /**
-   * Assigns the rules of format versions 1 and 2 to the cluster in which {@code graph} was defined.
-   */
-  public void assignCluster(ActorGraph graph) {
-    for (RuleState state : rules.values()) {
-      if (state.clusterId == RuleState.NO_CLUSTER) {
-        state.clusterId = graph.getSettings().clusterId();
-      }
-    }
+  /** Returns an edit that only gives {@code clusterId} to the rules that have no cluster id. */
+  public static byte[] encodeClusterAssignment(long clusterId) {
+    return RuleEntries.encodeEdit(clusterId, List.of(), List.of());
   }
 
   /** Returns the actor of each rule, by the rule's name. */

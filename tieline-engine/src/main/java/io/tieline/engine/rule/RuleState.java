@@ -15,7 +15,7 @@ final class RuleState {
 
   Rule rule;
 
-  /** The cluster in which an operator last applied the rule. */
+  /** The cluster in which an operator last applied the rule. Format versions 1 and 2 have none. */
   long clusterId;
 
   /** The log index of the last change of {@link #rule} or {@link #lastAction}. */
@@ -47,7 +47,7 @@ final class RuleState {
 
   /** Returns whether the rule was armed in another cluster, from whose backup it has come. */
   boolean isSuspended(long runningClusterId) {
-    return rule.armed() && clusterId != runningClusterId;
+    return rule.armed() && clusterId != NO_CLUSTER && clusterId != runningClusterId;
   }
 
   void startRevision(long index) {

@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.IntHashSet;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Finds when each source that a walk visits was last confirmed. It reads only what an event stores
@@ -44,11 +43,6 @@ final class SourceScan implements GraphWalk.Visitor {
 
   /** The live sources that each meet a condition on an extreme. */
   final IntHashSet matchingHandles = new IntHashSet();
-
-  /**
-   * By handle, the owner time of each carried value that meets, or recently met, such a condition.
-   */
-  final Long2LongHashMap carriedSinceMs = new Long2LongHashMap(Long.MIN_VALUE);
 
   /** Whether a {@link WeightRecorder} can compute the weight of the visited sources. */
   boolean recordable = true;
@@ -164,16 +158,10 @@ final class SourceScan implements GraphWalk.Visitor {
           || !weigher.dependsOnField(type, row, carried)) {
         continue;
       }
-      long valueAgeMs = eventAgeMs + (ageMs < 0 ? 2 * retentionMs : ageMs);
-      if (condition.kind() == Condition.Kind.LIVE_EXTREME && valueAgeMs < 2 * retentionMs) {
-        carriedSinceMs.put(handle, nowMs - valueAgeMs);
-      }
       if (carried.isCurrent(fields)) {
-        frozenAgeMs = Math.max(frozenAgeMs, roundAge(valueAgeMs));
-      } else if (weight > 0 || condition.kind() == Condition.Kind.BLOCKED_BY_HELD) {
-        old = true;
+        frozenAgeMs = Math.max(frozenAgeMs, roundAge(eventAgeMs + ageMs));
       } else {
-        addExpiredValue(type, carried, eventAgeMs, valueAgeMs);
+        old |= weight > 0 || condition.kind() == Condition.Kind.BLOCKED_BY_HELD;
       }
     }
     if (old && !held) {
@@ -189,21 +177,6 @@ final class SourceScan implements GraphWalk.Visitor {
           && restoredAgeMs >= heldAgeMs) {
         interval.addRestoredSources(roundAge(restoredAgeMs), weight, 1);
       }
-    }
-  }
-
-  /** Adds a value that the view counted until the first event after its highest age. */
-  private void addExpiredValue(
-      SourceType type, CarriedField carried, long eventAgeMs, long valueAgeMs) {
-    long expiryAgeMs =
-        Math.max(eventAgeMs, valueAgeMs - carried.maxAgeMs() - graph.getSettings().silentAfterMs());
-    if (expiryAgeMs < retentionMs && valueAgeMs < 2 * retentionMs) {
-      values.addSources(
-          roundAge(valueAgeMs),
-          roundAge(expiryAgeMs),
-          weigher.computeCurrentWeight(type, row, carried),
-          0);
-      recordable &= !condition.isOnSum();
     }
   }
 

@@ -8,6 +8,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -186,7 +187,12 @@ final class OldValueRuleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, true, 0", "2147483647, false, 0", "200, false, -86400000"})
+  @CsvSource({
+    "200, true, 0",
+    "2147483647, false, 0",
+    "99000000000, false, 0",
+    "200, false, -86400000"
+  })
   void aRejectedReadingEndsAKnownZero(long powerW, boolean resetsCounter, long timestampAgeMs) {
     RuleFixture.Gateway gateway = shedAndSendLastGasps(3_000);
     fixture.runFor(1_000);
@@ -242,5 +248,37 @@ final class OldValueRuleTest {
                 map,
                 Objects.requireNonNull(map.findSite(site)),
                 Map.of("silent_after_ms", Long.toString(timeoutMs))));
+  }
+
+  @Test
+  void metersThatReportASagInTurnPassAHold() {
+    List<RuleFixture.Gateway> gateways =
+        IntStream.range(0, 40).mapToObj(this::startWithoutVoltage).toList();
+    applyVoltageRule(10_000);
+    for (RuleFixture.Gateway gateway : gateways.subList(0, 9)) {
+      sendSag(gateway);
+      fixture.runFor(1_800);
+    }
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+  }
+
+  @Test
+  void aRejectedReadingFromBeforeALastGaspLeavesItAKnownZero() {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 30, 10, "feed", false, 0);
+    RuleFixture.Gateway others = fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule(RuleFixture.REGION, 1_000);
+    gateway.stopAfterReading(10);
+    fixture.runFor(200);
+    gateway.voltageMv = 0;
+    gateway.stopAfterReading(0);
+    fixture.runFor(200);
+    // Another power with the timestamp of a saved reading is a conflict.
+    gateway.timestampAgeMs = 400;
+    gateway.stopAfterReading(20);
+    gateway.heartbeatsOnly = true;
+    gateway.running = true;
+    fixture.runFor(8_000);
+    others.powerW = 200;
+    assertThat(fixture.waitForCommand()).isLessThan(2_500);
   }
 }

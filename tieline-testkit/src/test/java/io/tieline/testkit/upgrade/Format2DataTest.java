@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.engine.standby.operation.SiteTakeover;
@@ -118,6 +119,15 @@ final class Format2DataTest {
                 .restoreCluster()));
     world.runFor(10 * SECOND_NS);
     checkRows("backup_rows");
+    assertThat(
+            cluster
+                .waitForResult(
+                    new RuleAdministration(
+                            cluster.createAdminClient("b"), cluster.getNewestMap("b"))
+                        .listRules())
+                .rules())
+        .map(RuleStatus::reason)
+        .containsExactly(RuleStatus.Reason.RESTORED_FROM_BACKUP);
     assertThat(replayReadings()).allMatch(EventResult::isAcknowledged);
     checkRows("rows");
     assertThat(listCommands()).containsExactly(Action.SHED);

@@ -170,7 +170,7 @@ public final class PartitionState {
     } else if (graph != null && type == EntryType.CHANGE_ACTIVATION) {
       new HistoryEntries(graph, change).prepareActivation(index, input);
       graph = change.activateEdit(graph, rules, index);
-      rules.assignCluster(graph);
+
     } else if (type == EntryType.RULE_DELIVERY || type == EntryType.RULE_DELIVERY_V1) {
       rules.applyDelivery(index, input, type == EntryType.RULE_DELIVERY ? 2 : 1);
     }
@@ -256,9 +256,6 @@ public final class PartitionState {
                 application, index, input, formatVersion, graph == null ? spareGraph : graph)
             : null;
     spareGraph = null;
-    if (graph != null) {
-      rules.assignCluster(graph);
-    }
   }
 
   /** Lets the next restore reuse the tables of {@code other}, which must not be used again. */

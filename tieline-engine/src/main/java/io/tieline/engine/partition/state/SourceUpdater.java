@@ -109,7 +109,7 @@ final class SourceUpdater {
       start = end;
     }
     for (InvalidEvent event : invalidEvents) {
-      if (event.timestampMs() >= source.moveTo(event.handle()).getHeadTimestampMs()) {
+      if (!precedesHead(event.handle(), event.timestampMs())) {
         endKnownZero(event.handle());
       }
     }
@@ -130,6 +130,12 @@ final class SourceUpdater {
               (int) values[EventStage.HANDLES + index], values[EventStage.TIMESTAMPS + index]));
     }
     buffers.refuseEvent(index, resultOrdinal);
+  }
+
+  /** Returns false if {@code timestampMs} may be that of a clock which has restarted. */
+  private boolean precedesHead(int handle, long timestampMs) {
+    long ageMs = source.moveTo(handle).getHeadTimestampMs() - timestampMs;
+    return ageMs > 0 && ageMs < MAX_RESEND_AGE_MS && SequenceTracker.isUnixTime(timestampMs);
   }
 
   /** A rejected event shows that the silence which a known zero announced may have ended. */
@@ -295,12 +301,10 @@ final class SourceUpdater {
             new StagedEvidence(event, type, source, clocks.estimateClockMs(handle, source)));
     if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
       buffers.refuseEvent(index, outcome.getResult().ordinal());
-      boolean mayBeOldResend =
-          outcome == SequenceOutcome.EXPIRED
-              && event.getTimestampMs() < previousTimestampMs
-              && previousTimestampMs - event.getTimestampMs() < MAX_RESEND_AGE_MS
-              && SequenceTracker.isUnixTime(event.getTimestampMs());
-      if (!outcome.getResult().isAcknowledged() && !mayBeOldResend) {
+      // A counter that contradicts itself may have been reset together with its clock.
+      if (!outcome.getResult().isAcknowledged()
+          && (!precedesHead(handle, event.getTimestampMs())
+              || (outcome == SequenceOutcome.CONFLICT && event.hasSequence()))) {
         endKnownZero(handle);
       }
       return;
