@@ -93,8 +93,8 @@ final class OldValueRuleTest {
     RuleFixture.Gateway second = startWithoutVoltage(0);
     applyVoltageRule(8_000);
     sendSag(first);
-    fixture.runFor(4_000);
-    second.voltageMv = 190_000;
+    fixture.runFor(6_500);
+second.voltageMv = 190_000;
     assertThat(fixture.waitForCommand()).isBetween(8_000L, 10_500L);
   }
 
