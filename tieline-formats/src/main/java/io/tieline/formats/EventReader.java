@@ -178,6 +178,17 @@ public abstract class EventReader {
     return fields;
   }
 
+  /**
+   * Returns what the owner must learn of an invalid event, which can end a known zero; null if the
+   * event names no source.
+   */
+  public final @Nullable RejectionNotice findRejectionNotice() {
+    return idLength == 0
+        ? null
+        : new RejectionNotice(
+            getId(), getTimestampMs() < 0 ? EventValidator.MAX_SEQUENCE : getTimestampMs());
+  }
+
   /** Appends the event, which must be valid, to {@code buffer}. */
   public final void copyEvent(EventBuffer buffer, long tag) {
     buffer.addEvent(idBytes, idLength, values, tag);

@@ -1,10 +1,12 @@
 package io.tieline.formats;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.protocol.ingest.EventBuffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.agrona.collections.IntArrayList;
 
@@ -21,6 +23,8 @@ public final class ParsedEvents {
   private final IntArrayList invalidLineNumbers = new IntArrayList();
   private final List<String> messages = new ArrayList<>();
   private final Set<String> ignoredNames;
+  private final List<RejectionNotice> notices = new ArrayList<>();
+  private int validCount;
 
   private ParsedEvents(EventBuffer validEvents, Set<String> ignoredNames) {
     this.ignoredNames = ignoredNames;
@@ -43,11 +47,13 @@ public final class ParsedEvents {
       String error = reader.getError();
       if (error == null) {
         reader.copyEvent(buffer, reader.getLineNumber());
+        events.validCount++;
       } else {
         events.invalidIndexes.addInt(events.getCount());
         events.invalidLineNumbers.addInt((int) reader.getLineNumber());
         if (events.messages.size() < MAX_MESSAGE_COUNT) {
           events.messages.add(error);
+          Optional.ofNullable(reader.findRejectionNotice()).ifPresent(events.notices::add);
         }
       }
     }
@@ -55,7 +61,20 @@ public final class ParsedEvents {
   }
 
   public int getCount() {
-    return validEvents.getCount() + getInvalidCount();
+    return validCount + getInvalidCount();
+  }
+
+  public int getValidCount() {
+    return validCount;
+  }
+
+  /** Appends a {@link RejectionNotice} of each invalid event to {@link #getValidEvents}. */
+  public void appendRejectionNotices() {
+    long[] fields = new long[ActorSchema.MAX_FIELD_COUNT];
+    notices.forEach(notice ->
+        validEvents.addEvent(
+            notice.id(), RejectionNotice.GENERATION, 0, notice.timestampMs(), fields, 0));
+    notices.clear();
   }
 
   public EventBuffer getValidEvents() {
@@ -69,7 +88,7 @@ public final class ParsedEvents {
 
   /** Returns the approximate memory of the invalid events. */
   public long estimateErrorBytes() {
-    return 12L * getInvalidCount() + 200L * messages.size();
+    return 12L * getInvalidCount() + 200L * (messages.size() + notices.size());
   }
 
   public int getInvalidCount() {

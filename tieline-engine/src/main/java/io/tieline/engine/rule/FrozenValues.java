@@ -65,6 +65,9 @@ final class FrozenValues {
 
   long oldCount;
 
+  /** Whether {@link #oldWeight} has the fields of views instead of the weights of their sources. */
+  boolean hasOldViews;
+
   /** The silence timeout of the partition that scanned first. */
   long silentAfterMs;
 
@@ -104,6 +107,10 @@ final class FrozenValues {
         .sum();
   }
 
+  boolean hasOldValues() {
+    return oldCount > 0 || hasOldViews;
+  }
+
   long sumLiveWeights() {
     long weight = 0;
     for (Interval interval : getIntervals()) {
@@ -119,6 +126,7 @@ final class FrozenValues {
         .writeVarLong(ownerAgeMs)
         .writeVarLong(oldWeight)
         .writeVarLong(oldCount)
+        .writeBoolean(hasOldViews)
         .writeVarLong(silentAfterMs)
         .writeList(histories, (writer, history) -> history.write(writer))
         .writeList(
@@ -142,6 +150,7 @@ final class FrozenValues {
     ownerAgeMs = Math.min(ownerAgeMs, input.readVarLong());
     oldWeight = addWeights(oldWeight, input.readVarLong());
     oldCount += input.readVarLong();
+    hasOldViews |= input.readBoolean();
     if (input.readVarLong() != silentAfterMs) {
       // One partition is about to change its timeout, and with it the times of its held sources.
       oldWeight = MAX_WEIGHT;

@@ -201,7 +201,7 @@ final class Hold {
    * Returns whether the last sample, or one that ends after {@code timeMs}, needs the old values.
    */
   boolean needsOldValues(FrozenValues values, long timeMs) {
-    return values.oldCount > 0
+    return values.hasOldValues()
         && samples.stream()
             .anyMatch(sample ->
                 (sample.endMs > timeMs || sample == samples.getLast())

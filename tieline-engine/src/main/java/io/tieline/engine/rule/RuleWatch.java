@@ -367,7 +367,7 @@ final class RuleWatch {
     needsOldValues =
         current.needsOldValues(
             values, mayHaveOldValues && change == null ? confirmingScanMs : NEVER);
-    mayHaveOldValues = values.oldCount > 0;
+    mayHaveOldValues = values.hasOldValues();
     if (needsOldValues || neededOldValues) {
       current.restartAt(scan.endMs());
     }

@@ -58,6 +58,7 @@ final class SourceScan implements GraphWalk.Visitor {
   private final long ageStepMs;
   private SourceWeigher weigher;
   private long nowMs;
+  private int discountedView = -1;
   private int cachedFeedId;
   private long cachedFeedAgeMs;
 
@@ -91,6 +92,7 @@ final class SourceScan implements GraphWalk.Visitor {
   @Override
   public boolean enterView(int view, List<Integer> path) {
     weigher = weighers.computeIfAbsent(path, this::createWeigher);
+    discountedView = -1;
     ViewNode node = graph.getViews().getNode(view);
     if (node.inputs().isEmpty()) {
       leafViews.add(new LeafView(view, weigher));
@@ -164,7 +166,9 @@ final class SourceScan implements GraphWalk.Visitor {
         old |= weight > 0 || condition.kind() == Condition.Kind.BLOCKED_BY_HELD;
       }
     }
-    if (old && !held) {
+    if (old && !held && weigher.isBoundedByView()) {
+      discountView(sources.getView(handle));
+    } else if (old && !held) {
       frozenAgeMs = roundAge(2 * retentionMs);
       values.oldWeight = FrozenValues.addWeights(values.oldWeight, weight);
       values.oldCount++;
@@ -177,6 +181,17 @@ final class SourceScan implements GraphWalk.Visitor {
           && restoredAgeMs >= heldAgeMs) {
         interval.addRestoredSources(roundAge(restoredAgeMs), weight, 1);
       }
+    }
+  }
+
+  /** Counts the whole field of {@code view} as old, once. Overwrites {@link #row}. */
+  private void discountView(int view) {
+    if (view != discountedView) {
+      discountedView = view;
+      graph.getViews().readPublishedRow(view, row);
+      values.hasOldViews = true;
+      values.oldWeight =
+          FrozenValues.addWeights(values.oldWeight, Math.max(0, condition.getValue(row)));
     }
   }
 

@@ -88,6 +88,17 @@ final class SourceWeigher {
     return changedRow;
   }
 
+  /**
+   * Returns whether the sources' effect is unknown, but favors the condition by at most the field
+   * of their own view.
+   */
+  boolean isBoundedByView() {
+    return condition.kind() == Condition.Kind.BLOCKED_BY_HELD
+        && condition.above()
+        && condition.threshold() >= 0
+        && rows.size() == 1;
+  }
+
   /** Returns whether the field is the sum of {@link #computeViewWeight} over the sources' views. */
   boolean isSumOfViews() {
     return rows.size() <= (condition.kind() == Condition.Kind.HELD_SUMS ? 2 : 1)

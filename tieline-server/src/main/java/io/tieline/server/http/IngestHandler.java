@@ -232,6 +232,9 @@ final class IngestHandler {
             "the body has more than " + MAX_EVENT_COUNT + " events; split it");
       }
       body.reserveBytes(events.estimateErrorBytes());
+      if (!submission.feed().isEmpty() && !submission.backfill()) {
+        events.appendRejectionNotices();
+      }
       return events;
     } catch (MalformedInputException exception) {
       throw new HttpProblem(400, "invalid_body", String.valueOf(exception.getMessage()));
@@ -242,6 +245,7 @@ final class IngestHandler {
 
   private Future<IngestReply> submitEvents(
       Submission submission, ParsedEvents events, long startNs) {
+
     long nowNs = NettyLoop.readClockNs();
     long ownerDeadlineNs =
         Math.max(
@@ -264,7 +268,7 @@ final class IngestHandler {
   /** A feed keeps its {@code token}. Without one it gets a token that names no partition. */
   static IngestReply createOverloadedReply(
       ParsedEvents events, String feed, @Nullable FeedToken token) {
-    byte[] results = new byte[events.getValidEvents().getCount()];
+    byte[] results = new byte[events.getValidCount()];
     Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
     return new IngestReply(
         results, token != null || feed.isEmpty() ? token : new FeedToken(new TreeMap<>(), 0), "");

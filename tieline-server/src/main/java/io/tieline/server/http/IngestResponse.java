@@ -48,7 +48,7 @@ final class IngestResponse {
     this.source = source;
     this.events = events;
     this.reply = reply;
-    for (int index = 0; index < events.getValidEvents().getCount(); index++) {
+    for (int index = 0; index < events.getValidCount(); index++) {
       resultCounts[reply.results()[index]]++;
     }
     resultCounts[EventResult.INVALID_FIELD.ordinal()] += events.getInvalidCount();

@@ -94,7 +94,7 @@ final class OldValueRuleTest {
     applyVoltageRule(8_000);
     sendSag(first);
     fixture.runFor(6_500);
-second.voltageMv = 190_000;
+    second.voltageMv = 190_000;
     assertThat(fixture.waitForCommand()).isBetween(8_000L, 10_500L);
   }
 
@@ -280,5 +280,18 @@ second.voltageMv = 190_000;
     fixture.runFor(8_000);
     others.powerW = 200;
     assertThat(fixture.waitForCommand()).isLessThan(2_500);
+  }
+
+  @Test
+  void aMeterThatMayBeDelayedDiscountsOnlyTheOverloadOfItsOwnTransformer() {
+    fixture.ratingVa = 1_000;
+    fixture.cluster.waitForResult(fixture.startTopologyChange());
+    RuleFixture.Gateway others = fixture.startGateway(0, 30, 10, "");
+    fixture.startGateway(30, 40, 200, "", true, DAY_MS);
+    fixture.applyRule(RuleFixture.REGION, "overloaded_transformer_count", 0, -1, 1_000);
+    fixture.runFor(8_000);
+    assertThat(fixture.commands).isEmpty();
+    others.powerW = 200;
+    assertThat(fixture.waitForCommand()).isBetween(1_000L, 2_500L);
   }
 }

@@ -43,6 +43,7 @@ final class RuleFixture {
   final List<Long> attemptTimesMs = new ArrayList<>();
   final SimulatedCluster cluster;
   int addedMeterCount;
+  long ratingVa;
   int maxHeldPercent = Rule.DEFAULT_MAX_HELD_PERCENT;
   int removedMeter = -1;
   String webhookFailure = "";
@@ -165,7 +166,8 @@ final class RuleFixture {
               .mapToObj(meter -> "M" + meter)
               .toList();
       transformers.add(
-          new Transformer("T" + index, "S-" + sites[index], "R1", sites[index], 0, meterIds));
+          new Transformer(
+              "T" + index, "S-" + sites[index], "R1", sites[index], ratingVa, meterIds));
     }
     return GridGraph.build(new Topology(transformers));
   }

@@ -232,13 +232,21 @@ final class MeterTruth implements ReadingHistory {
   }
 
   /** Returns whether an owner has a current reading from just before the clock was set back. */
-private boolean followsVisibleStepBack(Measurement reading) {
-return measurements.subList(0, reading.number - 1).stream().anyMatch(earlier -> earlier.timestampMs > reading.timestampMs && -earlier.getClockErrorNs() < MAX_CLOCK_ERROR_NS - TIMELY_NS && reading.measuredNs - earlier.measuredNs < MAX_CLOCK_ERROR_NS && earlier.mustShowAt(reading.measuredNs) && mustBeCurrent(earlier, reading.measuredNs));
-}
+  private boolean followsVisibleStepBack(Measurement reading) {
+    return measurements.subList(0, reading.number - 1).stream()
+        .anyMatch(earlier ->
+            earlier.timestampMs > reading.timestampMs
+                && -earlier.getClockErrorNs() < MAX_CLOCK_ERROR_NS - TIMELY_NS
+                && reading.measuredNs - earlier.measuredNs < MAX_CLOCK_ERROR_NS
+                && earlier.mustShowAt(reading.measuredNs)
+                && mustBeCurrent(earlier, reading.measuredNs));
+  }
 
-private boolean resemblesConstantDelay(Measurement reading) {
+  private boolean resemblesConstantDelay(Measurement reading) {
     long behindNs = -reading.getClockErrorNs();
-    return !reading.gateway.isFeed() && !followsVisibleStepBack(reading) && behindNs < MAX_DELAY_NS
+    return !reading.gateway.isFeed()
+        && !followsVisibleStepBack(reading)
+        && behindNs < MAX_DELAY_NS
         && behindNs > MAX_CLOCK_ERROR_NS - TIMELY_NS;
   }
 
