@@ -266,6 +266,19 @@ class CurrentEventTest {
   }
 
   @Test
+  void wrongClockIsLiveAfterAnInitialBacklogAndAnOutage() {
+    long errorMs = -12_000;
+    for (long delayMs = 14_900; delayMs > 0; delayMs -= INTERVAL_MS) {
+      report(getNowMs() + errorMs - delayMs, false);
+    }
+    cluster.runForMs(10_000);
+    ViewStatus status = report(getNowMs() + errorMs, false);
+    KnownIssue.expectFailure("DEGRADED", () -> assertThat(status).isEqualTo(FRESH));
+    cluster.runForMs(3 * INTERVAL_MS);
+    reportLive(3, timeMs -> timeMs + errorMs);
+  }
+
+  @Test
   void coarseClockStaysLiveAfterMissingReadings() {
     LongUnaryOperator clock = timeMs -> timeMs - timeMs % 60_000;
     reportLive(35, clock);
