@@ -1,6 +1,7 @@
 package io.tieline.engine.topology;
 
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.state.PartitionState;
@@ -78,18 +79,53 @@ public final class PartitionClient {
 
   /** Waits until the partition has reached {@code phase} of a committed change. */
   CompletableFuture<Boolean> waitForPhase(int partitionId, ChangeStatus change, Phase phase) {
+    return waitForStatus(partitionId, change.withPhase(phase)).thenApply(status -> true);
+  }
+
+  private CompletableFuture<ChangeStatus> waitForStatus(int partitionId, ChangeStatus expected) {
     return callOwner(
         partitionId,
         TopologyService.STATUS_METHOD,
-        change.withPhase(phase).write(new WireWriter()),
+        expected.write(new WireWriter()),
         reply -> {
           ChangeStatus status = ChangeStatus.read(reply);
-          if (!status.hasReached(change.withPhase(phase))) {
+          if (!status.hasReached(expected)) {
             throw new AdminException(
-                "topology change " + change.version() + " is in the phase " + status.phase());
+                "topology change " + expected.version() + " is in the phase " + status.phase());
           }
-          return true;
+          return status;
         });
+  }
+
+  /**
+   * Waits until a committed change is in force. If it was abandoned, that is when its
+   * reconciliation ends.
+   */
+  CompletableFuture<Boolean> waitUntilFinished(ChangeStatus change) {
+    return waitForStatus(change.coordinatorId(), change.withPhase(Phase.FINISHED))
+        .thenCompose(status ->
+            status.isSameChange(change)
+                ? CompletableFuture.completedFuture(true)
+                : callOwner(
+                    change.coordinatorId(),
+                    TopologyService.PROGRESS_METHOD,
+                    new WireWriter(0),
+                    reply -> {
+                      ChangeProgress progress = ChangeProgress.read(reply);
+                      if (progress.versions().editVersion() < change.version()
+                          || progress.versions().abandonedVersion() > 0
+                          || (progress.status().isInProgress()
+                              && progress.versions().editVersion()
+                                  == progress.status().version())) {
+                        throw new AdminException(
+                            "topology change "
+                                + change.version()
+                                + " waits for change "
+                                + progress.status().version()
+                                + ", or a recovery has lost it");
+                      }
+                      return true;
+                    }));
   }
 
   /** Sends the partition id and {@code arguments}. {@code decoder} may throw to ask for a retry. */

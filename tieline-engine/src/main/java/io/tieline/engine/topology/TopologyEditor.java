@@ -241,7 +241,7 @@ public final class TopologyEditor {
   public CompletableFuture<Boolean> waitUntilFinished(TopologyPlan plan, ChangeStatus change) {
     return plan.isEmpty()
         ? CompletableFuture.completedFuture(true)
-        : partitions.waitForPhase(change.coordinatorId(), change, Phase.FINISHED);
+        : partitions.waitUntilFinished(change);
   }
 
   private static CompletableFuture<?> lockPartitions(

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.operation.PartitionCreator;
 import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -23,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -327,6 +331,26 @@ final class ReconciliationTest {
     KnownIssue.expectFailure(
         "meters with an owner",
         () -> assertThat(sourceCount).as("meters with an owner").isEqualTo(24));
+  }
+
+  @Test
+  void aCommandWhoseChangeIsAbandonedReturnsOnlyAfterItsReplay() {
+    topology.checksUpdates = false;
+    topology.stopRepeatedReadings();
+    Runnable rollback = topology.captureDisks("b");
+    int destinationId = locateTransformer(4);
+    topology.draft.transformers[0] = 4;
+    TopologyEditor editor = topology.createEditor("c");
+    TopologyPlan plan = topology.planDraft(editor);
+    CompletableFuture<Boolean> result = editor.applyPlan(plan);
+    topology.waitForPhase(plan, locateTransformer(0), ChangeStatus.Phase.FROZEN);
+
+    rollback.run();
+    cluster.waitForResult(result);
+
+    ChangeStatus status = Objects.requireNonNull(topology.findStatus(destinationId));
+    assertThat(status.version()).isGreaterThan(plan.version());
+    assertThat(status.phase()).isGreaterThanOrEqualTo(ChangeStatus.Phase.SITE_RELEASED);
   }
 
   @Test
