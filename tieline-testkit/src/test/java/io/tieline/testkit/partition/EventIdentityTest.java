@@ -347,6 +347,15 @@ class EventIdentityTest {
   }
 
   @Test
+  void doesNotShowADelayedSlowCounterOverGatewayTimestamps() {
+    saveCurrentReadings(1, 3, true, -HOUR_MS);
+    Reading delayed = measureReading(4, -HOUR_MS, 4);
+    saveCurrentReadings(5, 50, false, 0);
+    assertThat(saveReading(delayed)).isEqualTo(SAVED);
+    KnownIssue.expectFailure("power_w", () -> assertTransformer(50, 50));
+  }
+
+  @Test
   void savesALateReadingThatLeftNoGap() {
     for (int index = 0; index < 60; index++) {
       assertThat(saveReading(measureReading(NULL, -(index * index % 97), 1))).isEqualTo(SAVED);
