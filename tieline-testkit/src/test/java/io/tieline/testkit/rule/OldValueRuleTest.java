@@ -272,9 +272,8 @@ final class OldValueRuleTest {
     gateway.voltageMv = 0;
     gateway.stopAfterReading(0);
     fixture.runFor(200);
-    // Another power with the timestamp of a saved reading is a conflict.
     gateway.timestampAgeMs = 400;
-    gateway.stopAfterReading(20);
+    gateway.stopAfterReading(Integer.MAX_VALUE);
     gateway.heartbeatsOnly = true;
     gateway.running = true;
     fixture.runFor(8_000);
