@@ -5,7 +5,9 @@ import io.tieline.protocol.ingest.EventBuffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.agrona.collections.IntArrayList;
@@ -23,7 +25,10 @@ public final class ParsedEvents {
   private final IntArrayList invalidLineNumbers = new IntArrayList();
   private final List<String> messages = new ArrayList<>();
   private final Set<String> ignoredNames;
-  private final List<RejectionNotice> notices = new ArrayList<>();
+
+  /** By id, for the sources whose last event in the message is invalid. */
+  private final Map<String, RejectionNotice> notices = new LinkedHashMap<>();
+
   private int validCount;
 
   private ParsedEvents(EventBuffer validEvents, Set<String> ignoredNames) {
@@ -48,12 +53,16 @@ public final class ParsedEvents {
       if (error == null) {
         reader.copyEvent(buffer, reader.getLineNumber());
         events.validCount++;
+        if (!events.notices.isEmpty()) {
+          events.notices.remove(reader.getId());
+        }
       } else {
         events.invalidIndexes.addInt(events.getCount());
         events.invalidLineNumbers.addInt((int) reader.getLineNumber());
         if (events.messages.size() < MAX_MESSAGE_COUNT) {
           events.messages.add(error);
-          Optional.ofNullable(reader.findRejectionNotice()).ifPresent(events.notices::add);
+          Optional.ofNullable(reader.findRejectionNotice())
+              .ifPresent(notice -> events.notices.put(notice.id(), notice));
         }
       }
     }
@@ -71,9 +80,11 @@ public final class ParsedEvents {
   /** Appends a {@link RejectionNotice} of each invalid event to {@link #getValidEvents}. */
   public void appendRejectionNotices() {
     long[] fields = new long[ActorSchema.MAX_FIELD_COUNT];
-    notices.forEach(notice ->
-        validEvents.addEvent(
-            notice.id(), RejectionNotice.GENERATION, 0, notice.timestampMs(), fields, 0));
+    notices
+        .values()
+        .forEach(notice ->
+            validEvents.addEvent(
+                notice.id(), RejectionNotice.GENERATION, 0, notice.timestampMs(), fields, 0));
     notices.clear();
   }
 

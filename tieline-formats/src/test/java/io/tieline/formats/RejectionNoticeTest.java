@@ -19,7 +19,7 @@ final class RejectionNoticeTest {
     EventSchema schema =
         new EventSchema("events", "id", List.of(new EventField("value", true, 0, 9)));
     byte[] text =
-        "id,timestamp_ms,value\na,5,10\nb,6,1\n,7,1\nc,,1\n".getBytes(StandardCharsets.UTF_8);
+        "id,timestamp_ms,value\na,5,10\nb,,1\nb,6,1\n,7,1\nc,,1\n".getBytes(StandardCharsets.UTF_8);
     ParsedEvents events =
         ParsedEvents.parse(
             EventFormat.CSV,
@@ -33,7 +33,7 @@ final class RejectionNoticeTest {
     assertThat(IntStream.range(0, routed.getCount()).mapToObj(routed::getId))
         .containsExactly("b", "a", "c");
     assertThat(List.of(events.getValidCount(), events.getInvalidCount(), events.getCount()))
-        .containsExactly(1, 3, 4);
+        .containsExactly(1, 4, 5);
     assertThat(
             new EventValidator(schema)
                 .findViolation(RejectionNotice.GENERATION, 0, 5, new long[1], 0))
