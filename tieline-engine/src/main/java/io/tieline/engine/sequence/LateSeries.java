@@ -111,7 +111,11 @@ final class LateSeries {
         burstTimestampMs = timestampMs;
       }
     }
-    return pacedIntervalCount >= CURRENT_INTERVAL_COUNT && gapMs <= maxGapMs;
+    return isCurrent() && gapMs <= maxGapMs;
+  }
+
+  boolean isCurrent() {
+    return pacedIntervalCount >= CURRENT_INTERVAL_COUNT;
   }
 
   void setLastEvent(SequenceOutcome outcome, long sequence, long wallClockMs) {

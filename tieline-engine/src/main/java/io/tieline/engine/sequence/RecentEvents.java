@@ -209,6 +209,10 @@ final class RecentEvents {
     return enabled && sequence < series.formerFirstSequence;
   }
 
+  boolean hasCurrentSeries() {
+    return enabled && series.isCurrent();
+  }
+
   boolean continuesBacklog() {
     return enabled && series.continuesBacklog(sequence, timestampMs, wallClockMs);
   }
@@ -290,6 +294,8 @@ final class RecentEvents {
     if (outcome == SequenceOutcome.LATE) {
       addSavedDigest();
       series.hasLaterBackfill |= backfill && followsHeadTimestamp;
+    } else if (outcome == SequenceOutcome.EXPIRED) {
+      recordLateArrival(LateSeries.NO_GAP);
     } else if (outcome == SequenceOutcome.CONFLICT && !wasRejected()) {
       rejectedDigests.addDigest(handle, getAttemptDigest(), true);
       rejectedDigests.setAttribute(handle, getMinute());

@@ -186,6 +186,13 @@ public final class SequenceTracker {
     return outcome;
   }
 
+  /**
+   * Returns whether the source of the last {@link #recordEvent} has a current {@link LateSeries}.
+   */
+  public boolean isInCurrentSeries() {
+    return recent.hasCurrentSeries();
+  }
+
   private SequenceOutcome recordIdentity(
       long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     if (alwaysDecodesHistory || recent.wasRejected()) {

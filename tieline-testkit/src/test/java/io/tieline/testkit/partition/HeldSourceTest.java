@@ -150,6 +150,27 @@ class HeldSourceTest {
   }
 
   @Test
+  void expiredReadingsEndAKnownZeroOnlyAtThePaceOfCurrentOnes() {
+    for (String id : List.of("A", "B")) {
+      long endMs = id.equals("A") ? cluster.loop.getWallClockMs() : 100_000;
+      for (long generation = 1; generation <= 6; generation++) {
+        cluster.save(
+            "gateway",
+            List.of(new Reading(id, generation, 1, endMs - 6 + generation, List.of(0L, 0L, NULL))));
+      }
+      runFeed("gateway", 7_000);
+      for (int sequence = 1; sequence <= 3; sequence++) {
+        Reading reading =
+            new Reading(
+                id, 0, sequence, endMs - 90_000 + 2_000L * sequence, List.of(5L, NULL, NULL));
+        assertThat(cluster.save("gateway", List.of(reading))).containsExactly(EventResult.EXPIRED);
+        runFeed("gateway", 2_000);
+        assertThat(readCounts("meter/" + id)).isEqualTo(new Counts(1, 0, sequence < 3 ? 0 : 1));
+      }
+    }
+  }
+
+  @Test
   void retiredFeedLeavesSilentMetersAndClosedFeedLeavesLiveOnes() {
     saveReading("retired", "A", 1);
     saveReading("closed", "B", 2);

@@ -138,6 +138,19 @@ final class SourceUpdater {
     return ageMs > 0 && ageMs < MAX_RESEND_AGE_MS && SequenceTracker.isUnixTime(timestampMs);
   }
 
+  /** Returns whether the event that the tracker has just rejected can be newer than the head. */
+  private boolean mayFollowHead(int handle, StagedEvent event, SequenceOutcome outcome) {
+    if (sources.sequences.isInCurrentSeries()) {
+      return true;
+    }
+    if (outcome == SequenceOutcome.EXPIRED) {
+      long ageMs = source.getHeadTimestampMs() - event.getTimestampMs();
+      return ageMs < 0 || ageMs >= MAX_RESEND_AGE_MS || (ageMs == 0 && !event.hasSequence());
+    }
+    // A counter that contradicts itself may have been reset together with its clock.
+    return event.hasSequence() || !precedesHead(handle, event.getTimestampMs());
+  }
+
   /** A rejected event shows that the silence which a known zero announced may have ended. */
   private void endKnownZero(int handle) {
     if (formatVersion > 2
@@ -301,10 +314,7 @@ final class SourceUpdater {
             new StagedEvidence(event, type, source, clocks.estimateClockMs(handle, source)));
     if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
       buffers.refuseEvent(index, outcome.getResult().ordinal());
-      // A counter that contradicts itself may have been reset together with its clock.
-      if (!outcome.getResult().isAcknowledged()
-          && (!precedesHead(handle, event.getTimestampMs())
-              || (outcome == SequenceOutcome.CONFLICT && event.hasSequence()))) {
+      if (!outcome.getResult().isAcknowledged() && mayFollowHead(handle, event, outcome)) {
         endKnownZero(handle);
       }
       return;
