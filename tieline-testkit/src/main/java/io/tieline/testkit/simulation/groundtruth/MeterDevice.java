@@ -23,6 +23,7 @@ final class MeterDevice {
 
   private static final long NS_PER_MS = 1_000_000;
   private static final long DAY_MS = 86_400_000;
+  private static final long CLOCK_RESET_MS = 9_000 * DAY_MS;
   private static final long COUNTER_MODULUS = 65_536;
 
   /** A counter that starts at or below this does not wrap within a run. */
@@ -288,7 +289,9 @@ final class MeterDevice {
             && generation == 0
             && truth.getMeasurements().getFirst().mustShowAt(world.getTimeNs())) {
           counter = firstCounter;
-          clockErrorMs -= 9_000 * DAY_MS;
+          // A timestamp before 1970 is invalid, so a third reset only halves the clock's time.
+          long clockMs = SimulatedWorld.convertToWallClockMs(world.getTimeNs()) + clockErrorMs;
+          clockErrorMs -= clockMs > CLOCK_RESET_MS ? CLOCK_RESET_MS : clockMs / 2;
           clockResetNumber = truth.getMeasurements().size();
           wasClockSetBack = true;
           lateReadings.clear();
