@@ -19,12 +19,14 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -70,6 +72,9 @@ final class CheckpointStore {
   private final SequencedMap<String, Entry> entriesByName = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<byte[]>> pendingReads = new HashMap<>();
   private final Map<String, Long> copyIdsByFile = new TreeMap<>();
+
+  /** The entries that were read from a file. A write to that file, as in a repair, drops them. */
+  private final Set<String> cachedFileNames = new HashSet<>();
 
   /** By partition id. Allocating megabytes for each checkpoint would start marking cycles. */
   private final Map<Integer, WireWriter> buffers = new HashMap<>();
@@ -120,7 +125,14 @@ final class CheckpointStore {
             files.syncDirectory();
           }
         },
-        backlog.addJob(bytes.length, () -> result.complete(true)));
+        backlog.addJob(
+            bytes.length,
+            () -> {
+              if (cachedFileNames.remove(name)) {
+                entriesByName.remove(name);
+              }
+              result.complete(true);
+            }));
     return result;
   }
 
@@ -257,6 +269,7 @@ final class CheckpointStore {
         .thenAccept(bytes -> {
           if (!entriesByName.containsKey(name)) {
             putEntry(name, bytes, bytes.length, UNREAD_TIMEOUT_NS);
+            cachedFileNames.add(name);
           }
           sendChunk(name, offset, length, reply);
         });
@@ -307,7 +320,10 @@ final class CheckpointStore {
   }
 
   private void putEntry(String name, byte[] bytes, int length, long timeoutNs) {
-    entriesByName.remove(name);
+    Entry former = entriesByName.remove(name);
+    if (former == null || former.bytes() != bytes) {
+      cachedFileNames.remove(name);
+    }
     while (entriesByName.values().stream().mapToLong(Entry::length).sum() > getMaxBytes()) {
       entriesByName.pollFirstEntry();
     }
@@ -318,6 +334,7 @@ final class CheckpointStore {
   private void removeExpiredEntries() {
     buffers.keySet().removeIf(partitionId -> partitions.findOwner(partitionId) == null);
     entriesByName.values().removeIf(entry -> entry.expiryNs() <= loop.getNowNs());
+    cachedFileNames.retainAll(entriesByName.keySet());
     entriesByName.values().forEach(entry -> expiryTimer.scheduleBy(entry.expiryNs()));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.raft.storage.AtomicFile;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.testkit.runtime.SimulatedLoop;
@@ -84,6 +85,31 @@ final class StandbyFaultTest {
       cluster.getNode(name).kill();
     }
     assertThat(cluster.waitForResult(fixture.startTakeover("a")).hostSite()).isEqualTo("b");
+  }
+
+  @Test
+  void aHolderServesAnArchiveThatItHasRepaired() {
+    fixture.world.runFor(3_000 * MS);
+    var files = holder.getDisk().attach(holder.getLoop()).getBlockingOperations();
+    List<String> archiveNames =
+        files.listFiles().stream().filter(name -> name.matches("checkpoint-.*-0")).toList();
+    assertThat(archiveNames).hasSize(1);
+    files.deleteFile(archiveNames.getFirst());
+    SimulatedNode secondHolder = cluster.getNode("b-3");
+    secondHolder.kill();
+    secondHolder.getDisk().erase();
+    secondHolder.start();
+    fixture.world.runFor(15_000 * MS);
+    assertThat(
+            cluster
+                .waitForResult(
+                    StandbyReport.collectReports(
+                        cluster.createAdminClient("b"),
+                        List.of(secondHolder.getInfo()),
+                        fixture.getMap().getSites().getFirst()))
+                .getFirst()
+                .copy())
+        .isNotNull();
   }
 
   /** To a holder that starts, a later time in its file is the same as a slow clock. */
