@@ -383,6 +383,15 @@ class EventIdentityTest {
   }
 
   @Test
+  void showsTheNextSequenceAsBackfillAfterTheClockSteppedBack() {
+    saveCurrentReadings(1, 8, true, 0);
+    assertThat(saveReadings(true, List.of(measureReading(9, -16_000, 9)))).containsExactly(SAVED);
+    KnownIssue.expectFailure("power_w", () -> assertTransformer(9, 9));
+    saveCurrentReadings(10, 10, true, -16_000);
+    assertTransformer(10, 10);
+  }
+
+  @Test
   void savesAReadingWhoseDelayEqualsTheLeadOfItsClock() {
     saveCurrentReadings(1, 3, true, 16_000);
     Reading delayed = measureReading(NULL, 16_000, 4);
