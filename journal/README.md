@@ -81,3 +81,168 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Release comparison](release-comparison.md) | What the correctness work cost against 0.1.0, run by run |
 | | [Data path totals](data-path-totals.md) | The rebuilt path against `baseline`, 0.1.0 and Flink, and what remains |
 | | [Scale runs](scale-runs.md) | 12, 120 and 1,000 machines, frame budgets, and the long run |
+| | [The cost of the fixes](correctness-cost.md) | Lag, memory, traffic and moves against a99bac65 |
+| | [Unconfirmed leads](open-leads.md) | What the testers suspect, and failures that nobody has traced |
+
+## Bugs
+
+Each page has the finder, the symptom, the cause, the attempts and the test. The [README](../README.md#known-issues) lists those that are open.
+
+- [backups-3](bug-backups-3-silence-timeout-in-hold.md): Lowering the silence timeout during a hold caused an early shed
+- [backups-4](bug-backups-4-setting-during-backup.md): A restored partition ignored `cluster set`
+- [backups-5](bug-backups-5-canary-schemas-stored.md): Commands stored a canary's schemas
+- [backups-6](bug-backups-6-repeated-restore.md): `cluster restore` reported success and restored nothing
+- [backups-7](bug-backups-7-split-activates-canary.md): A split activated a canary's version
+- [backups-8](bug-backups-8-setting-of-newer-version.md): A newer version's setting kept old nodes from starting
+- [backups-9](bug-backups-9-backup-heap.md): A backup exhausted an owner's heap
+- [backups-10](bug-backups-10-rack-majority.md): One of three racks held a majority
+- [backups-13](bug-backups-13-killed-backup.md): A killed backup blocked its repeat
+- [clients-1](bug-clients-1-blocked-events-fill-buffer.md): Blocked events took the whole buffer
+- [clients-2](bug-clients-2-second-connection.md): A Python subscription went back to lower versions
+- [clients-3](bug-clients-3-close-and-listeners.md): Closing or a throwing listener left futures and feeds behind
+- [clients-4](bug-clients-4-two-results.md): One event got two results, and a flush never ended
+- [clients-6](bug-clients-6-refused-resume.md): A refused resume discarded the copy for good
+- [clients-8](bug-clients-8-first-url.md): `connect` failed if the first URL had not joined
+- [clients-9](bug-clients-9-missing-heartbeat.md): No heartbeat while every subscribed view was missing
+- [clients-12](bug-clients-12-revoked-token.md): A revoked token kept writing and reading
+- [clients-14](bug-clients-14-valid-input-refused.md): Small chunks and a large frame were refused
+- [commands-1](bug-commands-1-invalid-after-last-gasp.md): Invalid readings left a last gasp a known zero
+- [commands-2](bug-commands-2-handover-renames-feed.md): A replaced source's last messages renamed its successor
+- [commands-4](bug-commands-4-upgrade-suspends-rules.md): An upgrade suspended the rules of a once-restored cluster
+- [commands-5](bug-commands-5-old-rejection-ends-last-gasp.md): A rejected reading from before a last gasp blocked a shed
+- [commands-6](bug-commands-6-voltages-in-turn.md): Meters that reported a sag in turn never passed a hold
+- [commands-7](bug-commands-7-slow-clock-blocks-rule.md): One slow clock blocked a rule on overloaded transformers
+- [commands-8](bug-commands-8-upgrade-changes-feed-name.md): The upgrade changes a source's default feed name
+- [connectors-1](bug-connectors-1-shared-feed-name.md): Sources on different brokers shared a feed
+- [connectors-2](bug-connectors-2-stale-without-lag.md): Distant brokers or an emptied partition kept views stale
+- [connectors-3](bug-connectors-3-mqtt-source-blocked.md): The MQTT source ran out of memory, or was blocked by one message
+- [connectors-5](bug-connectors-5-second-takeover.md): Replayed Kafka records were not replayed after the next takeover
+- [connectors-6](bug-connectors-6-deposed-kafka-leader.md): A source that was cut off with a deposed Kafka leader confirmed its feed
+- [connectors-7](bug-connectors-7-narrowed-partitions.md): A source with fewer `--partitions` confirmed meters that it no longer read
+- [connectors-8](bug-connectors-8-irregular-history-stalls.md): connectors-8, known-32: an irregular history stalled its partition
+- [connectors-10](bug-connectors-10-csv-misread.md): CSV values were saved in the wrong field
+- [connectors-13](bug-connectors-13-message-tail-dropped.md): One `NaN` dropped the rest of a broker message
+- [connectors-14](bug-connectors-14-kafka-backlog-current.md): A Kafka backlog counted as current
+- [connectors-15](bug-connectors-15-silent-retention-and-displacement.md): A loss to retention was not logged, and a displaced MQTT source did not exit
+- [connectors-16](bug-connectors-16-csv-titles.md): A file with a title was refused whole
+- [connectors-18](bug-connectors-18-homoglyphs.md): Some look-alike ids were accepted
+- [console-1](bug-console-1-hidden-rows.md): The console hid a new outage
+- [console-2](bug-console-2-undelivered-command.md): The console showed undelivered commands as done
+- [console-4](bug-console-4-old-load.md): A transformer's load was older than its power
+- [console-5](bug-console-5-unknown-shown-as-known.md): The console reported what it did not know
+- [followups-1](bug-followups-1-restart-hides-former-owner.md): A restart hid that former replicas had served after a move
+- [followups-2](bug-followups-2-recovery-with-fast-clock.md): Open: an abandoned recovery with a fast clock erases the other disks
+- [followups-3](bug-followups-3-apply-returns-early.md): `topology apply` returned before an interrupted change took effect
+- [gateways-1](bug-gateways-1-session-without-subscription.md): The MQTT source confirmed its feed without a subscription
+- [gateways-2](bug-gateways-2-frozen-high-watermark.md): A crashed Kafka follower left frozen views `fresh`
+- [gateways-3](bug-gateways-3-replay-after-truncation.md): A replay started at an offset of a discarded Kafka log
+- [gateways-4](bug-gateways-4-replay-before-repeated-change.md): A replay discarded the readings of a meter that the lost site had added
+- [gateways-5](bug-gateways-5-offset-reset-latest.md): `auto.offset.reset=latest` skipped records
+- [gateways-6](bug-gateways-6-last-gasp-in-backlog.md): Last gasps in a broker's backlog blocked a rule
+- [gateways-7](bug-gateways-7-outdated-client-map.md): A client kept polling a node with an outdated map
+- [gateways-8](bug-gateways-8-split-with-isolated-node.md): A split failed while one node was cut off from its peers
+- [gateways-9](bug-gateways-9-missing-feed-token.md): The overloaded 503 had no feed token
+- [gateways-10](bug-gateways-10-webhook-secret.md): A webhook's secret reached the log
+- [gateways-11](bug-gateways-11-replay-into-readded-meter.md): A takeover's replay corrupted a re-added meter of another site
+- [gateways-12](bug-gateways-12-unknown-meter-stalls-source.md): One unknown meter stalled a site's own MQTT source during a cut
+- [gateways-13](bug-gateways-13-stale-after-truncation.md): A source that lagged at an unclean election stayed behind
+- [gateways-14](bug-gateways-14-idle-offset-expires.md): The offset of an idle partition expired under a running source
+- [handles-2](bug-handles-2-backfill-refused-in-move.md): Backfill was refused during an ordinary move
+- [handles-3](bug-handles-3-row-taken-for-header.md): A CSV row was taken for a header
+- [history-8](bug-history-8-rows-during-cut.md): A new reader got no last version during a cut
+- [history-9](bug-history-9-change-during-cut.md): A change during a cut was never archived in the other sites
+- [history-10](bug-history-10-false-outage-after-move.md): Reporting meters were outages after a move
+- [identity-1](bug-identity-1-values-not-compared.md): identity-1, known-75, known-76: other values were acknowledged as duplicates
+- [identity-2](bug-identity-2-backlog-after-clock-correction.md): identity-2: a backlog was rejected after a clock correction
+- [identity-3](bug-identity-3-generator-resends-other-values.md): identity-3: the load generator resent readings with other values
+- [known-4](bug-known-4-discarded-readings.md): A reconciliation discarded acknowledged readings without a report
+- [known-7](bug-known-7-isolated-former-nodes.md): What former nodes acknowledged in isolation was lost silently
+- [known-15](bug-known-15-false-rejections.md): known-15, known-16, known-17: rejections that were not true, or not necessary
+- [known-23](bug-known-23-name-in-two-sites.md): One node name could enter two sites
+- [known-27](bug-known-27-lost-standby-copies.md): The last copies of an unreachable site were lost
+- [known-29](bug-known-29-oversized-frame.md): A frame above 4 MiB stopped its sender
+- [known-74](bug-known-74-constant-delay.md): Old numbered readings at their original pace passed a hold
+- [known-78](bug-known-78-plain-gateway-and-suspended-server.md): Two promises were weaker than the 2 s bound
+- [known-83](bug-known-83-resume-without-history.md): A resume without a history took an equal version for the same row
+- [known-86](bug-known-86-unreachable-site-pauses-source.md): One unreachable site paused a whole source
+- [known-87](bug-known-87-restored-rules.md): A trial restore sent commands to the real webhooks
+- [operations-2](bug-operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
+- [operations-3](bug-operations-3-duplicate-process.md): A second process with a member's name voted and led
+- [operations-4](bug-operations-4-readdressed-site.md): A site whose nodes all had new addresses stayed down
+- [operations-6](bug-operations-6-withdrawn-version.md): A withdrawn application version replaced the true state
+- [operations-7](bug-operations-7-change-that-cannot-finish.md): A topology change that could not finish was committed
+- [operations-9](bug-operations-9-unreported-exception.md): An exception for a remote input was only logged
+- [operations-11](bug-operations-11-interrupted-split.md): An interrupted split blocked all later ones
+- [operations-12](bug-operations-12-interrupted-apply.md): A killed `topology apply` kept blocking other commands
+- [operations-13](bug-operations-13-drain-last-version.md): The last node with the active application version could not be removed
+- [operations-14](bug-operations-14-changes-moves-unlisted-meters.md): `--changes` moved unlisted meters, and accepted look-alike ids
+- [operations-15](bug-operations-15-sigterm-upload.md): SIGTERM dropped an upload
+- [peers-1](bug-peers-1-abandoned-recovery.md): One disk of an abandoned recovery erased the other four
+- [peers-2](bug-peers-2-interrupted-recovery.md): A crash during a forced recovery blocked three intact disks
+- [peers-3](bug-peers-3-recovery-of-readdressed-nodes.md): `force-recover` ignored a readdressed node with the longer log
+- [peers-4](bug-peers-4-idle-nodes-keep-addresses.md): Idle nodes never learned their host's new addresses
+- [peers-5](bug-peers-5-dns-cache.md): A host name with a new IP address was unready for 28 s
+- [readings-1](bug-readings-1-to-8-identity-fixes.md): readings-1 to readings-8: faults in the fixes of event identity
+- [record-1](bug-record-1-stalled-standby-disk.md): One stalled disk stopped all standby copies, and hung a takeover
+- [record-2](bug-record-2-holder-clock.md): A holder's slow clock made its old copy the newest
+- [record-3](bug-record-3-backup-clock.md): A backup was dated by the command's clock alone
+- [record-5](bug-record-5-command-sequence.md): Command sequences fell after a loss of topology changes
+- [record-6](bug-record-6-outdated-last-gasp.md): A rule restored load on last gasps that were known to be outdated
+- [record-7](bug-record-7-delayed-last-gasp.md): record-7: a delayed last gasp blocked a rule
+- [record-8](bug-record-8-late-field.md): A reading without a field hid the newest value of that field
+- [record-11](bug-record-11-move-ends-drain.md): `move-site` ended a drain
+- [record-12](bug-record-12-hosted-round-trips.md): `/v1/sites` gave a hosted site its host's row
+- [record-lead](bug-record-lead-silent-meter-restarts-hold.md): A silent meter restarted a hold on unreachable meters
+- [recovery-1](bug-recovery-1-outdated-handle.md): A cached handle named another meter
+- [recovery-2](bug-recovery-2-cluster-id-zero.md): A trial restore acknowledged the original cluster's readings
+- [recovery-3](bug-recovery-3-order-of-recoveries.md): An earlier forced recovery displaced a later one
+- [recovery-4](bug-recovery-4-archive-lost.md): Every new epoch deleted the change archive
+- [recovery-5](bug-recovery-5-unverified-partition.md): A restored partition served before it was reconciled
+- [recovery-6](bug-recovery-6-move-without-standby.md): A move left a site without a copy outside its host
+- [recovery-7](bug-recovery-7-unlisted-partition.md): A partition that the map did not list sent commands
+- [recovery-8](bug-recovery-8-lost-split.md): A site that had lost a split never reconciled
+- [recovery-9](bug-recovery-9-revived-meter.md): A takeover revived a meter that was removed and added again
+- [recovery-10](bug-recovery-10-disks-before-move.md): Disks from before a move deleted their own replicas
+- [recovery-11](bug-recovery-11-death-at-commit.md): One node's death at the commit of a move stopped the site
+- [recovery-12](bug-recovery-12-idle-nodes-old-map.md): Idle nodes never learned of a takeover
+- [recovery-13](bug-recovery-13-settings-diverge.md): Settings differed between sites after a takeover
+- [recovery-14](bug-recovery-14-set-on-hosted-site.md): `cluster set` failed while the first site was hosted
+- [recovery-15](bug-recovery-15-repeated-takeover.md): A committed takeover could not be repeated
+- [recovery-16](bug-recovery-16-second-owner-after-move.md): Former replicas elected an owner after a move
+- [retest-1](bug-retest-1-rejections-after-last-gasp.md): retest-1, retest-2: the wrong rejections ended a known zero
+- [retest-4](bug-retest-4-invalid-before-last-gasp.md): An invalid reading before a last gasp held its meter
+- [seed-11313](bug-seed-11313-lost-owner-in-copy.md): A site's return waited for its lost nodes
+- [seeds-B](bug-seeds-B-outdated-not-found.md): "Not found" for a meter that exists
+- [seeds-C](bug-seeds-C-owner-time.md): A new owner misjudged the outage
+- [seeds-E](bug-seeds-E-older-reading-shown.md): seeds-E, known-10, known-12: an older reading replaced the shown one
+- [seeds-G](bug-seeds-G-missing-archive.md): A missing or unreachable archive counted as empty
+- [seeds-H](bug-seeds-H-scan-relay-without-map.md): A node without a map crashed on a relayed scan
+- [seeds-I](bug-seeds-I-both-holders-down.md): A site that survived two failures had no last version of a region
+- [seeds-J](bug-seeds-J-held-after-backlog-and-outage.md): A timely meter stays held after a backlog and an outage
+- [seeds-K](bug-seeds-K-cached-damaged-archive.md): A standby's second holder never got a copy after a damaged file
+- [seeds-L](bug-seeds-L-backfill-after-clock-step.md): Backfill just after a clock's step back is not shown
+- [storage-1](bug-storage-1-stalled-follower-memory.md): A follower with a stalled disk buffered the log without a limit
+- [storage-2](bug-storage-2-second-owner-after-recovery.md): Nodes that returned after a forced recovery elected a second owner
+- [storage-3](bug-storage-3-stalled-snapshot-receiver.md): One stalled disk kept another node from recovering
+- [storage-4](bug-storage-4-healthy-without-commits.md): The status was healthy while nothing committed
+- [storage-5](bug-storage-5-lost-history.md): One disk from before a rollback erased later readings
+- [storage-6](bug-storage-6-denied-loss.md): `force-recover` said that intact disks lose nothing, and lost a reading
+- [storage-7](bug-storage-7-staggered-power-loss.md): Four of five nodes did not resume after a staggered power loss
+- [takeovers-1](bug-takeovers-1-masked-move.md): A later move masked a lost one
+- [takeovers-2](bug-takeovers-2-only-export.md): A takeover from a backup dropped the only archived state of a moved meter
+- [takeovers-3](bug-takeovers-3-waits-without-way-out.md): New waits and refusals lacked a way out
+- [takeovers-6](bug-takeovers-6-revived-without-export.md): A deleted meter was revived if the export of its return was lost
+- [views-1](bug-views-1-hold-restarts.md): Sources that did not matter restarted a hold
+- [views-2](bug-views-2-old-voltage.md): A day-old voltage shed load
+- [views-3](bug-views-3-outage-start.md): An outage's start jumped to the return of a feed
+- [views-4](bug-views-4-incomplete-lists.md): Lists omitted a partition and claimed to be complete
+- [views-5](bug-views-5-retry-after.md): Retry-After was forgotten at a topology change
+- [views-6](bug-views-6-invented-start.md): A move invented a start time
+- [views-7](bug-views-7-removed-rules-stay-armed.md): Removed rules stayed armed
+- [views-8](bug-views-8-hidden-rule.md): An armed rule was hidden behind another with its name
+- [views-9](bug-views-9-cut-between-owners.md): A cut between two nodes blocked a justified shed
+- [views-10](bug-views-10-coarse-clock-held.md): views-10, known-20, known-81: timely meters were held
+- [views-11](bug-views-11-unknown-parameters.md): Five operations ignored unknown parameters
+- [views-13](bug-views-13-rules-with-ca-file.md): A partition refused 1,000 rules with a CA file
+- [views-14](bug-views-14-query-waits-twice.md): Lists waited for two timeouts during a cut
+- [views-15](bug-views-15-early-expiry.md): A pending command expired early after a restart

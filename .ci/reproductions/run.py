@@ -6,6 +6,7 @@ known-issues.txt are expected to exit with 1, and with the listed message.
 """
 import argparse
 import concurrent.futures
+import os
 import pathlib
 import re
 import subprocess
@@ -60,6 +61,10 @@ def main() -> int:
     failure_patterns = read_known_issues()
     commands = list(failure_patterns) if options.known_issues else options.commands or list_scripts()
     subprocess.run(["bin/tieline", "--version"], check=True)
+    if any(command.startswith("connectors/") for command in commands):
+        # Maven has no network in a script's namespace.
+        os.environ["KAFKA_CLASSPATH"] = subprocess.check_output(
+            [sys.executable, "-B", SCRIPT_DIRECTORY / "connectors/harness.py"], text=True).strip()
     LOG_DIRECTORY.mkdir(exist_ok=True)
     with concurrent.futures.ThreadPoolExecutor(options.jobs) as executor:
         results = list(executor.map(lambda command: run_script(command, failure_patterns.get(command)), commands))

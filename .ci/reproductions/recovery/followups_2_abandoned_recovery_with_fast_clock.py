@@ -2,7 +2,9 @@
 """P1, DUR-3: one disk of an abandoned forced recovery erases the other four if that node's wall clock was ahead.
 
 As peers-1, but a1's clock is 10 minutes ahead during its recovery, and correct afterwards. --control keeps it correct.
+With --elapsed it is 30 s ahead, and the power loss lasts until the recovery id is in the past.
 """
+import sys
 import time
 
 from harness import Gateway, log, run_scenario
@@ -14,7 +16,7 @@ def run_test(cluster, is_control):
     gateway, names = Gateway(cluster), list(cluster.nodes)
     gateway.send_rounds(2)
     cluster.kill_nodes(*names)
-    with offset_wall_clock(0 if is_control else 600):
+    with offset_wall_clock(0 if is_control else 30 if "--elapsed" in sys.argv else 600):
         cluster.start_nodes("a1")
     time.sleep(4)
     cluster.run_command("cluster", "force-recover", "--site", "a", "--confirm")
@@ -22,6 +24,7 @@ def run_test(cluster, is_control):
     cluster.start_nodes(*names[1:])
     gateway.send_rounds(30)
     cluster.kill_nodes(*names[1:])
+    time.sleep(28 if "--elapsed" in sys.argv else 0)
     cluster.start_nodes("a1")
     cluster.start_nodes(*names[1:])
     time.sleep(8)

@@ -1,0 +1,34 @@
+# The cost of the fixes since disk format 2
+
+Each comparison has three alternating runs per commit on 32 otherwise idle cores, with 2M meters and 1M readings/s. Cells have the median, and
+the range in parentheses. Every run passed its correctness check. Capacity was not measured again.
+
+`bench steady --seconds 20 --warm-up-seconds 30`:
+
+| | a99bac65 | b23bb823 |
+|---|---|---|
+| Region lag p99, ms | 131 (119-134) | 133 (128-140) |
+| Global region lag p99, ms | 87 (80-96) | 102 (89-105) |
+| Acknowledgement p99, ms | 23.5 | 35.6 |
+| CPU, cores | 2.6 | 2.9 |
+| Resident memory per node, MiB | 437 | 573 |
+| Traffic between sites, Mbit/s | 57 | 133 |
+
+`bench site-loss --seconds 12 --warm-up-seconds 10`:
+
+| | a99bac65 | 86c7e3fb |
+|---|---|---|
+| The standby's highest lag, s | 11.2 (11.2-11.3) | 13.0 (12.7-13.9) |
+| Backup, MB | 43 | 122 |
+| Move, s | 4.1 | 10.4 |
+| Longest stale region in the move, s | 0.4 (0.2-0.6) | 0.8 (0.6-2.2) |
+| In the move back, s | 0.16 | 0.37 |
+| In the return, s | 0.9 | 1.8 |
+| Takeover, s | 1.5 | 2.5 |
+| Restore, s | 4.9 | 5.0 |
+| Readings refused as `overloaded`, and resent | 0 | About 2.0M |
+
+The probable cause of the larger state is the digests of [identity-1](bug-identity-1-values-not-compared.md); no run isolated them.
+
+On 2935511f, `bench site-loss` failed its correctness check in three of three runs:
+[the load generator resent other values](bug-identity-3-generator-resends-other-values.md).
