@@ -180,7 +180,8 @@ public final class ViewHistory {
       return knownMeters.stream()
           .sorted(
               Comparator.comparing((MeterHistory meter) -> !isHeld.test(meter))
-                  .thenComparingLong(meter -> -meter.getFirstAcknowledgementNs()))
+                  .thenComparingLong(meter -> -meter.getFirstAcknowledgementNs())
+                  .thenComparing(meter -> !alternatives.getFirst().contains(meter)))
           .limit(getSum(snapshot, "meter_count"))
           .toList();
     }
