@@ -77,6 +77,7 @@ class ViewTest(ClusterTest):
         self.kill_node("b-2")
         self.kill_node("b-3")
         self.wait_until(lambda: self.read_view()["status"], "stale")
+        time.sleep(3)  # force-recover refuses a replica that had a leader within the last 2 s.
         self.check_command(
             "cluster", "force-recover", "--site", "b", "--confirm", "--url", self.get_node("b-1")["http_url"]
         )
