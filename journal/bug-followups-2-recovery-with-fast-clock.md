@@ -2,6 +2,7 @@
 
 Found by the followups tester, a model, in the fix of [peers-1](bug-peers-1-abandoned-recovery.md). One of five nodes was force-recovered with its clock
 ahead, and died. The other four saved 480 readings and lost power. The recovered node started first: 32 of 512 readings remained, and the status was healthy.
+The script loses the same readings on a99bac65.
 
 **Cause.** `GroupMetadata.hasContinuedAfter` compares the time of the group's latest commit with a recovery id from the recovered node's clock alone.
 That comparison decides both the vote and the loss report.
