@@ -85,7 +85,7 @@ final class LinkRepairer {
         .readTopologyOnce(partitionId -> false)
         .thenCompose(current ->
             needsRepair(current)
-                ? planRepair(editor, current).thenCompose(editor::commitPlan)
+                ? editor.commitPlan(TopologyPlanner.planMove(current, Map.of()))
                 : CompletableFuture.completedFuture(null))
         .whenComplete((change, failure) -> {
           repairing = false;
@@ -96,21 +96,6 @@ final class LinkRepairer {
                     "could not relink views after a cut: " + AdminClient.unwrapFailure(failure));
           }
         });
-  }
-
-  /**
-   * A masked edit that remains conflicts with a later one, so one copy of each actor is removed
-   * instead.
-   */
-  private CompletableFuture<TopologyPlan> planRepair(
-      TopologyEditor editor, ClusterTopology current) {
-    return MaskedEdits.findEdits(admin, current)
-        .thenCompose(masked ->
-            masked.listPartitionIds().isEmpty()
-                ? CompletableFuture.completedFuture(TopologyPlanner.planMove(current, Map.of()))
-                : editor
-                    .readTopologyOnce(partitionId -> true)
-                    .thenApply(whole -> TopologyPlanner.planRemoval(new DuplicateActors(whole))));
   }
 
   private boolean needsRepair(ClusterTopology current) {

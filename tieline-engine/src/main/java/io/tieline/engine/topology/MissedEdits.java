@@ -7,6 +7,8 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.EditVersions;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +31,17 @@ final class MissedEdits {
   private final int partitionId;
   private final EditVersions applied;
   private final Map<Long, Entry> entriesByVersion = new TreeMap<>();
+
+  /** Masked edits whose version another entry has. */
+  private final List<Entry> collidingEntries = new ArrayList<>();
+
+  private final List<PartitionEdit> concurrentEdits = new ArrayList<>();
   private final Set<Long> followedEdits = new HashSet<>();
   private final Set<Long> followedTransfers = new HashSet<>();
   private final List<Export> exports = new ArrayList<>();
   private Set<ArchiveKey> brokenChanges = Set.of();
   private boolean complete = true;
+  private boolean conflicting;
   private long missingTransferVersion;
 
   MissedEdits(ArchiveClient archive, int partitionId, EditVersions applied) {
@@ -60,18 +68,55 @@ final class MissedEdits {
         .thenCompose(ignored ->
             AdminClient.runForEach(
                 maskedChanges.stream().filter(change -> !listChanges().contains(change)).toList(),
-                change -> readMaskedEdit(change, maskedChanges)))
+                this::readMaskedEdit))
+        .thenCompose(ignored ->
+            AdminClient.runForEach(
+                listEntries(),
+                entry -> readConcurrentEdits(entry, maskedChanges.contains(entry.change()))))
         .thenCompose(ignored -> readExports(ArchiveKey.Kind.STATES))
         .thenCompose(ignored -> readExports(ArchiveKey.Kind.RULES));
   }
 
+  /** Returns the edits of all {@code partitions}, oldest first. */
+  static List<PartitionEdit> mergeEdits(Collection<MissedEdits> partitions) {
+    return partitions.stream()
+        .flatMap(missed -> missed.listEdits().stream())
+        .sorted(Comparator.comparingLong(edit -> edit.versions().editVersion()))
+        .toList();
+  }
+
+  /** Returns the archived chunks of all {@code partitions}, oldest first. */
+  static List<Export> mergeExports(Collection<MissedEdits> partitions, ArchiveKey.Kind kind) {
+    return partitions.stream()
+        .flatMap(missed -> missed.listExports().stream())
+        .filter(export -> export.kind() == kind)
+        .sorted(Comparator.comparingLong(Export::version))
+        .toList();
+  }
+
+  private List<Entry> listEntries() {
+    return Stream.concat(collidingEntries.stream(), entriesByVersion.values().stream())
+        .sorted(Comparator.comparingLong(entry -> entry.change().version()))
+        .toList();
+  }
+
   /** Returns the edits in ascending order of their versions. */
   List<PartitionEdit> listEdits() {
-    return entriesByVersion.values().stream().map(Entry::edit).toList();
+    return listEntries().stream().map(Entry::edit).toList();
   }
 
   List<ArchiveKey> listChanges() {
-    return entriesByVersion.values().stream().map(Entry::change).toList();
+    return listEntries().stream().map(Entry::change).toList();
+  }
+
+  /** Returns the partition's archived edits that were planned without a missed one. */
+  List<PartitionEdit> listConcurrentEdits() {
+    return concurrentEdits;
+  }
+
+  /** Returns whether a replay would undo a part of {@link #listConcurrentEdits}. */
+  boolean hasConflict() {
+    return conflicting;
   }
 
   /** Returns whether every edit that the partition lacks was found. */
@@ -79,10 +124,7 @@ final class MissedEdits {
     return complete;
   }
 
-  /**
-   * Returns the version of a move between sites that was not found or conflicts with a later edit;
-   * otherwise 0.
-   */
+  /** Returns the version of a move between sites that was not found; otherwise 0. */
   long getMissingTransferVersion() {
     return missingTransferVersion;
   }
@@ -174,46 +216,55 @@ final class MissedEdits {
         });
   }
 
-  /**
-   * The partition's other edits were planned without this one, so it is replayed only if it is
-   * independent of them.
-   */
-  private CompletableFuture<Boolean> readMaskedEdit(
-      ArchiveKey change, Set<ArchiveKey> maskedChanges) {
+  private CompletableFuture<Boolean> readMaskedEdit(ArchiveKey change) {
     return archive
         .readEdit(change, partitionId)
-        .thenApply(found ->
-            found.orElseThrow(() ->
-                new AdminException(
-                    "topology change " + change.version() + " has just been evicted")))
-        .thenCompose(edit ->
-            AdminClient.runForEach(
-                    archive
-                        .listLaterChanges(partitionId, edit.baseVersions().editVersion())
-                        .stream()
-                        .filter(other ->
-                            !maskedChanges.contains(other) && !listChanges().contains(other))
-                        .toList(),
-                    other -> archive.readEdit(other, partitionId))
-                .thenApply(others -> {
-                  if (!others.stream()
-                          .flatMap(Optional::stream)
-                          .allMatch(other -> EditReplayer.areIndependent(edit, other))
-                      || entriesByVersion.putIfAbsent(change.version(), new Entry(change, edit))
-                          != null) {
-                    complete = false;
-                    if (Stream.concat(edit.arrivals().stream(), edit.departures().stream())
-                        .anyMatch(move -> move.peerId() != PartitionEdit.Move.REMOVED)) {
-                      missingTransferVersion = change.version();
-                    }
-                  }
-                  return true;
-                }));
+        .thenApply(found -> {
+          Entry entry =
+              new Entry(
+                  change,
+                  found.orElseThrow(() ->
+                      new AdminException(
+                          "topology change " + change.version() + " has just been evicted")));
+          if (entriesByVersion.putIfAbsent(change.version(), entry) != null) {
+            collidingEntries.add(entry);
+            conflicting = true;
+          }
+          return true;
+        });
+  }
+
+  /**
+   * An edit is replayed only if it is independent of the concurrent ones. A reconciliation names
+   * the actors of the edits that it stands for, so it conflicts only with a masked edit.
+   */
+  private CompletableFuture<Boolean> readConcurrentEdits(Entry entry, boolean masked) {
+    PartitionEdit edit = entry.edit();
+    List<ArchiveKey> missedChanges = listChanges();
+    return AdminClient.runForEach(
+            archive.listLaterChanges(partitionId, edit.baseVersions().editVersion()).stream()
+                .filter(other ->
+                    (masked || other.version() <= applied.editVersion())
+                        && !missedChanges.contains(other))
+                .toList(),
+            other -> archive.readEdit(other, partitionId))
+        .thenApply(others -> {
+          for (PartitionEdit other : others.stream().flatMap(Optional::stream).toList()) {
+            concurrentEdits.add(other);
+            conflicting |=
+                (masked
+                        || (!brokenChanges.contains(entry.change())
+                            && edit.recovery() == null
+                            && other.recovery() == null))
+                    && !EditReplayer.areIndependent(edit, other);
+          }
+          return true;
+        });
   }
 
   private CompletableFuture<Boolean> readExports(ArchiveKey.Kind kind) {
     return AdminClient.runForEach(
-            List.copyOf(entriesByVersion.values()),
+            listEntries(),
             entry ->
                 archive
                     .readExports(entry.change(), kind, partitionId)

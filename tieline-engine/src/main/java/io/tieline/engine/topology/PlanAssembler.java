@@ -2,6 +2,7 @@ package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.operation.ClusterInitializer;
+import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.PartitionEdit;
@@ -63,8 +64,17 @@ final class PlanAssembler {
     }
   }
 
-  void abandonChange(int partitionId, long abandonedVersion) {
-    abandonedVersions.merge(partitionId, abandonedVersion, Math::max);
+  /** Makes this change stand for the lost {@code edits}, and abandon {@code brokenChanges}. */
+  void supersedeEdits(List<PartitionEdit> edits, Set<ArchiveKey> brokenChanges) {
+    for (PartitionEdit edit : edits) {
+      EditBuilder builder = getBuilder(edit.partitionId());
+      builder.addOriginVersions(edit.versions().originVersions());
+      builder.reserveHandles(edit.versions().handleCount());
+    }
+    brokenChanges.forEach(change ->
+        change
+            .partitionIds()
+            .forEach(id -> abandonedVersions.merge(id, change.version(), Math::max)));
   }
 
   /**

@@ -31,6 +31,9 @@ final class Reconciliation {
   /** The addresses in one request for their views. */
   private static final int QUERY_ACTOR_COUNT = 8_192;
 
+  private static final String CHANGED_MESSAGE =
+      "the partitions have changed since their progress was read";
+
   private final AdminClient admin;
   private final PartitionClient partitions;
   private final ArchiveClient archive;
@@ -107,13 +110,11 @@ final class Reconciliation {
   }
 
   private CompletableFuture<Set<Integer>> planAndCommit() {
-    ClusterReader reader = new ClusterReader(admin, map, partitionId -> false);
-    reader.allowUnfinishedChanges(progress);
     return archive
         .listRecords(listAnsweringSites())
         .thenCompose(ignored -> {
           brokenChanges = UnfinishedChanges.listBrokenChanges(progress, archive);
-          return reader.readTopology(homeSite);
+          return readTopology(false);
         })
         .thenCompose(this::requireEverySite)
         .thenCompose(current ->
@@ -121,15 +122,39 @@ final class Reconciliation {
                 .thenCompose(masked -> readMissedEdits(current, masked))
                 .thenCompose(ignored -> readNamedSources(current)))
         .thenApply(actual -> new ReconciliationPlanner(actual, missedEdits))
-        .thenCompose(
-            planner -> reportMissingEdits(planner).thenCompose(ignored -> commitPlan(planner)));
+        .thenCompose(planner -> {
+          boolean conflicting =
+              missedEdits.values().stream().anyMatch(MissedEdits::hasConflict)
+                  || (!maskingPartitionIds.isEmpty() && !planner.findConflict().isEmpty());
+          return reportMissingEdits(!conflicting && planner.findConflict().isEmpty())
+              .thenCompose(ignored -> conflicting ? planMerge() : planReplay(planner));
+        })
+        .thenCompose(plan ->
+            new TopologyEditor(admin, map, homeSite)
+                .commitPlan(plan)
+                .thenApply(change -> plan.edits().keySet()));
   }
 
-  private CompletableFuture<Set<Integer>> commitPlan(ReconciliationPlanner planner) {
+  private CompletableFuture<ClusterTopology> readTopology(boolean listsSources) {
+    ClusterReader reader = new ClusterReader(admin, map, partitionId -> listsSources);
+    reader.allowUnfinishedChanges(progress);
+    return reader.readTopology(homeSite);
+  }
+
+  private CompletableFuture<TopologyPlan> planMerge() {
+    return readTopology(true)
+        .thenApply(whole -> {
+          if (hasChanged(whole)) {
+            throw new AdminException(CHANGED_MESSAGE);
+          }
+          return new ConflictMerger(whole, missedEdits).createPlan(brokenChanges);
+        });
+  }
+
+  private CompletableFuture<TopologyPlan> planReplay(ReconciliationPlanner planner) {
     TopologyPlan plan = planner.createPlan(brokenChanges, maskingPartitionIds);
     return reportLosses(List.copyOf(planner.listPartitionsWithOutdatedSources()))
-        .thenCompose(ignored -> new TopologyEditor(admin, map, homeSite).commitPlan(plan))
-        .thenApply(change -> plan.edits().keySet());
+        .thenApply(ignored -> plan);
   }
 
   private CompletableFuture<?> reportLosses(List<Integer> partitionIds) {
@@ -160,8 +185,7 @@ final class Reconciliation {
    * A missing edit that moved no actor between sites is skipped, since it leaves one owner per
    * actor.
    */
-  private CompletableFuture<?> reportMissingEdits(ReconciliationPlanner planner) {
-    boolean consistent = planner.findConflict().isEmpty();
+  private CompletableFuture<?> reportMissingEdits(boolean consistent) {
     return reportLosses(
             missedEdits.entrySet().stream()
                 .filter(entry ->
@@ -178,7 +202,7 @@ final class Reconciliation {
                         + missed.getMissingTransferVersion()
                         + ", which partition "
                         + id
-                        + " has lost, is in no reachable archive or conflicts with a later change");
+                        + " has lost, is in no reachable archive");
               }
             }));
   }
@@ -193,9 +217,8 @@ final class Reconciliation {
     if (!current.partitions().keySet().containsAll(partitionIds)
         || (partitionIds.isEmpty()
             && current.listReachableSites().stream().allMatch(SiteMap::topologyStable))
-        || current.partitions().entrySet().stream()
-            .anyMatch(entry -> !hasStatus(entry.getKey(), entry.getValue().status()))) {
-      throw new AdminException("the partitions have changed since their progress was read");
+        || hasChanged(current)) {
+      throw new AdminException(CHANGED_MESSAGE);
     }
     return AdminClient.runForEach(
         List.copyOf(partitionIds),
@@ -205,6 +228,11 @@ final class Reconciliation {
           return missed.readEdits(
               EditVersions.findPublished(map, id), brokenChanges, masked.listChanges(id));
         });
+  }
+
+  private boolean hasChanged(ClusterTopology current) {
+    return current.partitions().entrySet().stream()
+        .anyMatch(entry -> !hasStatus(entry.getKey(), entry.getValue().status()));
   }
 
   private boolean hasStatus(int partitionId, ChangeStatus status) {

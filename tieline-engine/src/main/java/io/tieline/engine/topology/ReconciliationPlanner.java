@@ -60,11 +60,7 @@ final class ReconciliationPlanner {
     this.missedEdits = missedEdits;
     assembler = new PlanAssembler(actual, actual.getNextVersion());
     actualLocations = locateActors(actual);
-    edits =
-        missedEdits.values().stream()
-            .flatMap(missed -> missed.listEdits().stream())
-            .sorted(Comparator.comparingLong(edit -> edit.versions().editVersion()))
-            .toList();
+    edits = MissedEdits.mergeEdits(missedEdits.values());
     expected =
         actual.mapTopologies((id, topology) -> {
           PartitionTopology result = topology;
@@ -94,7 +90,7 @@ final class ReconciliationPlanner {
     ActorHistories histories =
         new ActorHistories(
             edits,
-            listExports(ArchiveKey.Kind.STATES),
+            MissedEdits.mergeExports(missedEdits.values(), ArchiveKey.Kind.STATES),
             (actor, id) -> listCopies(actor).stream().anyMatch(copy -> copy.partitionId() == id));
     dropSupersededCopies(histories);
     dropReplacedCopies();
@@ -103,13 +99,9 @@ final class ReconciliationPlanner {
         (actor, location) -> planAddition(actor, location.partitionId(), histories));
     actualLocations.forEach(this::planDepartures);
     for (PartitionEdit edit : edits) {
-      EditBuilder builder = assembler.getBuilder(edit.partitionId());
-      edit.unprovenViews().forEach(builder::addUnprovenView);
-      builder.addOriginVersions(edit.versions().originVersions());
-      builder.reserveHandles(edit.versions().handleCount());
+      edit.unprovenViews().forEach(assembler.getBuilder(edit.partitionId())::addUnprovenView);
     }
-    brokenChanges.forEach(change ->
-        change.partitionIds().forEach(id -> assembler.abandonChange(id, change.version())));
+    assembler.supersedeEdits(edits, brokenChanges);
     actual.partitions().keySet().forEach(this::planRecovery);
     ClusterMap map = planMap();
     return assembler.createPlan(
@@ -286,15 +278,6 @@ final class ReconciliationPlanner {
     }
   }
 
-  /** Returns the archived chunks of all missed edits, oldest first. */
-  private List<MissedEdits.Export> listExports(ArchiveKey.Kind kind) {
-    return missedEdits.values().stream()
-        .flatMap(missed -> missed.listExports().stream())
-        .filter(export -> export.kind() == kind)
-        .sorted(Comparator.comparingLong(MissedEdits.Export::version))
-        .toList();
-  }
-
   private void planDepartures(ActorAddress actor, List<Location> copies) {
     Location destination = expectedLocations.get(actor);
     List<Integer> originIds =
@@ -338,7 +321,7 @@ final class ReconciliationPlanner {
               new EditRecovery(
                   heldSources,
                   addedStatesByPartition.getOrDefault(partitionId, List.of()),
-                  listExports(ArchiveKey.Kind.RULES).stream()
+                  MissedEdits.mergeExports(missedEdits.values(), ArchiveKey.Kind.RULES).stream()
                       .map(MissedEdits.Export::bytes)
                       .toList(),
                   replacedActorsByPartition.getOrDefault(partitionId, List.of()),

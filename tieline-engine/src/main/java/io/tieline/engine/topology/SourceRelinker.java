@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the links of a file of changes to a graph whose views all remain. */
+/** Changes the links of sources in a graph whose views all remain. */
 final class SourceRelinker {
   private SourceRelinker() {}
 
@@ -52,19 +52,38 @@ final class SourceRelinker {
           || linked.stream().anyMatch(source -> !source.type().equals(view.sourceType()))) {
         return null;
       }
-      views.add(
-          new ViewDefinition(
-              view.address(),
-              view.site(),
-              view.placementPath(),
-              view.parameters(),
-              view.sourceType(),
-              ids,
-              view.inputs(),
-              view.attributes()));
+      views.add(replaceSources(view, view.sourceType(), ids));
     }
     return sourcesByView.isEmpty() && (allowsUnknownSources || unknownSources.isEmpty())
         ? new Graph(views)
         : null;
+  }
+
+  /** Links each key of {@code viewsBySource}, which {@code graph} must lack, to its view. */
+  static Graph addSources(Graph graph, Map<ActorAddress, ActorAddress> viewsBySource) {
+    Map<ActorAddress, List<ActorAddress>> sourcesByView = new HashMap<>();
+    viewsBySource.forEach(
+        (source, view) -> sourcesByView.computeIfAbsent(view, _ -> new ArrayList<>()).add(source));
+    List<ViewDefinition> views = new ArrayList<>();
+    for (ViewDefinition view : graph.views()) {
+      List<ActorAddress> sources = sourcesByView.getOrDefault(view.address(), List.of());
+      List<String> ids = new ArrayList<>(view.sourceIds());
+      sources.forEach(source -> ids.add(source.id()));
+      views.add(sources.isEmpty() ? view : replaceSources(view, sources.getFirst().type(), ids));
+    }
+    return new Graph(views);
+  }
+
+  private static ViewDefinition replaceSources(
+      ViewDefinition view, String sourceType, List<String> ids) {
+    return new ViewDefinition(
+        view.address(),
+        view.site(),
+        view.placementPath(),
+        view.parameters(),
+        sourceType,
+        ids,
+        view.inputs(),
+        view.attributes());
   }
 }

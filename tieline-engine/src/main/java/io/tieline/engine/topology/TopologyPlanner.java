@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -92,15 +93,29 @@ public final class TopologyPlanner {
         target, current.map().getSettings(), current.map().listSiteNames());
     ViewPlacer placer = new ViewPlacer(current, target);
     TopologyPlanner planner = new TopologyPlanner(current, placer.getPartitionIds(), target);
-    return planner.sources.hasDuplicates()
-        ? planRemoval(new DuplicateActors(current))
-        : planner.planTarget(target, placer);
+    if (!planner.sources.hasDuplicates()) {
+      return planner.planTarget(target, placer);
+    }
+    DuplicateActors duplicates = new DuplicateActors(current, (actor, id) -> false);
+    ClusterTopology remainder = duplicates.remainder;
+    return planRemoval(
+        duplicates, remainder.toCompleteGraph(), remainder.locateViews(), assembler -> {});
   }
 
-  static TopologyPlan planRemoval(DuplicateActors duplicates) {
+  /**
+   * Plans to remove the obsolete copies.
+   *
+   * @param graph the remainder of {@code duplicates}, and the actors to add
+   * @param recoveryPlanner completes the edits before they are assembled
+   */
+  static TopologyPlan planRemoval(
+      DuplicateActors duplicates,
+      Graph graph,
+      Map<ActorAddress, Integer> partitionIds,
+      Consumer<PlanAssembler> recoveryPlanner) {
     ClusterTopology current = duplicates.remainder;
-    Graph target = current.toCompleteGraph();
-    TopologyPlanner planner = new TopologyPlanner(current, current.locateViews(), target);
+    Graph target = SourceRelinker.addSources(graph, duplicates.viewsByMovingSource);
+    TopologyPlanner planner = new TopologyPlanner(current, partitionIds, target);
     planner.diff.markPreliminary();
     planner.markerViews.addAll(duplicates.reducedViews);
     planner.planViews(target.views(), List.of());
@@ -113,8 +128,16 @@ public final class TopologyPlanner {
             "as a duplicate in " + planner.getSiteName(partitionId));
       }
     });
-    return planner.assembler.createPlan(
-        index -> current.map().getSites().get(index).summary(), planner.diff);
+    duplicates.viewsByMovingSource.forEach((source, view) ->
+        planner.planTransfer(
+            source, duplicates.getPartitionId(source), planner.getPartitionId(view)));
+    recoveryPlanner.accept(planner.assembler);
+    SiteDigests digests =
+        new SiteDigests(
+            target,
+            current.map().getSites().size(),
+            view -> PartitionInfo.getSiteIndex(planner.getPartitionId(view)));
+    return planner.assembler.createPlan(digests::createSummary, planner.diff);
   }
 
   /**

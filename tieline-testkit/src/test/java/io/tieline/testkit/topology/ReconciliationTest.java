@@ -16,10 +16,11 @@ import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -316,6 +317,7 @@ final class ReconciliationTest {
 
   @Test
   void theOtherMetersOfALostChangeThatConflictsWithALaterOneGetTheirOwners() {
+    stopGateways();
     topology.draft.transformers[0] = 6;
     topology.draft.transformers[21] = 2;
 
@@ -323,14 +325,75 @@ final class ReconciliationTest {
 
     fixture.world.runFor(15_000 * MS);
     assertThat(fixture.getStatus().listPartitionsWithLoss()).isNotEmpty();
-    long sourceCount =
-        cluster
-            .waitForResult(topology.createEditor("c").readTopology())
-            .toCompleteGraph()
-            .countSources();
-    KnownIssue.expectFailure(
-        "meters with an owner",
-        () -> assertThat(sourceCount).as("meters with an owner").isEqualTo(24));
+    checkOwnersAndReapplyDraft(21);
+  }
+
+  /** With {@code lostVersionIsHigher}, a version reveals the lost change. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theViewsOfALostChangeAndOfALaterOneKeepTheirMeters(boolean lostVersionIsHigher) {
+    stopGateways();
+    if (lostVersionIsHigher) {
+      cluster.getNetwork().isolate("c");
+      topology.draft.transformers[18] = 7;
+      topology.applyDraftFrom("c");
+      cluster.getNetwork().heal();
+    }
+    addTransformerToSiteA(8, 21);
+
+    loseDraftAndChangeWithoutSiteC(() -> addTransformerToSiteA(9, 12));
+
+    fixture.world.runFor(15_000 * MS);
+    checkOwnersAndReapplyDraft(12, 21);
+  }
+
+  @Test
+  void aMeterFollowsItsNewTransformerThatALostChangeHadMoved() {
+    stopGateways();
+    topology.draft.sites[1] = "c";
+
+    loseDraftAndChangeWithoutSiteC(() -> topology.draft.transformers[12] = 1);
+
+    fixture.world.runFor(15_000 * MS);
+    assertThat(PartitionInfo.getSiteIndex(locateTransformer(1))).isEqualTo(2);
+    checkOwnersAndReapplyDraft(12);
+  }
+
+  @Test
+  void aMeterOfALostChangeKeepsItsStateIfALaterOneRemovesItsTransformer() {
+    stopGateways();
+    topology.draft.transformers[21] = 2;
+
+    loseDraftAndChangeWithoutSiteC(() -> topology.draft.removeTransformer(2));
+
+    fixture.world.runFor(15_000 * MS);
+    checkOwnersAndReapplyDraft(21);
+  }
+
+  /**
+   * Checks that every meter of the draft has one owner, and that {@code meters} have their
+   * readings.
+   */
+  private void checkOwnersAndReapplyDraft(int... meters) {
+    assertThat(
+            cluster
+                .waitForResult(topology.createEditor("c").readTopology())
+                .toCompleteGraph()
+                .countSources())
+        .as("meters with an owner")
+        .isEqualTo(Arrays.stream(topology.draft.transformers).filter(index -> index >= 0).count());
+    for (int meter : meters) {
+      assertThat(topology.getFreshness("c", "meter/M" + meter).ageMs()).isBetween(0L, 1_000L);
+      assertThat(topology.getSnapshot("c", "meter/M" + meter).getField("reading_count"))
+          .isPositive()
+          .isEqualTo(
+              GridDraft.SITES.stream()
+                  .mapToLong(site ->
+                      topology.getGateway(site).countAcknowledged(meter, fixture.world.getTimeNs()))
+                  .sum());
+    }
+    assertThat(topology.applyDraftFrom("c").diff().isPreliminary()).isFalse();
+    assertThat(topology.planDraft(topology.createEditor("c")).edits()).isEmpty();
   }
 
   @Test
@@ -394,6 +457,10 @@ final class ReconciliationTest {
    * heals.
    */
   private void loseDraftAndMoveMeterWithoutSiteC(int meter) {
+    loseDraftAndChangeWithoutSiteC(() -> topology.draft.transformers[meter] = 4);
+  }
+
+  private void loseDraftAndChangeWithoutSiteC(Runnable draftEditor) {
     topology.checksUpdates = false;
     cluster.getNetwork().isolate("b");
     topology.applyDraftFrom("a");
@@ -404,9 +471,20 @@ final class ReconciliationTest {
     cluster.waitForResult(
         LossAcknowledgement.skipVerification(cluster.createAdminClient("b"), result.map(), "a"));
     topology.draft.copyFrom(new GridDraft());
-    topology.draft.transformers[meter] = 4;
+    draftEditor.run();
     topology.applyDraftFrom("b");
     cluster.getNetwork().heal();
+  }
+
+  private void addTransformerToSiteA(int transformer, int meter) {
+    topology.draft.sites[transformer] = "a";
+    topology.draft.transformers[meter] = transformer;
+  }
+
+  private void stopGateways() {
+    topology.checksUpdates = false;
+    GridDraft.SITES.forEach(site -> topology.getGateway(site).stop());
+    fixture.world.runFor(1_000 * MS);
   }
 
   private SiteTakeover.Result takeOverSite() {
