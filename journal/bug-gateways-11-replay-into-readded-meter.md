@@ -2,14 +2,17 @@
 
 Found by the gateways tester, a model. A meter was removed and added again for a new device, whose counter started at 0. The replay gave it the former device's readings.
 
-**Cause.** The replay wrote the readings of every site.
+**Cause.** The replay did not know that a record preceded its meter's removal. Nor did a restarted source that read uncommitted records again.
 
-**Fix.** A result now names its partition, and `AcknowledgingSites` records which sites have acknowledged each meter. The replay omits the meters that no lost site has.
+**First attempt.** `AcknowledgingSites` omits the meters that no lost site has acknowledged. That is in memory, and does not cover the lost site's own meters.
 
-**Open.** That record is in memory, so records of an earlier process are replayed in full, as are the lost site's own meters. An owner cannot tell a former
-device's readings from the history of a meter that was removed by mistake. A higher `generation` for the new device keeps its values visible.
+**Fix.** `RemovalHistory` records the offset at which the source first saw each topology version, also in the committed metadata. Before it reads across such an offset again,
+it asks a node for the committed removals (`topology.removals`, from the change archive), and omits those meters below that offset, with a warning. No clock takes part.
 
-**Cost.** 2 MiB per site in the source.
+**Limits**, from reading. An evicted offset or edit omits nothing. A backlog that is first read after the meter was added again counts for the new device. If the source's map
+lags behind both changes while it writes to the new meter, a replay omits those readings too.
 
-**Tests.** `PartitionReplayTest.omitsTheMetersOfOtherSitesOnlyWhereThisProcessKnowsThem`. `connectors/gateways_11_kafka_replay_into_readded_meter.py` passes, and is
-expected to fail with `--restart`.
+**Cost.** Up to 1,200 bytes of metadata. After a topology change, such a read waits for one query: about 4 s while a site is unreachable.
+
+**Tests.** `PartitionReplayTest.omitsTheRecordsBeforeAMetersRemovalAlsoAfterARestart` and `uncommittedRecordsWaitForTheRemovalsDuringARestart`.
+`connectors/gateways_11_kafka_replay_into_readded_meter.py` passes with `--restart`, `--own-site` and `--restart --uncommitted`.

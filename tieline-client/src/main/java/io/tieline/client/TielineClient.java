@@ -2,6 +2,7 @@ package io.tieline.client;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.EventSchema;
+import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -15,12 +16,14 @@ import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.transport.NettyLoop;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -36,10 +39,15 @@ public final class TielineClient implements AutoCloseable {
   private final LinkClient links;
   private final Role role;
   private final AccessMonitor access;
+  private final RemovalQuery removals;
   private volatile ClusterMap map;
 
   private TielineClient(
-      ClientLoop loop, RemoteDirectory directory, ClientOptions options, Role role) {
+      ClientLoop loop,
+      ControlClient control,
+      RemoteDirectory directory,
+      ClientOptions options,
+      Role role) {
     this.role = role;
     this.loop = loop;
     this.directory = directory;
@@ -51,6 +59,7 @@ public final class TielineClient implements AutoCloseable {
           NodeInfo node = map.findNode(name);
           return node == null ? null : node.endpoint();
         });
+    removals = new RemovalQuery(control, directory);
     access = new AccessMonitor(loop.getLoop(), directory);
     router = new IngestRouter(loop.getLoop(), directory, options.routerOptions());
     links = new LinkClient(loop.getLoop(), directory, options.site());
@@ -77,7 +86,8 @@ public final class TielineClient implements AutoCloseable {
                 + loop.call(directory::getLastFailure));
       }
       return loop.call(() ->
-          new TielineClient(loop, directory, options, Objects.requireNonNull(query.pollRole())));
+          new TielineClient(
+              loop, control, directory, options, Objects.requireNonNull(query.pollRole())));
     } catch (IOException | InterruptedException | RuntimeException exception) {
       loop.close();
       throw exception;
@@ -87,6 +97,20 @@ public final class TielineClient implements AutoCloseable {
   /** Returns the newest known sites, nodes and actor types. */
   public ClusterMap getMap() {
     return map;
+  }
+
+  /**
+   * Lists the actors that were removed after {@code firstVersions} and up to {@code lastVersions},
+   * as far as the reachable sites have archived those changes. Both are topology versions by site
+   * index.
+   */
+  public CompletableFuture<List<ActorRemoval>> listRemovals(
+      List<Long> firstVersions, List<Long> lastVersions) {
+    checkRole(Role.INGEST);
+    CompletableFuture<List<ActorRemoval>> result = new CompletableFuture<>();
+    loop.getLoop()
+        .execute(() -> removals.readPages(firstVersions, lastVersions, new ArrayList<>(), result));
+    return result;
   }
 
   public EventWriter openWriter(WriterOptions options) throws InterruptedException {

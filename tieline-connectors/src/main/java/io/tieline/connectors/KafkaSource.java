@@ -238,7 +238,15 @@ public final class KafkaSource implements Source {
       if (!described.equals(topic)) {
         assignPartitions(consumer, described);
       }
+      recordTopologyVersions(consumer);
+      consumer.pause(
+          consumer.assignment().stream()
+              .filter(partition ->
+                  replayer.getReplay(partition).removals.blocksReading(getNextOffset(partition)))
+              .toList());
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+      // These records may follow a change that happened during the poll.
+      recordTopologyVersions(consumer);
       for (TopicPartition partition : records.partitions()) {
         writeRecords(partition, records.records(partition));
       }
@@ -261,6 +269,18 @@ public final class KafkaSource implements Source {
       KafkaClients.resetPositions(consumer, exception)
           .forEach((partition, offset) -> replayer.getReplay(partition).rewindTo(offset));
     }
+  }
+
+  private void recordTopologyVersions(KafkaConsumer<byte[], byte[]> consumer) {
+    List<Long> versions = sink.listTopologyVersions();
+    for (TopicPartition partition : consumer.assignment()) {
+      replayer.getReplay(partition).removals.recordVersions(getNextOffset(partition), versions);
+    }
+  }
+
+  private long getNextOffset(TopicPartition partition) {
+    OffsetAndMetadata offset = nextOffsets.get(partition);
+    return offset == null ? 0 : offset.offset();
   }
 
   /** An empty fetch reports the unchanged offset without its epoch, which must not be committed. */
@@ -297,6 +317,7 @@ public final class KafkaSource implements Source {
         sink.writeMessage(
             record.value(),
             currentFilter.test(record) ? MessageAge.CURRENT : MessageAge.BACKLOG,
+            id -> !replay.removals.precedesRemoval(id, offset),
             delivery,
             () -> partition + " offset " + offset);
       }

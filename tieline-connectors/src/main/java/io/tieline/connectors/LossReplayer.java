@@ -53,7 +53,9 @@ final class LossReplayer implements AutoCloseable {
    * its start.
    */
   void addPartition(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
-    replays.put(partition, new PartitionReplay(partition, committed, sink.listLosses()));
+    replays.put(
+        partition,
+        new PartitionReplay(partition, committed, sink.listLosses(), sink::listRemovals));
   }
 
   PartitionReplay getReplay(TopicPartition partition) {
@@ -91,7 +93,6 @@ final class LossReplayer implements AutoCloseable {
     partitions.add(partition);
     consumer.assign(partitions);
     consumer.seek(partition, offset);
-    consumer.resume(List.of(partition));
   }
 
   private void continuePasses(KafkaConsumer<byte[], byte[]> running)
@@ -107,6 +108,10 @@ final class LossReplayer implements AutoCloseable {
         if (pendingPolls.stream().noneMatch(partitions -> partitions.contains(partition))) {
           getReplay(partition).finishPass();
         }
+      } else if (range != null && getReplay(partition).removals.loadRemovals(range.startOffset())) {
+        running.resume(List.of(partition));
+      } else {
+        running.pause(List.of(partition));
       }
     }
     if (complete) {

@@ -11,6 +11,7 @@ import io.tieline.formats.EventLayout;
 import io.tieline.formats.EventReader;
 import io.tieline.formats.MalformedInputException;
 import io.tieline.formats.TagTable;
+import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -46,6 +48,7 @@ public final class MessageSink implements AutoCloseable {
 
   final SourceStatistics statistics;
   private final String feed;
+  private final String typeName;
   private final EventSchema schema;
   private final EventLayout layout;
   private final EventFormat format;
@@ -87,6 +90,7 @@ public final class MessageSink implements AutoCloseable {
     this.feed = feed;
     settings = client.getMap().getSettings();
     ActorSchema sourceType = settings.selectSourceType(type);
+    typeName = sourceType.name();
     schema = Objects.requireNonNull(sourceType.events());
     statistics = new SourceStatistics(schema);
     layout = new EventLayout(schema);
@@ -142,6 +146,21 @@ public final class MessageSink implements AutoCloseable {
     return revision & Long.MAX_VALUE;
   }
 
+  /** Returns the topology version of each site, by site index. */
+  List<Long> listTopologyVersions() {
+    return client.getMap().getSites().stream().map(SiteMap::topologyVersion).toList();
+  }
+
+  /** Lists the sources of this sink's type that were removed after {@code topologyVersions}. */
+  Future<List<ActorRemoval>> listRemovals(List<Long> topologyVersions) {
+    return client
+        .listRemovals(topologyVersions, listTopologyVersions())
+        .thenApply(removals ->
+            removals.stream()
+                .filter(removal -> removal.address().type().equals(typeName))
+                .toList());
+  }
+
   public SourceCounts getCounts() {
     return statistics.getCounts();
   }
@@ -149,8 +168,19 @@ public final class MessageSink implements AutoCloseable {
   /** Writes a message's events. {@code origin} names the message in the log. */
   void writeMessage(byte[] payload, MessageAge age, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
+    writeMessage(payload, age, id -> true, delivery, origin);
+  }
+
+  /** Writes a message's events of {@code ids}. */
+  void writeMessage(
+      byte[] payload,
+      MessageAge age,
+      Predicate<String> ids,
+      Delivery delivery,
+      Supplier<String> origin)
+      throws IOException, InterruptedException {
     statistics.recordMessage();
-    writeEvents(payload, age, delivery, origin, id -> true);
+    writeEvents(payload, age, delivery, origin, ids);
   }
 
   /** Writes a message's events of {@code ids} again, as backfill. */
@@ -176,7 +206,7 @@ public final class MessageSink implements AutoCloseable {
         String id = reader.getId();
         if (error != null) {
           rejectInvalidEvent(delivery, origin, "line " + lineNumber + ": " + error);
-          if (age != MessageAge.UNKNOWN && !id.isEmpty()) {
+          if (age != MessageAge.UNKNOWN && !id.isEmpty() && idFilter.test(id)) {
             addEvent(createInvalidEvent(reader, delivery, origin));
           }
         } else if (idFilter.test(id)) {

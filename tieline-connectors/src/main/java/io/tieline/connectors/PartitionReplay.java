@@ -27,6 +27,7 @@ final class PartitionReplay {
   private static final Pattern RETRY_METADATA =
       Pattern.compile(" retry=([0-9]{1,18}):([0-9]{1,18}):([0-9]{1,18}):(\\S+)");
 
+  final RemovalHistory removals;
   private final TopicPartition partition;
   private final OffsetHistory history;
 
@@ -52,11 +53,13 @@ final class PartitionReplay {
   PartitionReplay(
       TopicPartition partition,
       @Nullable OffsetAndMetadata committed,
-      List<SiteEpoch.Loss> knownLosses) {
+      List<SiteEpoch.Loss> knownLosses,
+      RemovalHistory.RemovalReader removalReader) {
     String metadata = committed == null ? "" : committed.metadata();
     firstOwnOffset = committed == null ? 0 : committed.offset();
     this.partition = partition;
     history = new OffsetHistory(metadata, knownLosses);
+    removals = new RemovalHistory(metadata, removalReader);
     Matcher matcher = RETRY_METADATA.matcher(metadata);
     if (matcher.find()) {
       retryEndUnixMs = Long.parseLong(matcher.group(1));
@@ -130,15 +133,16 @@ final class PartitionReplay {
 
   /**
    * Returns which sources the running pass writes from the record at {@code offset}. It omits those
-   * of sites that lost nothing, because a meter there may have been replaced since.
+   * of sites that lost nothing, and those that have been removed since.
    *
    * @param lossFilter from {@link MessageSink#createLossFilter}
    */
   Predicate<String> createIdFilter(long offset, Predicate<String> lossFilter) {
     ReplayRange range = Objects.requireNonNull(runningRange);
     return id ->
-        range.ids().mayContain(id)
-            || (range.afterLoss() && (offset < firstOwnOffset || lossFilter.test(id)));
+        !removals.precedesRemoval(id, offset)
+            && (range.ids().mayContain(id)
+                || (range.afterLoss() && (offset < firstOwnOffset || lossFilter.test(id))));
   }
 
   /** Returns the set to which the running pass adds the ids that the topology lacks. */
@@ -171,6 +175,7 @@ final class PartitionReplay {
   /** Records that the source reads again from {@code offset}, where the records may be others. */
   void rewindTo(long offset) {
     history.lowerMarks(offset);
+    removals.rewindTo(offset);
     if (runningRange != null) {
       runningRange = runningRange.truncateTo(offset);
     }
@@ -182,6 +187,7 @@ final class PartitionReplay {
     // A later process must repeat a retry that this one has only started.
     ReplayRange range = runningRetryRange == null ? retryRange : runningRetryRange;
     return history.formatMetadata(nowUnixMs)
+        + removals.formatMetadata()
         + (range == null
             ? ""
             : " retry="

@@ -2,12 +2,18 @@ package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.SiteEpoch;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +22,8 @@ final class PartitionReplayTest {
   private static final List<SiteEpoch.Loss> LOSSES = List.of(new SiteEpoch.Loss(50_000, 60_000));
   private static final long NOW_UNIX_MS = 61_000;
 
-  private final PartitionReplay replay = new PartitionReplay(PARTITION, null, List.of());
+  private final List<CompletableFuture<List<ActorRemoval>>> removalResponses = new ArrayList<>();
+  private final PartitionReplay replay = createReplay(null, List.of());
 
   @BeforeEach
   void addMark() {
@@ -47,8 +54,7 @@ final class PartitionReplayTest {
 
     ReplayRange repeated = startPass(replay, 700, 1);
     PartitionReplay successor =
-        new PartitionReplay(
-            PARTITION, new OffsetAndMetadata(700, replay.markOffset(NOW_UNIX_MS, 700)), LOSSES);
+        createReplay(new OffsetAndMetadata(700, replay.markOffset(NOW_UNIX_MS, 700)), LOSSES);
     for (ReplayRange range : List.of(repeated, startPass(successor, 700, 1))) {
       assertThat(List.of(range.startOffset(), range.endOffset())).containsExactly(500L, 600L);
       assertThat(Stream.of("N", "M").filter(range.ids()::mayContain)).containsExactly("N");
@@ -65,8 +71,7 @@ final class PartitionReplayTest {
     replay.finishPass();
 
     PartitionReplay successor =
-        new PartitionReplay(
-            PARTITION, new OffsetAndMetadata(600, replay.markOffset(NOW_UNIX_MS, 600)), LOSSES);
+        createReplay(new OffsetAndMetadata(600, replay.markOffset(NOW_UNIX_MS, 600)), LOSSES);
     successor.addLosses(LOSSES, 600, NOW_UNIX_MS);
     assertThat(startPass(successor, 600, 0).startOffset()).isEqualTo(500);
     assertThat(startPass(replay, 600, 0).startOffset()).isEqualTo(500);
@@ -88,11 +93,66 @@ final class PartitionReplayTest {
   @Test
   void omitsTheMetersOfOtherSitesOnlyWhereThisProcessKnowsThem() {
     PartitionReplay successor =
-        new PartitionReplay(
-            PARTITION, new OffsetAndMetadata(550, replay.markOffset(55_000, 550)), List.of());
+        createReplay(new OffsetAndMetadata(550, replay.markOffset(55_000, 550)), List.of());
     successor.addLosses(LOSSES, 600, NOW_UNIX_MS);
     startPass(successor, 600, 0);
     assertThat(successor.createIdFilter(549, "A"::equals)).accepts("A", "B");
     assertThat(successor.createIdFilter(550, "A"::equals)).accepts("A").rejects("B");
+  }
+
+  private PartitionReplay createReplay(
+      @Nullable OffsetAndMetadata committed, List<SiteEpoch.Loss> knownLosses) {
+    return new PartitionReplay(
+        PARTITION,
+        committed,
+        knownLosses,
+        versions -> {
+          removalResponses.add(new CompletableFuture<>());
+          return removalResponses.getLast();
+        });
+  }
+
+  /** Completes the last request with the removal of meter B by version 2 of site 1. */
+  private void completeRemovalRequest() {
+    removalResponses
+        .getLast()
+        .complete(List.of(new ActorRemoval(ActorAddress.parse("meter/B"), 1, 2)));
+  }
+
+  @Test
+  void omitsTheRecordsBeforeAMetersRemovalAlsoAfterARestart() {
+    replay.removals.recordVersions(0, List.of(1L, 1L));
+    replay.removals.recordVersions(520, List.of(1L, 2L));
+    replay.removals.recordVersions(530, List.of(1L, 3L));
+    PartitionReplay successor =
+        createReplay(new OffsetAndMetadata(550, replay.markOffset(55_000, 550)), List.of());
+    for (PartitionReplay process : List.of(replay, successor)) {
+      process.addLosses(LOSSES, 600, NOW_UNIX_MS);
+      startPass(process, 600, 0);
+      assertThat(process.removals.loadRemovals(500)).isFalse();
+      completeRemovalRequest();
+      assertThat(process.removals.loadRemovals(500)).isTrue();
+      assertThat(process.createIdFilter(519, id -> true)).accepts("A").rejects("B");
+      assertThat(process.createIdFilter(520, id -> true)).accepts("A", "B");
+    }
+  }
+
+  @Test
+  void uncommittedRecordsWaitForTheRemovalsDuringARestart() {
+    replay.removals.recordVersions(540, List.of(1L, 1L));
+    RemovalHistory successor =
+        createReplay(new OffsetAndMetadata(500, replay.markOffset(55_000, 500)), List.of())
+            .removals;
+    successor.recordVersions(500, List.of(1L, 3L));
+    assertThat(successor.blocksReading(500)).isTrue();
+    removalResponses.getLast().completeExceptionally(new IOException("no answer"));
+    assertThat(successor.blocksReading(500)).isTrue();
+    completeRemovalRequest();
+    assertThat(successor.blocksReading(500)).isFalse();
+    assertThat(successor.precedesRemoval("B", 539)).isTrue();
+    assertThat(successor.precedesRemoval("B", 540)).isFalse();
+
+    successor.rewindTo(510);
+    assertThat(successor.precedesRemoval("B", 510)).isFalse();
   }
 }

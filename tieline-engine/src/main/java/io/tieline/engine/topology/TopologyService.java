@@ -11,6 +11,7 @@ import io.tieline.engine.partition.owner.TransitAge;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.SiteMap;
@@ -136,6 +137,11 @@ public final class TopologyService {
         (partitionId, state, request, reply) ->
             watchdog.recordHeartbeat(partitionId, ChangeStatus.read(request)));
     ProofTransfer.registerMethods(server, host);
+    server.register(
+        ActorRemoval.LIST_METHOD,
+        Role.INGEST,
+        (request, reply) ->
+            RemovalLister.handleRequest(probingAdmin, directory.getMap(), request, reply));
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
   }
 

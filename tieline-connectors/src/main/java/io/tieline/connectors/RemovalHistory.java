@@ -1,0 +1,171 @@
+package io.tieline.connectors;
+
+import io.tieline.protocol.cluster.ActorRemoval;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which records of one Kafka partition were first read before their source was removed from the
+ * topology. They must not be written again, because a source that is added again starts empty.
+ */
+final class RemovalHistory {
+  interface RemovalReader {
+    /** Lists the removals after {@code topologyVersions}, up to the client's present map. */
+    Future<List<ActorRemoval>> listRemovals(List<Long> topologyVersions);
+  }
+
+  /**
+   * The records below {@code offset} were read before the map had these versions, by site index.
+   */
+  private record Mark(long offset, List<Long> topologyVersions) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RemovalHistory.class);
+  private static final Pattern METADATA = Pattern.compile(" t=([0-9]{1,18}):([0-9,]+)");
+  private static final Pattern READ_METADATA = Pattern.compile(" read=([0-9]{1,18})");
+  private static final int MAX_MARK_COUNT = 4_096;
+
+  /** Kafka's default limit for all of an offset's metadata is 4,096. */
+  private static final int MAX_METADATA_LENGTH = 1_200;
+
+  private final RemovalReader reader;
+  private final List<Mark> marks = new ArrayList<>();
+
+  /** An earlier process has read the records below this offset. */
+  private final long inheritedEndOffset;
+
+  /** This or an earlier process has read the records below this offset. */
+  private long readEndOffset;
+
+  /** By source id: the offset below which its records precede its last removal. */
+  private final Map<String, Long> removalOffsets = new HashMap<>();
+
+  /** The marks between which {@link #removalOffsets} is complete. */
+  private List<Mark> loadedMarks = List.of();
+
+  private List<Mark> requestedMarks = List.of();
+  private @Nullable Future<List<ActorRemoval>> response;
+  private boolean failureLogged;
+
+  /** Continues from the metadata of a committed offset. */
+  RemovalHistory(String metadata, RemovalReader reader) {
+    this.reader = reader;
+    for (Matcher matcher = METADATA.matcher(metadata); matcher.find(); ) {
+      marks.add(
+          new Mark(
+              Long.parseLong(matcher.group(1)),
+              Stream.of(matcher.group(2).split(",", -1)).map(Long::valueOf).toList()));
+    }
+    Matcher matcher = READ_METADATA.matcher(metadata);
+    inheritedEndOffset = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
+    readEndOffset = inheritedEndOffset;
+  }
+
+  /** Records the map's versions before the source reads on from {@code position}. */
+  void recordVersions(long position, List<Long> topologyVersions) {
+    readEndOffset = Math.max(readEndOffset, position);
+    if (marks.isEmpty()) {
+      marks.add(new Mark(0, topologyVersions));
+    } else if (!marks.getLast().topologyVersions().equals(topologyVersions)) {
+      marks.add(new Mark(readEndOffset, topologyVersions));
+      if (marks.size() > MAX_MARK_COUNT) {
+        marks.removeFirst();
+      }
+    }
+  }
+
+  /** Returns whether the source must not yet read on from {@code position}. */
+  boolean blocksReading(long position) {
+    return position < inheritedEndOffset && !loadRemovals(position);
+  }
+
+  /**
+   * Returns whether {@link #precedesRemoval} is complete from {@code startOffset} on. If not, it
+   * asks the cluster, without blocking.
+   */
+  boolean loadRemovals(long startOffset) {
+    if (response != null && response.isDone()) {
+      readResponse(response);
+      response = null;
+    }
+    int firstIndex = marks.size() - 1;
+    while (firstIndex > 0 && marks.get(firstIndex).offset() > startOffset) {
+      firstIndex--;
+    }
+    if (firstIndex == marks.size() - 1
+        || loadedMarks.containsAll(List.of(marks.get(firstIndex), marks.getLast()))) {
+      return true;
+    }
+    if (response == null) {
+      requestedMarks = List.copyOf(marks.subList(firstIndex, marks.size()));
+      response = reader.listRemovals(requestedMarks.getFirst().topologyVersions());
+    }
+    return false;
+  }
+
+  private void readResponse(Future<List<ActorRemoval>> completed) {
+    if (completed.state() != Future.State.SUCCESS) {
+      if (!failureLogged) {
+        LOGGER.warn(
+            "records that are read again wait until the cluster lists its removed sources: {}",
+            completed.exceptionNow().getMessage());
+      }
+      failureLogged = true;
+      return;
+    }
+    failureLogged = false;
+    loadedMarks = requestedMarks;
+    int formerCount = removalOffsets.size();
+    for (ActorRemoval removal : completed.resultNow()) {
+      loadedMarks.stream()
+          .filter(mark -> removal.isIncludedIn(mark.topologyVersions()))
+          .findFirst()
+          .ifPresent(
+              mark -> removalOffsets.merge(removal.address().id(), mark.offset(), Math::max));
+    }
+    if (removalOffsets.size() > formerCount) {
+      LOGGER.warn(
+          "{} sources, such as {}, have been removed; their earlier records are not written again",
+          removalOffsets.size(),
+          completed.resultNow().getLast().address());
+    }
+  }
+
+  boolean precedesRemoval(String id, long offset) {
+    return !removalOffsets.isEmpty() && offset < removalOffsets.getOrDefault(id, 0L);
+  }
+
+  /** Records that the records from {@code offset} on may be others than those that were read. */
+  void rewindTo(long offset) {
+    marks.replaceAll(mark -> new Mark(Math.min(mark.offset(), offset), mark.topologyVersions()));
+    readEndOffset = Math.min(readEndOffset, offset);
+    removalOffsets.clear();
+    loadedMarks = List.of();
+    response = null;
+  }
+
+  /** Returns the newest marks that fit, to be appended to an offset's metadata. */
+  String formatMetadata() {
+    StringBuilder metadata = new StringBuilder();
+    for (Mark mark : marks.reversed()) {
+      String text =
+          mark.topologyVersions().stream()
+              .map(String::valueOf)
+              .collect(Collectors.joining(",", " t=" + mark.offset() + ":", ""));
+      if (metadata.length() + text.length() > MAX_METADATA_LENGTH) {
+        break;
+      }
+      metadata.insert(0, text);
+    }
+    return " read=" + readEndOffset + metadata;
+  }
+}
