@@ -10,7 +10,7 @@ The same record decides whether a discarded log is reported as a loss. A joined 
 recovered node that restarted before its first election (history seed 20452 on 978cbfc2).
 
 The followups tester, a model, repeated it with the recovered node's clock 10 minutes ahead. A recovery id in the voter's future now gets no vote either. If the four stop
-before their clocks reach that id and start after it, the abandoned recovery still wins.
+before their clocks reach that id and start after it, [log positions decide](bug-followups-2-recovery-with-fast-clock.md).
 
 **Cost.** One metadata record per active group and at most one sync per node, each second.
 

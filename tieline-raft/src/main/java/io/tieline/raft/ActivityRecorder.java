@@ -1,7 +1,7 @@
 package io.tieline.raft;
 
 /**
- * Keeps on disk when the group last committed under a leader, to within a second. That shows
+ * Keeps on disk what and when the group last committed under a leader, to within a second. That shows
  * whether a forced recovery of which the replica learns later would discard writes that came after
  * it.
  */
@@ -37,7 +37,7 @@ final class ActivityRecorder {
 
   void recordCommit() {
     recordedIndex = group.log.getCommitIndex();
-    group.saveMetadata(group.getMetadata().withLedWallClockMs(group.getMedianWallClockMs()));
+    group.saveMetadata(group.getMetadata().withCommit(group.log.getPosition(recordedIndex), group.getMedianWallClockMs()));
     group.context.store.sync(() -> {});
   }
 }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each recovery has an id: its Unix time in ms, and above that of the recovery which it
  * continues. Terms cannot order recoveries, because the replicas that were left out may still hold
  * elections. Replicas with different ids exchange no votes or entries, and the one with the lower
- * id is discarded once the other is in use.
+ * id is discarded once the other is in use. Until then, a replica votes for the recovery only if
+ * the {@link RecoveryLineage} includes its log. Clocks can withhold that vote, but never grant it.
  */
 final class ForcedRecovery {
   /** An ordinary election ends well within this time. */
@@ -53,7 +54,7 @@ final class ForcedRecovery {
   }
 
   /**
-   * Returns whether {@code group} is known to have stopped before the sender's recovery. An id in
+   * Returns whether the clocks say that {@code group} stopped before the sender's recovery. An id in
    * the future shows no order.
    */
   static boolean hasStoppedBefore(RaftGroup group, Message.Header header) {
@@ -61,6 +62,13 @@ final class ForcedRecovery {
             || group.election.getLeaderlessNs() >= MIN_LEADERLESS_NS)
         && !group.getMetadata().hasContinuedAfter(header)
         && header.recoveryId() <= group.getMedianWallClockMs();
+  }
+
+  /** Returns whether the sender's recovery lacks an entry that {@code group} knows as committed. */
+  static boolean omitsCommits(RaftGroup group, Message.Header header) {
+    GroupMetadata metadata = group.getMetadata();
+    return metadata.isOmittedFromRecovery(header, metadata.committedEntry())
+        || metadata.isOmittedFromRecovery(header, group.log.getPosition(group.log.getCommitIndex()));
   }
 
   private static void recoverGroup(RaftGroup group, ControlCallback reply) {
@@ -117,9 +125,10 @@ final class ForcedRecovery {
                         name.equals(context.nodeName) ? MemberRole.VOTER : MemberRole.FORMER_VOTER,
                         Configuration.NO_INCARNATION))
                 .toList());
+    GroupMetadata metadata = group.getMetadata();
     group.snapshots.replaceLogAndMetadata(
         group.snapshots.createSnapshot(position, configuration),
-        group.getMetadata().withNextRecoveryId(discontinuity.wallClockMs()),
+        metadata.withNextRecoveryId(discontinuity.wallClockMs(), metadata.lineage().withAncestor(metadata.recoveryId(), log.getLastPosition())),
         () -> {
           group.finishForcedRecovery(formerVoters);
           reply.onSuccess(new WireWriter(0));

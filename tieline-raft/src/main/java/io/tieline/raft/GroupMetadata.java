@@ -15,6 +15,7 @@ import io.tieline.runtime.wire.WireWriter;
  * @param lostCommits whether the node has discarded committed entries, and no leader has logged
  *     that
  * @param ledWallClockMs see {@link ActivityRecorder}
+ * @param committedEntry the latest entry that was committed at that time
  */
 record GroupMetadata(
     long term,
@@ -22,22 +23,24 @@ record GroupMetadata(
     Configuration initial,
     Configuration tombstone,
     long recoveryId,
+    RecoveryLineage lineage,
     boolean lostCommits,
-    long ledWallClockMs) {
+    long ledWallClockMs,
+    LogPosition committedEntry) {
   static final GroupMetadata EMPTY =
       new GroupMetadata(
-          0, Configuration.NO_INCARNATION, Configuration.NONE, Configuration.NONE, 0, false, 0);
+          0, Configuration.NO_INCARNATION, Configuration.NONE, Configuration.NONE, 0, RecoveryLineage.NONE, false, 0, LogPosition.START);
 
   private static final int FORMAT_VERSION = 2;
 
   GroupMetadata withVote(long newTerm, long incarnation) {
     return new GroupMetadata(
-        newTerm, incarnation, initial, tombstone, recoveryId, lostCommits, ledWallClockMs);
+        newTerm, incarnation, initial, tombstone, recoveryId, lineage, lostCommits, ledWallClockMs, committedEntry);
   }
 
   GroupMetadata withInitial(Configuration configuration) {
     return new GroupMetadata(
-        term, votedIncarnation, configuration, tombstone, recoveryId, lostCommits, ledWallClockMs);
+        term, votedIncarnation, configuration, tombstone, recoveryId, lineage, lostCommits, ledWallClockMs, committedEntry);
   }
 
   GroupMetadata withTombstone(Configuration configuration) {
@@ -47,36 +50,43 @@ record GroupMetadata(
         Configuration.NONE,
         configuration,
         recoveryId,
-        false,
-        ledWallClockMs);
+lineage, false, ledWallClockMs, committedEntry);
   }
 
-  GroupMetadata withRecoveryId(long newRecoveryId) {
+  GroupMetadata withRecoveryId(long newRecoveryId, RecoveryLineage newLineage) {
     return new GroupMetadata(
-        term, votedIncarnation, initial, tombstone, newRecoveryId, lostCommits, ledWallClockMs);
+        term, votedIncarnation, initial, tombstone, newRecoveryId, newLineage, lostCommits, ledWallClockMs, LogPosition.START);
   }
 
-  GroupMetadata withLedWallClockMs(long wallClockMs) {
+  GroupMetadata withCommit(LogPosition entry, long wallClockMs) {
     return new GroupMetadata(
-        term, votedIncarnation, initial, tombstone, recoveryId, lostCommits, wallClockMs);
+        term, votedIncarnation, initial, tombstone, recoveryId, lineage, lostCommits, wallClockMs, entry);
   }
 
-  /** Returns whether this log went on after the sender's recovery, which does not include it. */
+  /** Returns whether the clocks say that this log went on after the sender's recovery. */
   boolean hasContinuedAfter(Message.Header header) {
+    return precedesRecovery(header) && ledWallClockMs > header.recoveryId();
+  }
+
+  /** Returns whether the sender's recovery lacks a part of this log up to {@code position}. */
+  boolean isOmittedFromRecovery(Message.Header header, LogPosition position) {
+    return precedesRecovery(header) && !header.lineage().includesLog(recoveryId, position);
+  }
+
+  private boolean precedesRecovery(Message.Header header) {
     return GroupEpoch.getEpoch(header.term()) == GroupEpoch.getEpoch(term)
-        && header.recoveryId() > recoveryId
-        && ledWallClockMs > header.recoveryId();
+        && header.recoveryId() > recoveryId;
   }
 
   /** The new id follows this log's last commit even if {@code wallClockMs} is behind. */
-  GroupMetadata withNextRecoveryId(long wallClockMs) {
+  GroupMetadata withNextRecoveryId(long wallClockMs, RecoveryLineage newLineage) {
     long earliestMs = ledWallClockMs + ForcedRecovery.MIN_LEADERLESS_NS / 1_000_000;
-    return withRecoveryId(Math.max(recoveryId + 1, Math.max(earliestMs, wallClockMs)));
+    return withRecoveryId(Math.max(recoveryId + 1, Math.max(earliestMs, wallClockMs)), newLineage);
   }
 
   GroupMetadata withLostCommits(boolean lost) {
     return new GroupMetadata(
-        term, votedIncarnation, initial, tombstone, recoveryId, lost, ledWallClockMs);
+        term, votedIncarnation, initial, tombstone, recoveryId, lineage, lost, ledWallClockMs, committedEntry);
   }
 
   /** Returns the metadata of an empty replica in the sender's recovery, if that is a later one. */
@@ -86,10 +96,10 @@ record GroupMetadata(
       // The terms and tombstones of two recoveries are not comparable.
       return EMPTY
           .withVote(header.term(), Configuration.NO_INCARNATION)
-          .withRecoveryId(header.recoveryId())
+          .withRecoveryId(header.recoveryId(), header.lineage())
           .withLostCommits(lostCommits);
     }
-    return epochDifference > 0 ? withRecoveryId(header.recoveryId()) : this;
+    return epochDifference > 0 ? withRecoveryId(header.recoveryId(), header.lineage()) : this;
   }
 
   /** Returns whether this node was removed by the configuration at {@code position} or later. */
@@ -102,11 +112,9 @@ record GroupMetadata(
         new WireWriter().writeByte(FORMAT_VERSION).writeVarLong(term).writeLong(votedIncarnation);
     initial.write(output);
     tombstone.write(output);
-    return output
-        .writeVarLong(recoveryId)
-        .writeBoolean(lostCommits)
-        .writeVarLong(ledWallClockMs)
-        .toByteArray();
+    lineage.write(output.writeVarLong(recoveryId));
+    committedEntry.write(output.writeBoolean(lostCommits).writeVarLong(ledWallClockMs));
+    return output.toByteArray();
   }
 
   static GroupMetadata decode(byte[] bytes) {
@@ -124,8 +132,10 @@ record GroupMetadata(
         Configuration.read(input),
         Configuration.read(input),
         version > 1 ? input.readVarLong() : 0,
+        version > 1 ? RecoveryLineage.read(input) : RecoveryLineage.NONE,
         version > 1 && input.readBoolean(),
-        version > 1 ? input.readVarLong() : 0);
+        version > 1 ? input.readVarLong() : 0,
+        version > 1 ? LogPosition.read(input) : LogPosition.START);
   }
 
   static void requireVersion(String format, int actual, int expected) {

@@ -18,6 +18,7 @@ sealed interface Message {
       int groupId,
       long term,
       long recoveryId,
+      RecoveryLineage lineage,
       long incarnation,
       JoinBarrier.State barrierState,
       boolean lostCommits,

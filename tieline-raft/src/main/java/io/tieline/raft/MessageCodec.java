@@ -44,7 +44,9 @@ final class MessageCodec {
     output
         .writeVarLong(header.groupId())
         .writeVarLong(header.term())
-        .writeVarLong(header.recoveryId())
+        .writeVarLong(header.recoveryId());
+    header.lineage().write(output);
+    output
         .writeLong(header.incarnation())
         .writeByte(header.barrierState().ordinal())
         .writeBoolean(header.lostCommits())
@@ -104,6 +106,7 @@ final class MessageCodec {
         input.readVarInt(),
         input.readVarLong(),
         input.readVarLong(),
+        RecoveryLineage.read(input),
         input.readLong(),
         input.readEnum(BARRIER_STATES),
         input.readBoolean(),

@@ -298,7 +298,7 @@ final class RaftGroup implements Replica {
   void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
     if (log.getLastIndex() == 0) {
       // A catalog that was set back may create a group whose former replicas return later.
-      saveMetadata(metadata.withNextRecoveryId(getMedianWallClockMs()));
+      saveMetadata(metadata.withNextRecoveryId(getMedianWallClockMs(), RecoveryLineage.NONE));
     }
     previousLeaderContactNs = follower.getLeaderContactNs();
     applier.onElected();
@@ -383,6 +383,7 @@ final class RaftGroup implements Replica {
         groupId,
         getTerm(),
         metadata.recoveryId(),
+        metadata.lineage(),
         incarnation,
         barrierState,
         metadata.lostCommits(),

@@ -106,7 +106,7 @@ public final class ReplicationHost {
         metadata =
             metadata
                 .withVote(GroupEpoch.getFirstTerm(epoch), Configuration.NO_INCARNATION)
-                .withRecoveryId(0);
+                .withRecoveryId(0, RecoveryLineage.NONE);
       }
       context.store.saveMetadata(groupId, metadata.withInitial(initial).encode());
       context.store.sync(() -> {});
@@ -345,7 +345,7 @@ public final class ReplicationHost {
       GroupMetadata stored = findMetadata(header.groupId(), group);
       GroupMetadata metadata = stored.followRecovery(header);
       if (metadata.recoveryId() != header.recoveryId()
-          || (stored.hasContinuedAfter(header) && !(message instanceof Message.Append))) {
+          || (stored.isOmittedFromRecovery(header, stored.committedEntry()) && !(message instanceof Message.Append))) {
         return;
       }
       Configuration superseding =
@@ -389,7 +389,7 @@ public final class ReplicationHost {
       }
       if (group.log.getLastIndex() == 0 && !group.log.getConfiguration().isEmpty()) {
         // The first leader of a new group chooses its id.
-        group.saveMetadata(group.getMetadata().withRecoveryId(header.recoveryId()));
+        group.saveMetadata(group.getMetadata().withRecoveryId(header.recoveryId(), header.lineage()));
         return true;
       }
       if (header.recoveryId() < recoveryId) {
@@ -408,13 +408,17 @@ public final class ReplicationHost {
             || !(message instanceof Message.VoteRequest request)) {
           return false;
         }
+        if (group.getMetadata().isOmittedFromRecovery(header, group.log.getLastPosition())) {
+          group.election.onConflictingRecovery(peer);
+          return false;
+        }
         if (request.preVote()) {
           sendWithoutReplica(
               peer, header, new Message.VoteResponse(header.incarnation(), true, true));
           return false;
         }
       }
-      discardHistory(group, peer, header, group.getMetadata().hasContinuedAfter(header));
+      discardHistory(group, peer, header, ForcedRecovery.omitsCommits(group, header));
       return true;
     }
 
@@ -474,6 +478,7 @@ public final class ReplicationHost {
               request.groupId(),
               request.term(),
               request.recoveryId(),
+              request.lineage(),
               Configuration.NO_INCARNATION,
               JoinBarrier.State.EMPTY,
               false,

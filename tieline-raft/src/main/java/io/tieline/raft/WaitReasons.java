@@ -57,6 +57,13 @@ final class WaitReasons {
     if (configuration.isEmpty()) {
       return "this replica is empty, and waits for the other members to elect one";
     }
+    String conflictingNodeName = group.election.findConflictingNodeName();
+    if (conflictingNodeName != null) {
+      return conflictingNodeName
+          + " has a forced recovery that lacks entries of this replica; to keep them, stop "
+          + conflictingNodeName
+          + " and empty its data directory, or run 'tieline cluster force-recover' to keep its writes instead";
+    }
     List<String> voters = configuration.getVoters();
     if (!voters.contains(nodeName)) {
       return "this replica is not a voter, and waits for " + voters + " to elect one";

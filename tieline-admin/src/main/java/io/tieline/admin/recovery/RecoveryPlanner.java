@@ -11,6 +11,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Plans and starts forced recoveries. It asks the nodes directly, so it needs no catalog. */
@@ -114,7 +115,7 @@ public final class RecoveryPlanner {
     String risk =
         best == null
             ? "No reachable node has its data. Start one of " + voters + " with its disk."
-            : describeLoss(voters, replicas) + describeFork(unreachable, reports);
+            : describeConflict(candidates, replicas).orElseGet(() -> describeLoss(voters, replicas)) + describeFork(unreachable, reports);
     return new RecoveryPlan(group.id(), best, List.copyOf(unreachable), risk);
   }
 
@@ -134,6 +135,24 @@ public final class RecoveryPlanner {
 
   private static boolean isExtendedQuorum(int count, List<String> voters) {
     return count > voters.size() / 2 + 1;
+  }
+
+  /** Returns the risk if some of {@code candidates} lack the recovery of {@code replicas}. */
+  private static Optional<String> describeConflict(List<Source> candidates, List<Source> replicas) {
+    List<String> otherNames =
+        candidates.stream()
+            .filter(candidate -> !replicas.contains(candidate))
+            .map(candidate -> candidate.node().name())
+            .toList();
+    if (otherNames.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "Acknowledged writes that only "
+            + otherNames
+            + " stored will be lost, as will those that only unreachable nodes stored. To keep the former, stop "
+            + replicas.stream().map(replica -> replica.node().name()).toList()
+            + " instead, which continue another forced recovery.");
   }
 
   private static String describeLoss(List<String> voters, List<Source> replicas) {

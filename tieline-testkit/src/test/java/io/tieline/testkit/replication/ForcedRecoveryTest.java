@@ -278,6 +278,70 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     cluster.commitCommands(GROUP, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void operatorChoosesBetweenARecoveryWithAFastClockAndTheLogsThatItLacks(boolean keepsRecovery) {
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    List<TestNode> others = List.of(a, b, c, d);
+    others.forEach(TestNode::kill);
+    GroupHistory lostHistory = history.createCopy();
+    List<TestNode> losers = keepsRecovery ? others : List.of(e);
+    losers.forEach(node -> node.lostHistory = lostHistory);
+    e.restart();
+    e.getLoop().stepWallClock(30_000);
+    assertStaysLeaderless();
+    waitForResult(planner.forceRecovery(Objects.requireNonNull(createPlans().getFirst().source())));
+    e.kill();
+    others.forEach(TestNode::start);
+    cluster.world.runFor(3 * SECOND);
+    if (!keepsRecovery) {
+      cluster.commitCommands(GROUP, 3);
+    }
+    others.forEach(TestNode::kill);
+    cluster.world.runFor(30 * SECOND);
+
+    losers.forEach(node -> node.lostHistory = lostHistory);
+    e.start();
+    others.forEach(TestNode::start);
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).waitReason()).contains("to keep them, stop e");
+    if (keepsRecovery) {
+      assertThat(createPlans().getFirst().risk()).contains("only [a, b, c, d] stored will be lost");
+      recoverGroup();
+      cluster.waitForReplication(GROUP, FIVE_VOTERS);
+      assertThat(e.getMachine(GROUP).lossCount).isPositive();
+    } else {
+      e.kill();
+      cluster.commitCommands(GROUP, 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedRecoveryReportsALossOnlyIfItLacksCommittedEntries(boolean lacksEntries) {
+    if (lacksEntries) {
+      cluster.isolate(c);
+    }
+    cluster.commitCommands(GROUP, 3);
+    cluster.world.runFor(3 * SECOND);
+    for (TestNode node : List.of(a, b)) {
+      node.kill();
+      node.lostHistory = history.createCopy();
+    }
+    cluster.heal();
+    if (lacksEntries) {
+      history.discardAfter(c.getMachine(GROUP).getCommandIndex());
+    }
+    recoverGroup();
+    c.restart();
+    recoverGroup();
+
+    List.of(a, b).forEach(TestNode::start);
+    cluster.waitForReplication(GROUP, VOTERS);
+    assertThat(c.getMachine(GROUP).lossCount > 0).isEqualTo(lacksEntries);
+  }
+
   @Test
   void recoveryWhoseSnapshotIsLostInACrashChangesNothing() {
     cluster.isolate(c);
