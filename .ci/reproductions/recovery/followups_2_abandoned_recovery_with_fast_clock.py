@@ -3,11 +3,12 @@
 
 As peers-1, but a1's clock is 10 minutes ahead during its recovery, and correct afterwards. --control keeps it correct.
 With --elapsed it is 30 s ahead, and the power loss lasts until the recovery id is in the past.
+The site must then wait for the operator, and have every reading once a1 is stopped.
 """
 import sys
 import time
 
-from harness import Gateway, log, run_scenario
+from harness import Gateway, log, run_scenario, wait_until
 from wrong_clock import offset_wall_clock
 
 
@@ -28,6 +29,12 @@ def run_test(cluster, is_control):
     cluster.start_nodes("a1")
     cluster.start_nodes(*names[1:])
     time.sleep(8)
+    if "--elapsed" in sys.argv and not is_control:
+        if not wait_until(lambda: "to keep them, stop a1" in cluster.get_status(via=["a2"]), 30):
+            return ["the status does not name the conflict: " + cluster.get_status(via=["a2"])]
+        if cluster.run_command("cluster", "status", "--check", via=["a2"], check=False)[0] == 0:
+            return ["the status is healthy during the conflict"]
+        cluster.kill_nodes("a1")
     violations = gateway.wait_for_match(10, via="a2")
     log(cluster.get_status(via=["a2"]))
     return violations[:3]

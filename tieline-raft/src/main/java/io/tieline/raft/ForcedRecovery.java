@@ -54,8 +54,8 @@ final class ForcedRecovery {
   }
 
   /**
-   * Returns whether the clocks say that {@code group} stopped before the sender's recovery. An id in
-   * the future shows no order.
+   * Returns whether the clocks say that {@code group} stopped before the sender's recovery. An id
+   * in the future shows no order.
    */
   static boolean hasStoppedBefore(RaftGroup group, Message.Header header) {
     return (group.getBarrierState() != JoinBarrier.State.JOINED
@@ -68,7 +68,8 @@ final class ForcedRecovery {
   static boolean omitsCommits(RaftGroup group, Message.Header header) {
     GroupMetadata metadata = group.getMetadata();
     return metadata.isOmittedFromRecovery(header, metadata.committedEntry())
-        || metadata.isOmittedFromRecovery(header, group.log.getPosition(group.log.getCommitIndex()));
+        || metadata.isOmittedFromRecovery(
+            header, group.log.getPosition(group.log.getCommitIndex()));
   }
 
   private static void recoverGroup(RaftGroup group, ControlCallback reply) {
@@ -128,7 +129,9 @@ final class ForcedRecovery {
     GroupMetadata metadata = group.getMetadata();
     group.snapshots.replaceLogAndMetadata(
         group.snapshots.createSnapshot(position, configuration),
-        metadata.withNextRecoveryId(discontinuity.wallClockMs(), metadata.lineage().withAncestor(metadata.recoveryId(), log.getLastPosition())),
+        metadata.withNextRecoveryId(
+            discontinuity.wallClockMs(),
+            metadata.lineage().withAncestor(metadata.recoveryId(), log.getLastPosition())),
         () -> {
           group.finishForcedRecovery(formerVoters);
           reply.onSuccess(new WireWriter(0));

@@ -29,18 +29,42 @@ record GroupMetadata(
     LogPosition committedEntry) {
   static final GroupMetadata EMPTY =
       new GroupMetadata(
-          0, Configuration.NO_INCARNATION, Configuration.NONE, Configuration.NONE, 0, RecoveryLineage.NONE, false, 0, LogPosition.START);
+          0,
+          Configuration.NO_INCARNATION,
+          Configuration.NONE,
+          Configuration.NONE,
+          0,
+          RecoveryLineage.NONE,
+          false,
+          0,
+          LogPosition.START);
 
   private static final int FORMAT_VERSION = 2;
 
   GroupMetadata withVote(long newTerm, long incarnation) {
     return new GroupMetadata(
-        newTerm, incarnation, initial, tombstone, recoveryId, lineage, lostCommits, ledWallClockMs, committedEntry);
+        newTerm,
+        incarnation,
+        initial,
+        tombstone,
+        recoveryId,
+        lineage,
+        lostCommits,
+        ledWallClockMs,
+        committedEntry);
   }
 
   GroupMetadata withInitial(Configuration configuration) {
     return new GroupMetadata(
-        term, votedIncarnation, configuration, tombstone, recoveryId, lineage, lostCommits, ledWallClockMs, committedEntry);
+        term,
+        votedIncarnation,
+        configuration,
+        tombstone,
+        recoveryId,
+        lineage,
+        lostCommits,
+        ledWallClockMs,
+        committedEntry);
   }
 
   GroupMetadata withTombstone(Configuration configuration) {
@@ -50,17 +74,36 @@ record GroupMetadata(
         Configuration.NONE,
         configuration,
         recoveryId,
-lineage, false, ledWallClockMs, committedEntry);
+        lineage,
+        false,
+        ledWallClockMs,
+        committedEntry);
   }
 
   GroupMetadata withRecoveryId(long newRecoveryId, RecoveryLineage newLineage) {
     return new GroupMetadata(
-        term, votedIncarnation, initial, tombstone, newRecoveryId, newLineage, lostCommits, ledWallClockMs, LogPosition.START);
+        term,
+        votedIncarnation,
+        initial,
+        tombstone,
+        newRecoveryId,
+        newLineage,
+        lostCommits,
+        ledWallClockMs,
+        LogPosition.START);
   }
 
   GroupMetadata withCommit(LogPosition entry, long wallClockMs) {
     return new GroupMetadata(
-        term, votedIncarnation, initial, tombstone, recoveryId, lineage, lostCommits, wallClockMs, entry);
+        term,
+        votedIncarnation,
+        initial,
+        tombstone,
+        recoveryId,
+        lineage,
+        lostCommits,
+        wallClockMs,
+        entry);
   }
 
   /** Returns whether the clocks say that this log went on after the sender's recovery. */
@@ -86,7 +129,15 @@ lineage, false, ledWallClockMs, committedEntry);
 
   GroupMetadata withLostCommits(boolean lost) {
     return new GroupMetadata(
-        term, votedIncarnation, initial, tombstone, recoveryId, lineage, lost, ledWallClockMs, committedEntry);
+        term,
+        votedIncarnation,
+        initial,
+        tombstone,
+        recoveryId,
+        lineage,
+        lost,
+        ledWallClockMs,
+        committedEntry);
   }
 
   /** Returns the metadata of an empty replica in the sender's recovery, if that is a later one. */

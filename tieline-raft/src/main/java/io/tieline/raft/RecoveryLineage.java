@@ -38,7 +38,8 @@ record RecoveryLineage(List<Ancestor> ancestors) {
   void write(WireWriter output) {
     output.writeList(
         ancestors,
-        (writer, ancestor) -> ancestor.lastEntry().write(writer.writeVarLong(ancestor.recoveryId())));
+        (writer, ancestor) ->
+            ancestor.lastEntry().write(writer.writeVarLong(ancestor.recoveryId())));
   }
 
   static RecoveryLineage read(WireReader input) {

@@ -345,7 +345,8 @@ public final class ReplicationHost {
       GroupMetadata stored = findMetadata(header.groupId(), group);
       GroupMetadata metadata = stored.followRecovery(header);
       if (metadata.recoveryId() != header.recoveryId()
-          || (stored.isOmittedFromRecovery(header, stored.committedEntry()) && !(message instanceof Message.Append))) {
+          || (stored.isOmittedFromRecovery(header, stored.committedEntry())
+              && !(message instanceof Message.Append))) {
         return;
       }
       Configuration superseding =
@@ -389,7 +390,8 @@ public final class ReplicationHost {
       }
       if (group.log.getLastIndex() == 0 && !group.log.getConfiguration().isEmpty()) {
         // The first leader of a new group chooses its id.
-        group.saveMetadata(group.getMetadata().withRecoveryId(header.recoveryId(), header.lineage()));
+        group.saveMetadata(
+            group.getMetadata().withRecoveryId(header.recoveryId(), header.lineage()));
         return true;
       }
       if (header.recoveryId() < recoveryId) {

@@ -115,7 +115,8 @@ public final class RecoveryPlanner {
     String risk =
         best == null
             ? "No reachable node has its data. Start one of " + voters + " with its disk."
-            : describeConflict(candidates, replicas).orElseGet(() -> describeLoss(voters, replicas)) + describeFork(unreachable, reports);
+            : describeConflict(candidates, replicas).orElseGet(() -> describeLoss(voters, replicas))
+                + describeFork(unreachable, reports);
     return new RecoveryPlan(group.id(), best, List.copyOf(unreachable), risk);
   }
 

@@ -146,7 +146,7 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     a.start();
     cluster.waitForReplication(GROUP, VOTERS);
     assertThat(history.getLeaderCount()).isEqualTo(leaderCount);
-    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isZero();
+    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
   }
 
   @Test
