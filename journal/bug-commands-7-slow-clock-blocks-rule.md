@@ -11,3 +11,6 @@ transformer's overload.
 
 **Test.** `OldValueRuleTest.aMeterThatMayBeDelayedDiscountsOnlyTheOverloadOfItsOwnTransformer` failed before the fix. The script passes on
 real processes.
+
+**Open.** The meter can hide at most one overload, but no application can declare that bound. A hidden energy has none, so blocking is right for
+`energy_wh`. `OldValueRuleTest.aMeterThatMayBeDelayedHidesAtMostOneOverload` is the expected failure.

@@ -65,6 +65,11 @@ final class FrozenValues {
 
   long oldCount;
 
+  /** The weight and number of the known zeros whose sources may be about to report again. */
+  long unverifiedWeight;
+
+  long unverifiedCount;
+
   /** Whether {@link #oldWeight} has the fields of views instead of the weights of their sources. */
   boolean hasOldViews;
 
@@ -111,6 +116,11 @@ final class FrozenValues {
     return oldCount > 0 || hasOldViews;
   }
 
+  /** Returns whether no live source is old or unverified. */
+  boolean hasOnlyCurrentValues() {
+    return !hasOldValues() && unverifiedCount == 0;
+  }
+
   long sumLiveWeights() {
     long weight = 0;
     for (Interval interval : getIntervals()) {
@@ -126,6 +136,8 @@ final class FrozenValues {
         .writeVarLong(ownerAgeMs)
         .writeVarLong(oldWeight)
         .writeVarLong(oldCount)
+        .writeVarLong(unverifiedWeight)
+        .writeVarLong(unverifiedCount)
         .writeBoolean(hasOldViews)
         .writeVarLong(silentAfterMs)
         .writeList(histories, (writer, history) -> history.write(writer))
@@ -150,6 +162,8 @@ final class FrozenValues {
     ownerAgeMs = Math.min(ownerAgeMs, input.readVarLong());
     oldWeight = addWeights(oldWeight, input.readVarLong());
     oldCount += input.readVarLong();
+    unverifiedWeight = addWeights(unverifiedWeight, input.readVarLong());
+    unverifiedCount += input.readVarLong();
     hasOldViews |= input.readBoolean();
     if (input.readVarLong() != silentAfterMs) {
       // One partition is about to change its timeout, and with it the times of its held sources.

@@ -284,6 +284,13 @@ final class Hold {
    * nothing has confirmed since its end. Call {@link #subtractHeldSources} first.
    */
   boolean isConfirmed(FrozenValues values, long scanMs, long holdMs) {
+    if (holdMs == 0) {
+      Sample last = samples.peekLast();
+      return last != null
+          && !last.needsSources(
+              FrozenValues.addWeights(values.oldWeight, values.unverifiedWeight),
+              values.oldCount + values.unverifiedCount);
+    }
     // A hold starts with a small margin, so a later start can need fewer confirmations.
     long candidateMs = startMs;
     for (Sample sample : samples) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A hold ends when the view's proof, not the clock, has passed its end. A scan must then confirm
  * it, and the proof must pass the end of that scan, because the readings that confirm a hold can
  * also end the condition. A scan also follows each change of the held sources during a hold.
+ *
+ * <p>A hold of 0 ms needs no confirming readings, but also a scan: a row does not show old values.
  */
 final class RuleWatch {
   /** Bounds the audit records of a rule that is blocked intermittently. */
@@ -237,9 +239,6 @@ final class RuleWatch {
 
   private void continueHold(long nowMs) {
     blockRecorded &= hold != null && needsOldValues;
-    if (holdMs == 0) {
-      return;
-    }
     Condition condition = getCondition(action);
     long newHeldValue = condition.getValue(row) - condition.getLiveValue(row);
     long newWeightMargin = condition.computeWeightMargin(row);
@@ -299,10 +298,10 @@ final class RuleWatch {
       blockRecorded = proposeDecision(true);
       nextBlockRecordMs = nowMs + MIN_BLOCKED_INTERVAL_MS;
     }
-    if (blockReason != Reason.NONE) {
+    if (blockReason != Reason.NONE || hold == null) {
       return;
     }
-    if (hold == null || (proof.timeNs() >= confirmedNs && repeatConfirmation(hold))) {
+    if (proof.timeNs() >= confirmedNs && repeatConfirmation(hold)) {
       finished = proposeDecision(false);
     } else if (!scanning && confirmedNs == NEVER && nowMs >= nextScanMs && needsScan(hold)) {
       startScan(hold, nowMs);
@@ -349,7 +348,13 @@ final class RuleWatch {
           }
           scanFailed = failure != null;
           if (failure == null && !scannedHold.isPaused() && !withheld) {
+            boolean hadOnlyCurrentValues = confirmingValues.hasOnlyCurrentValues();
             applyScan(scannedHold, values, scanMs, change);
+            if (holdMs == 0 && hadOnlyCurrentValues && values.hasOnlyCurrentValues()) {
+              // No weight from a scan is compared with the row, which may therefore be older.
+              confirmedNs = proof.timeNs();
+              evaluateRule();
+            }
           } else if (change != null) {
             heldChange = change.mergeWith(heldChange);
           }

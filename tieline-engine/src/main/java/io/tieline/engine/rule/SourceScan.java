@@ -172,6 +172,10 @@ final class SourceScan implements GraphWalk.Visitor {
       frozenAgeMs = roundAge(2 * retentionMs);
       values.oldWeight = FrozenValues.addWeights(values.oldWeight, weight);
       values.oldCount++;
+    } else if (!held && !periodic && type.isHeldWhileSilent() && mayReportAgain(handle, feedId)) {
+      frozenAgeMs = roundAge(2 * retentionMs);
+      values.unverifiedWeight = FrozenValues.addWeights(values.unverifiedWeight, weight);
+      values.unverifiedCount++;
     }
     FrozenValues.Interval interval = values.addSources(frozenAgeMs, heldAgeMs, weight, 1);
     interval.silentCount += silentCount;
@@ -203,6 +207,16 @@ final class SourceScan implements GraphWalk.Visitor {
     long restartMs = graph.getSources().getLastRestartMs();
     return graph.getSources().getActivityMs(handle) < restartMs
         && nowMs < restartMs + graph.getSettings().silentAfterMs();
+  }
+
+  /**
+   * Returns whether a known zero may have ended within the silence timeout, so that its source's
+   * next event is not yet due. A feed that was lost may have demoted later events to backfill.
+   */
+  private boolean mayReportAgain(int handle, int feedId) {
+    long restoredAgeMs = owner.getFeedRestoredAgeMs(feedId);
+    return restoredAgeMs < graph.getSettings().silentAfterMs()
+        && graph.getSources().getActivityMs(handle) < nowMs - restoredAgeMs;
   }
 
   private int roundAge(long ageMs) {

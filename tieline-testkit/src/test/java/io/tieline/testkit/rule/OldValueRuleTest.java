@@ -2,6 +2,7 @@ package io.tieline.testkit.rule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.rule.Action;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -292,5 +293,89 @@ final class OldValueRuleTest {
     assertThat(fixture.commands).isEmpty();
     others.powerW = 200;
     assertThat(fixture.waitForCommand()).isBetween(1_000L, 2_500L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"region/R1", "transformer/T3", "meter/M39"})
+  void oldReadingsAtTheirOriginalPaceCauseNoCommandWithoutAHold(String view) {
+    fixture.startGateway(0, 39, 10, "");
+    RuleFixture.Gateway delayed = fixture.startGateway(39, 40, 10, "", true, DAY_MS);
+    fixture.applyPowerRule(view, 0);
+    delayed.powerW = 2_000;
+    fixture.runFor(5_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+
+    delayed.timestampAgeMs = 0;
+    assertThat(fixture.waitForCommand()).isLessThan(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, DAY_MS})
+  void oneCurrentReadingCausesACommandWithoutAHold(long otherAgeMs) {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 39, 10, "");
+    fixture.startGateway(39, 40, 500, "", true, otherAgeMs);
+    fixture.applyPowerRule(RuleFixture.REGION, 0);
+    gateway.stopAfterReading(26);
+    assertThat(fixture.waitForCommand()).isLessThan(600);
+  }
+
+  @Test
+  void anOldEnergyCausesNoCommandWithoutAHold() {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, "");
+    gateway.energyWh = 1;
+    fixture.runFor(1_000);
+    gateway.energyWh = ActorSchema.NULL;
+    fixture.runFor(7_000);
+    fixture.applyRule(RuleFixture.REGION, "energy_wh", 100, 200, 0);
+    fixture.runFor(2_000);
+    assertThat(fixture.commands).isEmpty();
+
+    gateway.energyWh = 1;
+    assertThat(fixture.waitForCommand()).isLessThan(1_000);
+  }
+
+  /** The gateway returns 10 s after the site, and has demoted its backlog to backfill. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLastGaspConfirmsNothingForASilenceTimeoutAfterItsFeedReturns(boolean rollsBack) {
+    RuleFixture.Gateway gateway = shedAndSendLastGasps(1_000);
+    fixture.runFor(400);
+    gateway.running = false;
+    if (rollsBack) {
+      fixture.rollBackSite("a", fixture.captureImages("a"));
+    }
+    fixture.runFor(10_000);
+    gateway.running = true;
+    fixture.runFor(5_000);
+    assertThat(fixture.listActions()).containsOnly(Action.SHED);
+
+    assertThat(fixture.waitForCommand()).isLessThan(2_500);
+    assertThat(fixture.listActions()).endsWith(Action.RESTORE);
+  }
+
+  /** The cluster receives the same requests from timely meters whose clocks are behind. */
+  @ParameterizedTest
+  @CsvSource({"feed, 3600000", "'', 50000"})
+  void aConstantDelayCausesNoCommand(String feed, long delayMs) {
+    fixture.startGateway(0, 40, 200, feed, true, delayMs);
+    fixture.applyPowerRule(RuleFixture.REGION, 1_000);
+    fixture.runFor(4_000);
+    KnownIssue.expectFailure("Expecting empty", () -> assertThat(fixture.commands).isEmpty());
+  }
+
+  @Test
+  void aMeterThatMayBeDelayedHidesAtMostOneOverload() {
+    fixture.ratingVa = 1_000;
+    fixture.cluster.waitForResult(fixture.startTopologyChange());
+    fixture.startGateway(0, 39, 10, "");
+    RuleFixture.Gateway delayed = fixture.startGateway(39, 40, 10, "", true, DAY_MS);
+    fixture.applyRule(RuleFixture.REGION, "overloaded_transformer_count", 2, 3, 1_000);
+    fixture.runFor(4_000);
+    KnownIssue.expectFailure("not to be empty", () -> assertThat(fixture.commands).isNotEmpty());
+
+    delayed.timestampAgeMs = 0;
+    fixture.runFor(4_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
   }
 }

@@ -165,6 +165,7 @@ final class FeedMonitor {
       continued.validSinceNs = proof.validSinceNs;
       continued.restorable = proof.restorable;
       continued.provenNs = proof.provenNs;
+      continued.restoredNs = proof.restoredNs;
       proofs.put(name, continued);
     });
     for (int id = 0; id < feeds.getIdBound(); id++) {
