@@ -3,6 +3,7 @@ package io.tieline.engine.catalog;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.rule.RuleEvaluator;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.MapVersions;
@@ -151,6 +152,7 @@ final class StatusReporter {
                 + ". If no node has a later one, stop the site and run 'tieline cluster take-over-site' for its standby's copy, or run 'tieline cluster force-recover' for these older data"
             : partitions.findApplicationProblem(status.groupId());
     PartitionOwner owner = partitions.findOwner(status.groupId());
+    RuleEvaluator rules = partitions.findRuleEvaluator(status.groupId());
     return new ReplicaStatus(
         status.groupId(),
         epoch,
@@ -169,6 +171,7 @@ final class StatusReporter {
         partitions.findActiveVersion(status.groupId()),
         index == null ? 0 : index.getSourceCount(),
         index == null ? 0 : index.getAppliedEventCount(),
-        index == null ? 0 : index.getLossWallClockMs());
+        index == null ? 0 : index.getLossWallClockMs(),
+        rules == null ? 0 : rules.countSuspendedRules());
   }
 }

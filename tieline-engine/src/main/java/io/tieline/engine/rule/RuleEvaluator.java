@@ -112,6 +112,13 @@ public final class RuleEvaluator implements RowTable.Listener {
     return book.getLastExpiryUnixMs();
   }
 
+  /** Returns the number of armed rules that were not applied since a restore from a backup. */
+  public long countSuspendedRules() {
+    return book.getRules().stream()
+        .filter(state -> state.isSuspended(context.getClusterId()))
+        .count();
+  }
+
   /** Writes {@link #listStatuses}. */
   public WireWriter writeStatuses(WireWriter output) {
     return output.writeList(listStatuses(), (writer, status) -> status.write(writer));

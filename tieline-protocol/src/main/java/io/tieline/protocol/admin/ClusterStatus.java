@@ -276,6 +276,12 @@ public record ClusterStatus(
       if (!problem.isEmpty()) {
         problems.add(name + ": " + problem);
       }
+      if (replica != null && replica.suspendedRuleCount() > 0) {
+        problems.add(
+            "armed rules from a backup ("
+                + replica.suspendedRuleCount()
+                + ") send no commands until 'tieline rules apply'");
+      }
     }
     return new Group(
         group.id(),

@@ -16,6 +16,7 @@ import java.util.List;
  * @param sourceCount the number of sources in the partition
  * @param eventCount the events that this process has applied; its rate is the partition's load
  * @param lossWallClockMs when an unacknowledged loss of committed entries was detected; otherwise 0
+ * @param suspendedRuleCount at the owner, the armed rules that were not applied since a restore
  */
 public record ReplicaStatus(
     int groupId,
@@ -28,7 +29,8 @@ public record ReplicaStatus(
     String applicationVersion,
     long sourceCount,
     long eventCount,
-    long lossWallClockMs) {
+    long lossWallClockMs,
+    long suspendedRuleCount) {
   static ReplicaStatus read(WireReader input) {
     return new ReplicaStatus(
         input.readVarInt(),
@@ -39,6 +41,7 @@ public record ReplicaStatus(
         input.readList(WireReader::readString),
         input.readString(),
         input.readString(),
+        input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong());
@@ -56,6 +59,7 @@ public record ReplicaStatus(
         .writeString(applicationVersion)
         .writeVarLong(sourceCount)
         .writeVarLong(eventCount)
-        .writeVarLong(lossWallClockMs);
+        .writeVarLong(lossWallClockMs)
+        .writeVarLong(suspendedRuleCount);
   }
 }

@@ -11,6 +11,7 @@ import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.grid.GridApplication;
+import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -107,11 +108,24 @@ final class CommandDeliveryTest {
     assertThat(cluster.waitForResult(fixture.createAdministration().listRules()).rules())
         .map(status -> status.reason().name())
         .containsExactly("RESTORED_FROM_BACKUP");
+    assertThat(listStatusProblems()).singleElement().asString().contains("rules apply");
 
     fixture.webhookFailure = "";
     fixture.applyPowerRule("transformer/T2", 0);
     fixture.runFor(2_000);
     assertThat(fixture.listActions()).containsExactly(Action.RESTORE);
+    assertThat(listStatusProblems()).isEmpty();
+  }
+
+  private List<String> listStatusProblems() {
+    SimulatedCluster cluster = fixture.cluster;
+    ClusterStatus status =
+        cluster.waitForResult(
+            ClusterStatus.collect(cluster.createAdminClient("a"), cluster.getNewestMap("a")));
+    return status.sites().stream()
+        .flatMap(site -> site.groups().stream())
+        .flatMap(group -> group.problems().stream())
+        .toList();
   }
 
   @Test

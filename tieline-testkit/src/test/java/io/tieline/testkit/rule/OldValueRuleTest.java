@@ -2,10 +2,10 @@ package io.tieline.testkit.rule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.rule.Action;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.testkit.issue.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

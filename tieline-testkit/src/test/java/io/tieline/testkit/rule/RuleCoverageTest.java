@@ -142,4 +142,37 @@ final class RuleCoverageTest {
         .isNotEmpty()
         .allMatch(list -> list.unreachableSites().contains("b"));
   }
+
+  @Test
+  void aRetirementDuringAMoveIsCompleteOrSaysThatItIsNot() {
+    int incompleteCount = 0;
+    boolean moved = false;
+    for (long delayMs = 0; !moved; delayMs += 50) {
+      RuleFixture run = new RuleFixture();
+      RuleFixture.Gateway gateway = run.startGateway(20, 30, 10, "feed");
+      run.runFor(1_000);
+      gateway.running = false;
+      run.runFor(300);
+      run.sites[2] = "b";
+      CompletableFuture<Boolean> move = run.startTopologyChange();
+      run.runFor(delayMs);
+      moved = move.isDone();
+      FeedAdministration feeds =
+          new FeedAdministration(run.cluster.createAdminClient("b").getControlClient());
+      CompletableFuture<FeedAdministration.Report> retired = new CompletableFuture<>();
+      feeds.retireFeed(run.cluster.getNewestMap("b"), "feed", retired::complete);
+      if (!run.cluster.waitForResult(retired).unreachableSites().isEmpty()) {
+        incompleteCount++;
+        continue;
+      }
+      run.cluster.waitForResult(move);
+      run.runFor(500);
+      CompletableFuture<FeedAdministration.Report> listed = new CompletableFuture<>();
+      feeds.listFeeds(run.cluster.getNewestMap("b"), listed::complete);
+      assertThat(run.cluster.waitForResult(listed))
+          .as("the feeds after a retirement %d ms into the move", delayMs)
+          .isEqualTo(new FeedAdministration.Report(List.of(), List.of()));
+    }
+    assertThat(incompleteCount).isPositive();
+  }
 }

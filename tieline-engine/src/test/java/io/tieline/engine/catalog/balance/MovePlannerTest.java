@@ -135,6 +135,7 @@ class MovePlannerTest {
                       "",
                       0,
                       eventCounts[group.id()],
+                      0,
                       0))
               .toList();
       statuses.put(
