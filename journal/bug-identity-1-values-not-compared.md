@@ -20,7 +20,12 @@ resend of a stopped clock beyond its digests failed a retry of 65,000 readings a
 | A stopped clock resends reading 300 of 3,000 after ten silent minutes | It was reset, and 1 to 299 were lost | `expired` |
 | A running clock resends a reading that is older than its digests | It corrects that reading's values, or repeats an hour on the same grid | Duplicate, since a file that is sent twice must be one. A repeated hour is `expired` from its third reading |
 
-The last row remains a loss. Deciding it needs a digest of every reading, which is unbounded state.
+Two cases of these rows have since been decided. A reading that is exactly an hour before the one that is due is rejected at once, because daylight saving time is the usual cause of a step.
+After two readings with provably other values, the following ones without a digest are `expired`, so the middle of a changed file is no longer acknowledged if its start has digests.
+
+The last row remains a loss. An owner with b bits of state per meter has equal states for two histories of more than b readings that differ in a value. A request that resends
+the one history corrects the other, and gets the same answer. Answering `expired` without a digest was tried: 36 tests failed, among them a file that is sent twice, and a replay of
+over 7 readings in a large partition. Rejecting the first reading after any step back was not tried. The views would be the same, and a valid late reading would not be counted.
 
 **Cost.** 72 B of memory and about 35 B of snapshot per meter, and up to 8 MiB per partition for each of two tables. Events have a new log entry type, and the sequence state version 3.
 `ApplyBenchmark` with batches of 500, two runs each on shared, busy cores: counters took 428 and 402 ns before, and 462 and 637 ns after; timestamps 328 and 343, then 603 and 512.

@@ -8,10 +8,16 @@ highest sequence and was shown, and the next current readings were saved as late
 **Fix.** The tracker now gets that offset. Such backfill is counted and not shown. A reading that is current on the clock from before the apparent step is a conflict.
 A change between counters and timestamps records whether both have one clock, and a gateway's timestamp is compared with the true time of a slow head.
 
-**Indistinguishable histories.** An undeclared reading with a higher sequence and an earlier timestamp can follow a step of the clock, or precede an unseen reset. It is
-shown, as held if it is over 6 s behind. If a counter's clock and a gateway's differ by over a minute, a delayed counter still looks current.
+An undeclared reading with an earlier timestamp is a conflict if the counter cannot have reached its sequence since the shown one. The offset of a slow counter's clock is stored
+when a gateway's timestamps replace it, which orders its delayed readings. A test of that found another fault: a slow counter that alternated with a gateway's timestamps was hidden,
+because an estimate from before the step made the two clocks look like one.
+
+**Indistinguishable histories.** An undeclared reading with a reachable sequence and an earlier timestamp can follow a step of the clock, or precede an unseen reset. It is
+shown, as held if it is over 6 s behind.
 
 **Cost.** After such backfill the meter gets conflicts until its counter passes that sequence, or `generation` rises.
+A counter that jumps while its clock steps back gets conflicts for up to a minute.
 
 **Tests.** `EventIdentityTest.hidesNoCurrentReadingBehindOneFromBeforeAnUnseenReset`, `doesNotShowADelayedCounterOverReadingsWithoutSequences`,
-`doesNotShowADelayedGatewayTimestampOverASlowClock`. There is no script.
+`doesNotShowADelayedGatewayTimestampOverASlowClock`, `rejectsAnEarlierReadingWhoseSequenceTheCounterCannotHaveReached`,
+`doesNotShowADelayedCounterWithAWrongClockOverGatewayTimestamps`, `showsASlowCounterThatAlternatesWithGatewayTimestamps`. There is no script.

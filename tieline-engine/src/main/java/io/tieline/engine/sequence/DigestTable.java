@@ -17,6 +17,9 @@ import java.nio.ByteOrder;
 final class DigestTable {
   static final int MIN_CAPACITY = 7;
 
+  /** Set above the key of a listed digest if its event did not become the source's newest one. */
+  static final long LATE_BIT = Long.MIN_VALUE;
+
   /** What a list says about a digest. */
   enum Match {
     SAME,
@@ -29,7 +32,10 @@ final class DigestTable {
   private static final int HASH_BYTES = 3;
   private static final int HASH_BITS = HASH_BYTES * Byte.SIZE;
   private static final long HASH_MASK = (1L << HASH_BITS) - 1;
-  private static final int KEY_BITS = Long.SIZE - HASH_BITS;
+  private static final int KEY_BITS = Long.SIZE - 1 - HASH_BITS;
+
+  /** A stored list has one bitmap of late events for this many digests. */
+  private static final int LATE_GROUP_SIZE = 56;
 
   /** Any list may grow to an equal share of this. */
   private static final long SHARED_BYTES = 2 << 20;
@@ -57,7 +63,8 @@ final class DigestTable {
   /** The keys of a generation differ like their sequences, which keeps snapshots small. */
   static long createDigest(long generation, long sequence, long timestampMs, long valueHash) {
     long key = sequence + mixBits(mixBits(generation) + (sequence >>> KEY_BITS));
-    return key << HASH_BITS | mixBits(mixBits(timestampMs) + valueHash) >>> KEY_BITS;
+    long hash = mixBits(mixBits(timestampMs) + valueHash) >>> (Long.SIZE - HASH_BITS);
+    return (key << HASH_BITS | hash) & ~LATE_BIT;
   }
 
   /** A bijection in which every bit of {@code value} affects every bit of the result. */
@@ -101,7 +108,7 @@ final class DigestTable {
       byte[] array = records.getArray(handle);
       int offset = records.getOffset(handle);
       for (int index = count; index > 0; index--) {
-        long difference = digest ^ (long) LONG.get(array, offset + index * Long.BYTES);
+        long difference = (digest ^ (long) LONG.get(array, offset + index * Long.BYTES)) & ~LATE_BIT;
         if (difference >>> HASH_BITS == 0) {
           if (difference == 0) {
             return Match.SAME;
@@ -123,7 +130,23 @@ final class DigestTable {
         extractCount(header) == maxCapacity && index < countPinnedDigests(maxCapacity);
         index++) {
       long pinned = readDigest(records.getArray(handle), records.getOffset(handle), header, index);
-      if ((pinned ^ digest) >>> HASH_BITS == 0) {
+      if (((pinned ^ digest) & ~LATE_BIT) >>> HASH_BITS == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a list has every digest since that of a newest event whose sequence is at most
+   * {@code maxDistance} below that of {@code digest}. Higher sequences were all saved after it.
+   */
+  boolean coversKey(int handle, long digest, long maxDistance) {
+    long header = readHeader(handle);
+    for (int index = countPinnedDigests(getCapacity(handle)); index < extractCount(header); index++) {
+      long listed = readDigest(records.getArray(handle), records.getOffset(handle), header, index);
+      long distance = (digest >>> HASH_BITS) - (listed >>> HASH_BITS);
+      if ((listed & LATE_BIT) == 0 && distance > 0 && distance <= maxDistance) {
         return true;
       }
     }
@@ -219,17 +242,24 @@ final class DigestTable {
   /** Writes each key as the change of its step, which is small for a source with an interval. */
   void writeList(int handle, WireWriter output) {
     long header = readHeader(handle);
-    output.writeVarLong(extractCount(header));
     if (extractCount(header) == 0) {
+      output.writeVarLong(0);
       return;
     }
-    output.writeVarLong(header >>> Integer.SIZE);
     byte[] array = records.getArray(handle);
     int offset = records.getOffset(handle);
+    boolean hasLateDigest = false;
+    for (int index = extractCount(header); index > 0; index--) {
+      hasLateDigest |= ((long) LONG.get(array, offset + index * Long.BYTES) & LATE_BIT) != 0;
+    }
+    output.writeVarLong(extractCount(header) << 1 | (hasLateDigest ? 1 : 0)).writeVarLong(header >>> Integer.SIZE);
     long key = 0;
     long step = 0;
     for (int index = 0; index < extractCount(header); index++) {
-      long digest = readDigest(array, offset, header, index);
+      if (hasLateDigest && index % LATE_GROUP_SIZE == 0) {
+        output.writeVarLong(collectLateBits(array, offset, header, index));
+      }
+      long digest = readDigest(array, offset, header, index) & ~LATE_BIT;
       output.writeSignedVarLong((digest >>> HASH_BITS) - key - step);
       output.writeUnsigned(digest & HASH_MASK, HASH_BYTES);
       step = index == 0 ? 0 : (digest >>> HASH_BITS) - key;
@@ -237,9 +267,21 @@ final class DigestTable {
     }
   }
 
+  /** Returns the {@link #LATE_BIT} of a group of digests. The last one is in the lowest bit. */
+  private static long collectLateBits(byte[] array, int offset, long header, int startIndex) {
+    long lateBits = 0;
+    for (int bit = 0; bit < Math.min(LATE_GROUP_SIZE, extractCount(header) - startIndex); bit++) {
+      long digest = readDigest(array, offset, header, startIndex + bit);
+      lateBits = lateBits << 1 | ((digest & LATE_BIT) == 0 ? 0 : 1);
+    }
+    return lateBits;
+  }
+
   /** {@code handle} must have no list. */
   void readList(int handle, WireReader input) {
-    int count = input.readIndex(maxCapacity + 1L);
+    int countAndFlag = input.readIndex(2 * (maxCapacity + 1L));
+    int count = countAndFlag >>> 1;
+    boolean hasLateDigest = (countAndFlag & 1) != 0;
     if (count == 0) {
       return;
     }
@@ -249,11 +291,17 @@ final class DigestTable {
     int offset = records.getOffset(handle);
     long key = 0;
     long step = 0;
+    long lateBits = 0;
     for (int index = 0; index < count; index++) {
+      if (hasLateDigest && index % LATE_GROUP_SIZE == 0) {
+        lateBits = input.readVarLong() << (Long.SIZE - Math.min(LATE_GROUP_SIZE, count - index));
+      }
       step += input.readSignedVarLong();
       key += step;
       step = index == 0 ? 0 : step;
       long digest = key << HASH_BITS | input.readUnsigned(HASH_BYTES);
+      digest |= lateBits & LATE_BIT;
+      lateBits <<= 1;
       LONG.set(array, offset + (1 + index) * Long.BYTES, digest);
     }
   }

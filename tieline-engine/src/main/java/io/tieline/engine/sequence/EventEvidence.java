@@ -15,4 +15,7 @@ public interface EventEvidence {
    * events; or {@link #UNKNOWN_CLOCK}.
    */
   long estimateClockMs();
+
+  /** Returns whether the clock has stepped back, and {@link #estimateClockMs} is from before that. */
+  boolean isClockSetBack();
 }

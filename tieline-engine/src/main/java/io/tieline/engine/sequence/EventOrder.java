@@ -1,6 +1,7 @@
 package io.tieline.engine.sequence;
 
 import io.tieline.engine.sequence.TimestampBounds.Range;
+import java.math.BigInteger;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -164,8 +165,13 @@ final class EventOrder {
     long step = sequence - active.getHeadSequence();
     if (timestampMs >= headTimestampMs
         || sequence == timestampMs
-        || active.hasTimestampHead()
-        || step <= MAX_REORDER_DISTANCE
+        || active.hasTimestampHead()) {
+      return false;
+    }
+    if (!backfill && exceedsCounterRate(active, step)) {
+      return true;
+    }
+    if (step <= MAX_REORDER_DISTANCE
         || step <= active.bounds.estimateSequencesPerMs() * MAX_ORDINARY_STEP_MS) {
       return false;
     }
@@ -174,6 +180,19 @@ final class EventOrder {
     return backfill
         || headTimestampMs - timestampMs <= MAX_CURRENT_OFFSET_MS
         || isCurrent(headTimestampMs, MAX_CURRENT_OFFSET_MS);
+  }
+
+  /**
+   * Returns whether a counter cannot have advanced by {@code step} since its recent head, at twice
+   * its usual rate and with one unscheduled event.
+   */
+  private boolean exceedsCounterRate(History active, long step) {
+    long headAgeMs = recent.estimateHeadAgeMs();
+    double sequencesPerMs = active.bounds.estimateSequencesPerMs();
+    return headAgeMs >= 0
+        && headAgeMs <= MAX_CURRENT_OFFSET_MS
+        && sequencesPerMs > 0
+        && step - 2 > 2 * headAgeMs * sequencesPerMs;
   }
 
   /**
@@ -238,8 +257,24 @@ final class EventOrder {
         && history != null
         && history.deactivatedMs != 0
         && !backfill
-        && ((headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS && !recent.hasOneClock())
+        && ((headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS
+                && !isDelayedCounter(history, sequence, timestampMs))
             || hasClockSteppedBack(history, sequence, timestampMs));
+  }
+
+  /** Returns whether an event above the head of an inactive counter precedes the shown event. */
+  private boolean isDelayedCounter(History history, long sequence, long timestampMs) {
+    long stepMs = timestampMs - history.getHeadTimestampMs();
+    double sequencesPerMs = history.bounds.estimateSequencesPerMs();
+    long countedMs =
+        sequencesPerMs == 0 ? 0 : (long) Math.min((sequence - history.getHeadSequence()) / sequencesPerMs, (double) wallClockMs);
+    // A step of whole seconds can be that of a coarse clock, which is up to one tick further.
+    long maxTickMs = BigInteger.valueOf(stepMs).gcd(BigInteger.valueOf(MAX_CURRENT_OFFSET_MS)).longValue();
+    long maxClockMs = history.getHeadTimestampMs() + Math.max(stepMs + maxTickMs, countedMs);
+    return recent.hasOneClock()
+        || (stepMs > 0
+            && !recent.hasCurrentSeries()
+            && recent.precedesHead(maxClockMs + CLOCK_TOLERANCE_MS));
   }
 
   /**

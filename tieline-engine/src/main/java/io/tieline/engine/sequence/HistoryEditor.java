@@ -144,7 +144,12 @@ final class HistoryEditor {
           : SequenceOutcome.EXPIRED;
     }
     if (!missing) {
-      return SequenceOutcome.EXPIRED;
+      if (!recent.provesLateEvent(history)) {
+        return SequenceOutcome.EXPIRED;
+      }
+      // The step stays unknown, so only the event's digest says that it is saved.
+      history.addEvent(sequence, timestampMs);
+      return SequenceOutcome.LATE;
     }
     if (recent.wasRejected()
         || recent.recordLateArrival(computeGapMs(history, sequence, timestampMs, steps))) {

@@ -21,7 +21,7 @@ final class LateSeries {
   static final long KNOWN_GAP = Long.MAX_VALUE;
 
   /** Events that arrive within this time are one burst, and say nothing about the pace. */
-  private static final long MAX_BURST_MS = 900;
+  static final long MAX_BURST_MS = 900;
 
   /** This many successive intervals at the pace of the timestamps are no coincidence. */
   private static final int CURRENT_INTERVAL_COUNT = 2;
@@ -38,6 +38,9 @@ final class LateSeries {
   /** The counter of a backlog or resend can skip readings that were lost or invalid. */
   private static final long MAX_SEQUENCE_STEP = 4;
 
+  /** One event that differs from the saved one is a correction. This many are other data. */
+  private static final int MAX_DIFFERENT_COUNT = 2;
+
   private static final SequenceOutcome[] OUTCOMES = SequenceOutcome.values();
 
   /** The timestamp of the shown event if that is not the head; otherwise {@link #NO_TIMESTAMP}. */
@@ -48,6 +51,9 @@ final class LateSeries {
 
   /** Whether backfill below the head has a later timestamp, which may follow a counter reset. */
   boolean hasLaterBackfill;
+
+  /** The events since the last duplicate that provably differ from saved ones, up to a limit. */
+  private int differentCount;
 
   /** The first event of the latest burst, and its arrival time, or 0. */
   private long burstWallClockMs;
@@ -72,6 +78,7 @@ final class LateSeries {
     shownTimestampMs = NO_TIMESTAMP;
     formerFirstSequence = 0;
     hasLaterBackfill = false;
+    differentCount = 0;
     burstWallClockMs = 0;
     burstSequence = 0;
     burstTimestampMs = 0;
@@ -94,10 +101,15 @@ final class LateSeries {
     long elapsedMs = wallClockMs - burstWallClockMs;
     if (pacedIntervalCount < CURRENT_INTERVAL_COUNT && Math.abs(elapsedMs) > MAX_BURST_MS) {
       long advanceMs = timestampMs - burstTimestampMs;
+      // The advance spans the whole previous burst, and so can exceed the gap of one reading.
+      long intervalMs =
+          sequence == timestampMs && lastSequence < sequence
+              ? Math.min(advanceMs, sequence - lastSequence)
+              : advanceMs;
       boolean paced =
           burstWallClockMs != 0
               && sequence > burstSequence
-              && gapMs <= advanceMs + advanceMs / 2
+              && gapMs <= intervalMs + intervalMs / 2
               && (advanceMs == 0
                   ? sequence - burstSequence <= elapsedMs / MIN_STOPPED_INTERVAL_MS
                   : Math.abs(advanceMs - elapsedMs) <= elapsedMs * tolerancePercent / 100);
@@ -116,6 +128,20 @@ final class LateSeries {
 
   boolean isCurrent() {
     return pacedIntervalCount >= CURRENT_INTERVAL_COUNT;
+  }
+
+  /** Records a duplicate, or else an event that is provably {@code different} from the saved one. */
+  void recordComparison(boolean different, long sequence) {
+    if (!different) {
+      differentCount = 0;
+    } else if (sequence != lastSequence) {
+      differentCount = Math.min(differentCount + 1, MAX_DIFFERENT_COUNT);
+    }
+  }
+
+  /** Returns whether an event follows rejected ones, of which several had other values. */
+  boolean continuesDifferentEvents(long sequence, boolean numbered, long wallClockMs) {
+    return differentCount == MAX_DIFFERENT_COUNT && followsLastEvent(sequence, numbered, wallClockMs);
   }
 
   void setLastEvent(SequenceOutcome outcome, long sequence, long wallClockMs) {
@@ -138,7 +164,15 @@ final class LateSeries {
   /** Returns whether an event follows a duplicate, in its counter or else in its burst. */
   boolean continuesResend(long sequence, boolean numbered, long wallClockMs) {
     return lastOutcome == SequenceOutcome.DUPLICATE
-        && (numbered ? isNear(sequence) : isInBurst(wallClockMs));
+        && followsLastEvent(sequence, numbered, wallClockMs);
+  }
+
+  private boolean followsLastEvent(long sequence, boolean numbered, long wallClockMs) {
+    return numbered ? isNear(sequence) : isInBurst(wallClockMs);
+  }
+
+  boolean continuesAcknowledgedBurst(long wallClockMs) {
+    return (lastOutcome == SequenceOutcome.LATE || lastOutcome == SequenceOutcome.DUPLICATE) && isInBurst(wallClockMs);
   }
 
   private boolean isNear(long sequence) {
@@ -152,7 +186,7 @@ final class LateSeries {
   void encode(WireWriter output) {
     output.writeVarLong(shownTimestampMs - NO_TIMESTAMP).writeVarLong(formerFirstSequence);
     output
-        .writeBoolean(hasLaterBackfill)
+        .writeByte(differentCount << 1 | (hasLaterBackfill ? 1 : 0))
         .writeVarLong(burstWallClockMs)
         .writeVarLong(burstSequence);
     output.writeVarLong(burstTimestampMs).writeByte(pacedIntervalCount).writeVarLong(maxGapMs);
@@ -165,7 +199,9 @@ final class LateSeries {
   void decode(WireReader input) {
     shownTimestampMs = input.readVarLong() + NO_TIMESTAMP;
     formerFirstSequence = input.readVarLong();
-    hasLaterBackfill = input.readBoolean();
+    int countAndFlag = input.readByte();
+    differentCount = countAndFlag >> 1;
+    hasLaterBackfill = (countAndFlag & 1) != 0;
     burstWallClockMs = input.readVarLong();
     burstSequence = input.readVarLong();
     burstTimestampMs = input.readVarLong();

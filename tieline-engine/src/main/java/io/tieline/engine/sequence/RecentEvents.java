@@ -31,6 +31,8 @@ final class RecentEvents {
   /** A clock with a larger error was never set, and returns to the same values after a restart. */
   private static final long MAX_SET_CLOCK_ERROR_MS = TimeUnit.DAYS.toMillis(365);
 
+  private static final long DAYLIGHT_SAVING_STEP_MS = TimeUnit.HOURS.toMillis(1);
+
   /** A flag of a source: its shown event is not backfill. */
   private static final int SHOWS_UNDECLARED_EVENT = 1;
 
@@ -50,6 +52,13 @@ final class RecentEvents {
   private final DigestTable rejectedDigests = new DigestTable(MAX_REJECTED_DIGEST_COUNT);
 
   private final RecordStore seriesRecords = new RecordStore();
+
+  /**
+   * For a source whose counter was followed by a timestamp: the wall clock then, minus the timestamp
+   * of the counter's head. The counter's clock is behind by at most that.
+   */
+  private final RecordStore counterOffsets = new RecordStore();
+
   private final LateSeries series = new LateSeries();
   private final WireWriter encoded = new WireWriter();
   private boolean enabled;
@@ -64,7 +73,7 @@ final class RecentEvents {
   private long timestampMs;
   private long digest;
   private boolean repeatableTimestamp;
-  private boolean followsHeadTimestamp;
+  private long headTimestampMs;
   private @Nullable Match match;
 
   @SuppressWarnings("NullAway.Init") // Set by startEvent.
@@ -74,6 +83,7 @@ final class RecentEvents {
     savedDigests.setExpectedHandleCount(handleCount);
     rejectedDigests.setExpectedHandleCount(handleCount);
     seriesRecords.setExpectedHandleCount(handleCount);
+    counterOffsets.setExpectedHandleCount(handleCount);
   }
 
   void startBatch(long batchWallClockMs, boolean batchBackfill, int formatVersion) {
@@ -139,15 +149,18 @@ final class RecentEvents {
     evidence = eventEvidence;
     digest = DigestTable.createDigest(generation, sequence, timestampMs, evidence.hashValues());
     repeatableTimestamp = isRepeatable(timestampMs, headMs);
-    followsHeadTimestamp = timestampMs > headMs;
+    headTimestampMs = headMs;
     match = null;
-    int length = seriesRecords.getLength(handle);
-    if (length == 0) {
+    if (seriesRecords.getLength(handle) == 0) {
       series.clear();
     } else {
-      series.decode(
-          new WireReader(seriesRecords.getArray(handle), seriesRecords.getOffset(handle), length));
+      series.decode(openRecord(seriesRecords, handle));
     }
+  }
+
+  private static WireReader openRecord(RecordStore records, int sourceHandle) {
+    return new WireReader(
+        records.getArray(sourceHandle), records.getOffset(sourceHandle), records.getLength(sourceHandle));
   }
 
   EventEvidence getEvidence() {
@@ -164,6 +177,19 @@ final class RecentEvents {
       }
     }
     return match;
+  }
+
+  /**
+   * Returns whether the digests prove that an event in an unknown step of {@code history} is not
+   * saved. Once the next reading is due, the event can be that one after a step back of the clock.
+   */
+  boolean provesLateEvent(History history) {
+    return sequence == timestampMs
+        && enabled
+        && (backfill || estimateHeadAgeMs() < history.getMinUsualStepMs())
+        && compareWithSaved() == Match.UNKNOWN
+        && !wasRejected()
+        && savedDigests.coversKey(handle, digest, history.getMaxUsualStepMs());
   }
 
   /** Returns whether an attempt with the same content and backfill flag was a conflict. */
@@ -191,7 +217,23 @@ final class RecentEvents {
   boolean recordLateArrival(long gapMs, int tolerancePercent) {
     return enabled
         && !backfill
-        && series.recordArrival(sequence, timestampMs, gapMs, tolerancePercent, wallClockMs);
+        && (series.recordArrival(sequence, timestampMs, gapMs, tolerancePercent, wallClockMs)
+            || (gapMs != LateSeries.KNOWN_GAP && followsDaylightSavingStep()));
+  }
+
+  /**
+   * Returns whether the event is the one that is due now, on a local clock whose daylight saving
+   * time has ended. A delay rarely has just that length, so this needs no series.
+   */
+  private boolean followsDaylightSavingStep() {
+    long stepMs = timestampMs + DAYLIGHT_SAVING_STEP_MS - headTimestampMs;
+    long headAgeMs = estimateHeadAgeMs();
+    return sequence == timestampMs
+        && headAgeMs <= EventOrder.MAX_CURRENT_OFFSET_MS
+        && Math.min(stepMs, headAgeMs) > LateSeries.MAX_BURST_MS
+        && stepMs - headAgeMs <= LateSeries.MAX_BURST_MS
+        && headAgeMs - stepMs <= EventOrder.CLOCK_TOLERANCE_MS
+        && !series.continuesAcknowledgedBurst(wallClockMs);
   }
 
   /**
@@ -215,6 +257,10 @@ final class RecentEvents {
 
   boolean continuesBacklog() {
     return enabled && series.continuesBacklog(sequence, timestampMs, wallClockMs);
+  }
+
+  boolean continuesDifferentEvents() {
+    return series.continuesDifferentEvents(sequence, sequence != timestampMs, wallClockMs);
   }
 
   boolean continuesResend() {
@@ -253,25 +299,64 @@ final class RecentEvents {
     return clockMs != EventEvidence.UNKNOWN_CLOCK && Math.abs(timestampMs - clockMs) <= toleranceMs;
   }
 
-  /** Like {@link #finishEvent}, for an event that became the head. Returns its outcome. */
-  SequenceOutcome finishHead(boolean newGeneration, long formerSequence, long formerHeadMs) {
+  /** Returns the time since the head was measured; {@link Long#MAX_VALUE} if that is unknown. */
+  long estimateHeadAgeMs() {
+    long clockMs = enabled ? evidence.estimateClockMs() : EventEvidence.UNKNOWN_CLOCK;
+    return clockMs == EventEvidence.UNKNOWN_CLOCK ? Long.MAX_VALUE : clockMs - headTimestampMs;
+  }
+
+  /**
+   * Returns whether the clock of the source's inactive counter showed {@code counterClockMs} before
+   * the head was measured.
+   */
+  boolean precedesHead(long counterClockMs) {
+    return enabled
+        && counterOffsets.getLength(handle) > 0
+        && wallClockMs - counterClockMs - readCounterOffsetMs(handle) > Math.max(0, estimateHeadAgeMs());
+  }
+
+  private long readCounterOffsetMs(int sourceHandle) {
+    return openRecord(counterOffsets, sourceHandle).readSignedVarLong();
+  }
+
+  private void writeCounterOffsetMs(int sourceHandle, long offsetMs) {
+    encoded.reset().writeSignedVarLong(offsetMs);
+    counterOffsets.writeRecord(sourceHandle, encoded.getArray(), 0, encoded.getLength());
+  }
+
+  /**
+   * Like {@link #finishEvent}, for an event that became the head. Returns its outcome.
+   *
+   * @param formerRangeMinMs the lowest timestamp in the former head's range
+   */
+  SequenceOutcome finishHead(boolean newGeneration, long formerSequence, long formerRangeMinMs) {
     int flags = savedDigests.getAttribute(handle);
-    long shownMs = hasHiddenHead() ? series.shownTimestampMs : formerHeadMs;
+    long shownMs = hasHiddenHead() ? series.shownTimestampMs : headTimestampMs;
     if (newGeneration) {
       savedDigests.shortenList(handle);
+      counterOffsets.resizeRecord(handle, 0);
     } else if (backfill
         && timestampMs < shownMs
         && (flags & SHOWS_UNDECLARED_EVENT) != 0
-        && !startsBacklog(formerSequence, formerHeadMs)) {
+        && !startsBacklog(formerSequence, formerRangeMinMs)) {
       // The event may precede a counter reset that the history does not show.
       series.shownTimestampMs = shownMs;
       finishEvent(SequenceOutcome.LATE);
       return SequenceOutcome.LATE;
     }
     if (History.isInTimeDomain(sequence) != History.isInTimeDomain(formerSequence)) {
-      flags = isOnSourceClock(EventOrder.MAX_CURRENT_OFFSET_MS) ? HAS_ONE_CLOCK : 0;
+      boolean oneClock =
+          evidence.isClockSetBack()
+              ? Math.abs(timestampMs - headTimestampMs) <= EventOrder.MAX_CURRENT_OFFSET_MS
+              : isOnSourceClock(EventOrder.MAX_CURRENT_OFFSET_MS);
+      flags = oneClock ? HAS_ONE_CLOCK : 0;
+      if (sequence == timestampMs && headTimestampMs > 0 && !newGeneration) {
+        writeCounterOffsetMs(handle, wallClockMs - headTimestampMs);
+      } else {
+        counterOffsets.resizeRecord(handle, 0);
+      }
     }
-    addSavedDigest();
+    addSavedDigest(digest);
     savedDigests.setAttribute(handle, (flags & HAS_ONE_CLOCK) | headAttribute);
     seriesRecords.resizeRecord(handle, 0);
     if (getMinute() - rejectedDigests.getAttribute(handle) > REJECTION_RETENTION_MINUTES) {
@@ -280,25 +365,30 @@ final class RecentEvents {
     return SequenceOutcome.NEWEST;
   }
 
-  /** Returns whether the event directly follows a shown head, after which an outage began. */
-  private boolean startsBacklog(long headSequence, long headMs) {
-    long clockMs = evidence.estimateClockMs();
+  /**
+   * Returns whether the event directly follows a shown head. An event from before a counter reset
+   * would precede the head's range, and arrive while the source reports.
+   */
+  private boolean startsBacklog(long headSequence, long rangeMinMs) {
     return !hasHiddenHead()
         && sequence == headSequence + 1
-        && (clockMs == EventEvidence.UNKNOWN_CLOCK
-            || clockMs - headMs > EventOrder.CLOCK_TOLERANCE_MS);
+        && (timestampMs >= rangeMinMs
+            || estimateHeadAgeMs() > EventOrder.CLOCK_TOLERANCE_MS);
   }
 
   /** Records the {@code outcome} of an event that is not shown. */
   void finishEvent(SequenceOutcome outcome) {
     if (outcome == SequenceOutcome.LATE) {
-      addSavedDigest();
-      series.hasLaterBackfill |= backfill && followsHeadTimestamp;
+      addSavedDigest(digest | DigestTable.LATE_BIT);
+      series.hasLaterBackfill |= backfill && timestampMs > headTimestampMs;
     } else if (outcome == SequenceOutcome.EXPIRED) {
       recordLateArrival(LateSeries.NO_GAP);
     } else if (outcome == SequenceOutcome.CONFLICT && !wasRejected()) {
       rejectedDigests.addDigest(handle, getAttemptDigest(), true);
       rejectedDigests.setAttribute(handle, getMinute());
+    }
+    if (outcome == SequenceOutcome.DUPLICATE || match == Match.DIFFERENT) {
+      series.recordComparison(match == Match.DIFFERENT, sequence);
     }
     // An undeclared event after backfill is more likely current than a part of that backlog.
     if (!backfill || outcome != SequenceOutcome.LATE) {
@@ -309,8 +399,8 @@ final class RecentEvents {
     seriesRecords.writeRecord(handle, encoded.getArray(), 0, encoded.getLength());
   }
 
-  private void addSavedDigest() {
-    savedDigests.addDigest(handle, digest, repeatableTimestamp || hasRejections(handle));
+  private void addSavedDigest(long listedDigest) {
+    savedDigests.addDigest(handle, listedDigest, repeatableTimestamp || hasRejections(handle));
   }
 
   private int getMinute() {
@@ -326,6 +416,7 @@ final class RecentEvents {
   void removeSource(int sourceHandle) {
     savedDigests.removeList(sourceHandle);
     rejectedDigests.removeList(sourceHandle);
+    counterOffsets.resizeRecord(sourceHandle, 0);
     seriesRecords.resizeRecord(sourceHandle, 0);
   }
 
@@ -333,7 +424,11 @@ final class RecentEvents {
     savedDigests.writeList(sourceHandle, output);
     rejectedDigests.writeList(sourceHandle, output);
     int length = seriesRecords.getLength(sourceHandle);
-    output.writeVarLong(length);
+    boolean hasCounterOffset = counterOffsets.getLength(sourceHandle) > 0;
+    output.writeVarLong(length + (hasCounterOffset ? MAX_SERIES_BYTES : 0));
+    if (hasCounterOffset) {
+      output.writeSignedVarLong(readCounterOffsetMs(sourceHandle));
+    }
     if (length > 0) {
       output.writeRaw(
           seriesRecords.getArray(sourceHandle), seriesRecords.getOffset(sourceHandle), length);
@@ -344,7 +439,11 @@ final class RecentEvents {
   void readSource(int sourceHandle, WireReader input) {
     savedDigests.readList(sourceHandle, input);
     rejectedDigests.readList(sourceHandle, input);
-    int length = input.readIndex(MAX_SERIES_BYTES);
+    int length = input.readIndex(2L * MAX_SERIES_BYTES);
+    if (length >= MAX_SERIES_BYTES) {
+      length -= MAX_SERIES_BYTES;
+      writeCounterOffsetMs(sourceHandle, input.readSignedVarLong());
+    }
     seriesRecords.writeRecord(sourceHandle, input.getArray(), input.skipBytes(length), length);
   }
 }

@@ -57,6 +57,7 @@ final class ResendClassifier {
                   ? recent.getEvidence().matchesRow()
                   : !followsConflict
                       && !mayBeRejected
+                      && !recent.continuesDifferentEvents()
                       && isIdentifiedByTimestamp(history, range, sequence, timestampMs)
                       && !recent.recordLateArrival(LateSeries.NO_GAP, tolerancePercent));
       outcome = resend ? SequenceOutcome.DUPLICATE : SequenceOutcome.EXPIRED;

@@ -176,11 +176,12 @@ public final class SequenceTracker {
     long headSequence = TailTable.getHeadSequence(row, offset);
     long headMs = getHeadTimestampMs(row, offset);
     raiseHandleLimit(handle + 1);
+    long rangeMinMs = summaries.getRangeMinMs(handle);
     recent.startEvent(handle, generation, sequence, timestampMs, headMs, evidence);
     SequenceOutcome outcome =
         recordIdentity(row, offset, handle, generation, sequence, timestampMs);
     if (outcome == SequenceOutcome.NEWEST) {
-      return recent.finishHead(newGeneration, headSequence, headMs);
+      return recent.finishHead(newGeneration, headSequence, rangeMinMs);
     }
     recent.finishEvent(outcome);
     return outcome;

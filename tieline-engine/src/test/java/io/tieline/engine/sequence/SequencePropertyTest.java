@@ -128,6 +128,11 @@ class SequencePropertyTest {
     runSeeds(60, SequencePropertyTest::checkConsistentMeters);
   }
 
+  @Test
+  void savesAGapOfOneReadingInABacklogAtItsOriginalPace() {
+    checkConsistentMeters(new SplittableRandom(140));
+  }
+
   private static void checkConsistentMeters(SplittableRandom random) {
     int periodMs = new int[] {50, 1000, 2000, 2000, 60_000, 900_000}[random.nextInt(6)];
     List<Meter> meters = Stream.generate(() -> new Meter(random, periodMs)).limit(3).toList();

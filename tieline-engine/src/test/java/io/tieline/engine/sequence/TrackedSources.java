@@ -53,6 +53,11 @@ final class TrackedSources implements EventEvidence {
     return UNKNOWN_CLOCK;
   }
 
+  @Override
+  public boolean isClockSetBack() {
+    return false;
+  }
+
   boolean isNextEvent(int handle, long sequence, long timestampMs) {
     tracker.startBatch(wallClockMs, backfill, 3);
     return tracker.isNextEvent(rows, handle * ROW_LENGTH, handle, 0, sequence, timestampMs);

@@ -12,6 +12,7 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -346,13 +347,37 @@ class EventIdentityTest {
     assertThat(saveReadings(false, backlog.subList(6, 8))).containsOnly(SAVED);
   }
 
-  @Test
-  void doesNotShowADelayedSlowCounterOverGatewayTimestamps() {
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, -70_000})
+  void doesNotShowADelayedCounterWithAWrongClockOverGatewayTimestamps(long clockErrorMs) {
+    saveCurrentReadings(1, 3, true, clockErrorMs);
+    List<Reading> delayed =
+        List.of(measureReading(4, clockErrorMs, 4), measureReading(5, clockErrorMs, 5));
+    saveCurrentReadings(6, 50, false, 0);
+    assertThat(saveReadings(false, delayed)).containsOnly(SAVED);
+    assertTransformer(50, 50);
+    saveCurrentReadings(51, 51, true, clockErrorMs);
+    assertTransformer(51, 51);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "51, 0", "51, -30000", "51, 3600000"})
+  void showsASlowCounterThatResumesAfterGatewayTimestamps(long sequence, long clockStepMs) {
     saveCurrentReadings(1, 3, true, -HOUR_MS);
-    Reading delayed = measureReading(4, -HOUR_MS, 4);
-    saveCurrentReadings(5, 50, false, 0);
-    assertThat(saveReading(delayed)).isEqualTo(SAVED);
-    KnownIssue.expectFailure("power_w", () -> assertTransformer(50, 50));
+    saveCurrentReadings(4, 50, false, 0);
+    saveCurrentReadings(sequence, sequence, true, clockStepMs - HOUR_MS);
+    assertTransformer(sequence, 51);
+  }
+
+  @Test
+  void showsASlowCounterThatAlternatesWithGatewayTimestamps() {
+    saveCurrentReadings(1, 3, true, -HOUR_MS);
+    saveCurrentReadings(4, 19, false, 0);
+    for (long number = 20; number <= 30; number++) {
+      boolean numbered = number % 2 == 0;
+      saveCurrentReadings(number, number, numbered, numbered ? -HOUR_MS : 0);
+      assertTransformer(number, number);
+    }
   }
 
   @Test
@@ -360,7 +385,23 @@ class EventIdentityTest {
     for (int index = 0; index < 60; index++) {
       assertThat(saveReading(measureReading(NULL, -(index * index % 97), 1))).isEqualTo(SAVED);
     }
-    EventResult result = saveReading(createReading(0, NULL, 61_000, 2));
+    Reading late = createReading(0, NULL, 61_000, 2);
+    assertThat(saveReading(late)).isEqualTo(SAVED);
+    assertThat(saveReading(late)).isEqualTo(DUPLICATE);
+    assertTransformer(1, 61);
+  }
+
+  @Test
+  void savesALateReadingThatLeftNoGapBeforeItsDigests() {
+    Reading late = createReading(0, NULL, 601_000, 2);
+    for (int index = 0; index < 1200; index++) {
+      assertThat(cluster.save(measureReading(NULL, -(index * index % 97), 1))).containsOnly(SAVED);
+      if (index >= 330) {
+        assertThat(cluster.save(late).getFirst())
+            .isIn(index == 330 ? List.of(SAVED) : List.of(DUPLICATE, EXPIRED));
+      }
+    }
+    EventResult result = saveReading(createReading(0, NULL, 603_000, 2));
     KnownIssue.expectFailure("EXPIRED", () -> assertThat(result).isEqualTo(SAVED));
   }
 
@@ -379,16 +420,95 @@ class EventIdentityTest {
   void showsOrRejectsTheFirstReadingAfterTheClockSteppedBack() {
     saveCurrentReadings(1, 3, false, 0);
     long savedCount = saveReading(measureReading(NULL, -HOUR_MS, 4)) == SAVED ? 4 : 3;
+    assertTransformer(savedCount, savedCount);
+  }
+
+  @Test
+  void showsOrRejectsTheFirstReadingAfterAStepBackOfAnyLength() {
+    saveCurrentReadings(1, 3, false, 0);
+    long savedCount = saveReading(measureReading(NULL, -1_000_000, 4)) == SAVED ? 4 : 3;
     KnownIssue.expectFailure("power_w", () -> assertTransformer(savedCount, savedCount));
+  }
+
+  @Test
+  void acknowledgesNoReadingOfARepeatedHourWhoseDigestsAreGone() {
+    List<Reading> saved =
+        LongStream.rangeClosed(-3000, 0)
+            .mapToObj(index -> createReading(0, NULL, index * INTERVAL_MS, 1))
+            .toList();
+    assertThat(saveReadings(true, saved)).containsOnly(SAVED);
+    saveCurrentReadings(1, 3, false, 0);
+    Reading current = measureReading(NULL, 0, 4);
+    assertThat(saveReadings(false, saved)).containsOnly(DUPLICATE);
+    assertThat(saveReading(current)).isEqualTo(SAVED);
+    for (int index = 0; index < 40; index++) {
+      assertThat(saveReading(measureReading(NULL, -HOUR_MS, 9))).isEqualTo(EXPIRED);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void acknowledgesNoReadingOfAFileThatIsResentWithOtherValues(
+      boolean numbered, boolean descending) {
+    LongFunction<List<Reading>> createFile =
+        powerW ->
+            LongStream.rangeClosed(1, 2000)
+                .mapToObj(number ->
+                    createReading(
+                        0, numbered ? number : NULL, (number - 2000) * INTERVAL_MS, powerW))
+                .toList();
+    List<Reading> original = createFile.apply(1);
+    List<Reading> changed = createFile.apply(2);
+    assertThat(saveReadings(true, original)).containsOnly(SAVED);
+    assertThat(saveReadings(true, changed.subList(9, 10))).containsExactly(SEQUENCE_CONFLICT);
+    assertThat(saveReadings(true, original.subList(500, 2000))).containsOnly(DUPLICATE);
+    assertThat(saveReadings(true, descending ? changed.reversed() : changed))
+        .containsOnly(SEQUENCE_CONFLICT, EXPIRED);
+  }
+
+  @Test
+  void doesNotShowBackfillWithTheNextSequenceFromBeforeAnUnseenReset() {
+    Reading beforeReset = measureReading(7, 0, 99);
+    saveCurrentReadings(0, 6, true, 0);
+    assertThat(saveReadings(true, List.of(beforeReset))).containsExactly(SAVED);
+    assertTransformer(6, 8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 0", "500, 0", "9, 3600000", "500, -3600000"})
+  void rejectsAnEarlierReadingWhoseSequenceTheCounterCannotHaveReached(
+      long sequence, long clockErrorMs) {
+    Reading beforeReset = measureReading(sequence, clockErrorMs, 99);
+    saveCurrentReadings(0, 6, true, clockErrorMs);
+    assertThat(saveReading(beforeReset)).isEqualTo(SEQUENCE_CONFLICT);
+    assertTransformer(6, 7);
+    saveCurrentReadings(7, 10, true, clockErrorMs);
+    assertTransformer(10, 11);
+    assertThat(cluster.read("transformer/T").value()).containsEntry("held_meter_count", 0L);
+  }
+
+  @Test
+  void showsAReadingAfterLostOnesAndAStepBack() {
+    saveCurrentReadings(1, 6, true, 0);
+    cluster.runForMs(10 * INTERVAL_MS);
+    saveCurrentReadings(17, 17, true, -HOUR_MS);
+    assertTransformer(17, 7);
   }
 
   @Test
   void showsTheNextSequenceAsBackfillAfterTheClockSteppedBack() {
     saveCurrentReadings(1, 8, true, 0);
     assertThat(saveReadings(true, List.of(measureReading(9, -16_000, 9)))).containsExactly(SAVED);
-    KnownIssue.expectFailure("power_w", () -> assertTransformer(9, 9));
+    assertTransformer(9, 9);
     saveCurrentReadings(10, 10, true, -16_000);
     assertTransformer(10, 10);
+  }
+
+  @Test
+  void showsBackfillAfterAStepBackBeyondTheFirstReading() {
+    saveCurrentReadings(1, 8, true, 0);
+    assertThat(saveReadings(true, List.of(measureReading(9, -20_000, 9)))).containsExactly(SAVED);
+    KnownIssue.expectFailure("power_w", () -> assertTransformer(9, 9));
   }
 
   @Test

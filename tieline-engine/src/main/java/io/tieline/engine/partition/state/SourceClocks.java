@@ -227,6 +227,11 @@ final class SourceClocks {
     sources.loader.loadedSum = sum;
   }
 
+  /** See {@link SourceClock#setBack}. */
+  boolean isSetBack(int handle) {
+    return hasRecord(handle) && (records[handle * RECORD_LENGTH + FLAGS_AND_FALL_MS] & SET_BACK) != 0;
+  }
+
   boolean mayBeDelayed(int handle) {
     return hasRecord(handle) && records[handle * RECORD_LENGTH + POSSIBLE_DELAY_MS] > 0;
   }
