@@ -108,7 +108,8 @@ final class DigestTable {
       byte[] array = records.getArray(handle);
       int offset = records.getOffset(handle);
       for (int index = count; index > 0; index--) {
-        long difference = (digest ^ (long) LONG.get(array, offset + index * Long.BYTES)) & ~LATE_BIT;
+        long difference =
+            (digest ^ (long) LONG.get(array, offset + index * Long.BYTES)) & ~LATE_BIT;
         if (difference >>> HASH_BITS == 0) {
           if (difference == 0) {
             return Match.SAME;
@@ -143,7 +144,9 @@ final class DigestTable {
    */
   boolean coversKey(int handle, long digest, long maxDistance) {
     long header = readHeader(handle);
-    for (int index = countPinnedDigests(getCapacity(handle)); index < extractCount(header); index++) {
+    for (int index = countPinnedDigests(getCapacity(handle));
+        index < extractCount(header);
+        index++) {
       long listed = readDigest(records.getArray(handle), records.getOffset(handle), header, index);
       long distance = (digest >>> HASH_BITS) - (listed >>> HASH_BITS);
       if ((listed & LATE_BIT) == 0 && distance > 0 && distance <= maxDistance) {
@@ -252,7 +255,9 @@ final class DigestTable {
     for (int index = extractCount(header); index > 0; index--) {
       hasLateDigest |= ((long) LONG.get(array, offset + index * Long.BYTES) & LATE_BIT) != 0;
     }
-    output.writeVarLong(extractCount(header) << 1 | (hasLateDigest ? 1 : 0)).writeVarLong(header >>> Integer.SIZE);
+    output
+        .writeVarLong(extractCount(header) << 1 | (hasLateDigest ? 1 : 0))
+        .writeVarLong(header >>> Integer.SIZE);
     long key = 0;
     long step = 0;
     for (int index = 0; index < extractCount(header); index++) {

@@ -16,6 +16,8 @@ public interface EventEvidence {
    */
   long estimateClockMs();
 
-  /** Returns whether the clock has stepped back, and {@link #estimateClockMs} is from before that. */
+  /**
+   * Returns whether the clock has stepped back, and {@link #estimateClockMs} is from before that.
+   */
   boolean isClockSetBack();
 }

@@ -163,9 +163,7 @@ final class EventOrder {
   boolean contradictsHead(History active, long sequence, long timestampMs) {
     long headTimestampMs = active.getHeadTimestampMs();
     long step = sequence - active.getHeadSequence();
-    if (timestampMs >= headTimestampMs
-        || sequence == timestampMs
-        || active.hasTimestampHead()) {
+    if (timestampMs >= headTimestampMs || sequence == timestampMs || active.hasTimestampHead()) {
       return false;
     }
     if (!backfill && exceedsCounterRate(active, step)) {
@@ -267,9 +265,14 @@ final class EventOrder {
     long stepMs = timestampMs - history.getHeadTimestampMs();
     double sequencesPerMs = history.bounds.estimateSequencesPerMs();
     long countedMs =
-        sequencesPerMs == 0 ? 0 : (long) Math.min((sequence - history.getHeadSequence()) / sequencesPerMs, (double) wallClockMs);
+        sequencesPerMs == 0
+            ? 0
+            : (long)
+                Math.min(
+                    (sequence - history.getHeadSequence()) / sequencesPerMs, (double) wallClockMs);
     // A step of whole seconds can be that of a coarse clock, which is up to one tick further.
-    long maxTickMs = BigInteger.valueOf(stepMs).gcd(BigInteger.valueOf(MAX_CURRENT_OFFSET_MS)).longValue();
+    long maxTickMs =
+        BigInteger.valueOf(stepMs).gcd(BigInteger.valueOf(MAX_CURRENT_OFFSET_MS)).longValue();
     long maxClockMs = history.getHeadTimestampMs() + Math.max(stepMs + maxTickMs, countedMs);
     return recent.hasOneClock()
         || (stepMs > 0

@@ -130,7 +130,9 @@ final class LateSeries {
     return pacedIntervalCount >= CURRENT_INTERVAL_COUNT;
   }
 
-  /** Records a duplicate, or else an event that is provably {@code different} from the saved one. */
+  /**
+   * Records a duplicate, or else an event that is provably {@code different} from the saved one.
+   */
   void recordComparison(boolean different, long sequence) {
     if (!different) {
       differentCount = 0;
@@ -141,7 +143,8 @@ final class LateSeries {
 
   /** Returns whether an event follows rejected ones, of which several had other values. */
   boolean continuesDifferentEvents(long sequence, boolean numbered, long wallClockMs) {
-    return differentCount == MAX_DIFFERENT_COUNT && followsLastEvent(sequence, numbered, wallClockMs);
+    return differentCount == MAX_DIFFERENT_COUNT
+        && followsLastEvent(sequence, numbered, wallClockMs);
   }
 
   void setLastEvent(SequenceOutcome outcome, long sequence, long wallClockMs) {
@@ -172,7 +175,8 @@ final class LateSeries {
   }
 
   boolean continuesAcknowledgedBurst(long wallClockMs) {
-    return (lastOutcome == SequenceOutcome.LATE || lastOutcome == SequenceOutcome.DUPLICATE) && isInBurst(wallClockMs);
+    return (lastOutcome == SequenceOutcome.LATE || lastOutcome == SequenceOutcome.DUPLICATE)
+        && isInBurst(wallClockMs);
   }
 
   private boolean isNear(long sequence) {

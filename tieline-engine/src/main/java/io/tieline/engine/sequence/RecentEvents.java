@@ -54,8 +54,8 @@ final class RecentEvents {
   private final RecordStore seriesRecords = new RecordStore();
 
   /**
-   * For a source whose counter was followed by a timestamp: the wall clock then, minus the timestamp
-   * of the counter's head. The counter's clock is behind by at most that.
+   * For a source whose counter was followed by a timestamp: the wall clock then, minus the
+   * timestamp of the counter's head. The counter's clock is behind by at most that.
    */
   private final RecordStore counterOffsets = new RecordStore();
 
@@ -160,7 +160,9 @@ final class RecentEvents {
 
   private static WireReader openRecord(RecordStore records, int sourceHandle) {
     return new WireReader(
-        records.getArray(sourceHandle), records.getOffset(sourceHandle), records.getLength(sourceHandle));
+        records.getArray(sourceHandle),
+        records.getOffset(sourceHandle),
+        records.getLength(sourceHandle));
   }
 
   EventEvidence getEvidence() {
@@ -312,7 +314,8 @@ final class RecentEvents {
   boolean precedesHead(long counterClockMs) {
     return enabled
         && counterOffsets.getLength(handle) > 0
-        && wallClockMs - counterClockMs - readCounterOffsetMs(handle) > Math.max(0, estimateHeadAgeMs());
+        && wallClockMs - counterClockMs - readCounterOffsetMs(handle)
+            > Math.max(0, estimateHeadAgeMs());
   }
 
   private long readCounterOffsetMs(int sourceHandle) {
@@ -372,8 +375,7 @@ final class RecentEvents {
   private boolean startsBacklog(long headSequence, long rangeMinMs) {
     return !hasHiddenHead()
         && sequence == headSequence + 1
-        && (timestampMs >= rangeMinMs
-            || estimateHeadAgeMs() > EventOrder.CLOCK_TOLERANCE_MS);
+        && (timestampMs >= rangeMinMs || estimateHeadAgeMs() > EventOrder.CLOCK_TOLERANCE_MS);
   }
 
   /** Records the {@code outcome} of an event that is not shown. */

@@ -190,12 +190,15 @@ class EventIdentityTest {
     assertThat(saveReadings(false, backlog)).containsExactly(SEQUENCE_CONFLICT, SAVED);
   }
 
-  /** The first two readings cannot be distinguished from delayed ones. */
+  /**
+   * Unless the step is an hour, the first two readings cannot be distinguished from delayed ones.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {-15_001, -HOUR_MS})
-  void rejectsCurrentReadingsWithoutSequencesAfterTheClockSteppedBack(long stepMs) {
+  @CsvSource({"-15001, 2", "-1000000, 2", "-3600000, 0"})
+  void rejectsCurrentReadingsWithoutSequencesAfterTheClockSteppedBack(
+      long stepMs, int hiddenCount) {
     saveCurrentReadings(1, 30, false, 0);
-    saveCurrentReadings(31, 32, false, stepMs);
+    saveCurrentReadings(31, 30 + hiddenCount, false, stepMs);
     for (int index = 0; index < 5; index++) {
       Reading reading = measureReading(NULL, stepMs, 99);
       assertThat(saveReading(reading)).isEqualTo(SEQUENCE_CONFLICT);
@@ -262,15 +265,16 @@ class EventIdentityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 0", "true, -3600000", "false, 0", "false, 3600000"})
-  void hidesNoCurrentReadingBehindOneFromBeforeAnUnseenReset(boolean backfill, long clockErrorMs) {
-    Reading beforeReset = measureReading(9, clockErrorMs, 99);
+  @CsvSource({"true, 9, 0", "true, 9, -3600000", "false, 8, 0", "false, 8, 3600000"})
+  void hidesNoCurrentReadingBehindOneFromBeforeAnUnseenReset(
+      boolean backfill, long formerSequence, long clockErrorMs) {
+    Reading beforeReset = measureReading(formerSequence, clockErrorMs, 99);
     saveCurrentReadings(0, 6, true, clockErrorMs);
     assertThat(saveReadings(backfill, List.of(beforeReset))).containsExactly(SAVED);
     assertTransformer(backfill ? 6 : 99, 8);
     assertThat(cluster.read("transformer/T").value())
         .containsEntry("held_meter_count", backfill ? 0L : 1L);
-    for (long sequence = 7; sequence <= 9; sequence++) {
+    for (long sequence = 7; sequence <= formerSequence; sequence++) {
       assertThat(saveReading(measureReading(sequence, clockErrorMs, 0)))
           .isEqualTo(SEQUENCE_CONFLICT);
     }

@@ -229,7 +229,8 @@ final class SourceClocks {
 
   /** See {@link SourceClock#setBack}. */
   boolean isSetBack(int handle) {
-    return hasRecord(handle) && (records[handle * RECORD_LENGTH + FLAGS_AND_FALL_MS] & SET_BACK) != 0;
+    return hasRecord(handle)
+        && (records[handle * RECORD_LENGTH + FLAGS_AND_FALL_MS] & SET_BACK) != 0;
   }
 
   boolean mayBeDelayed(int handle) {

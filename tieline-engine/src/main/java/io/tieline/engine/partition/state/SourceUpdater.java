@@ -311,7 +311,12 @@ final class SourceUpdater {
             event.getGeneration(),
             event.getSequence(),
             event.getTimestampMs(),
-            new StagedEvidence(event, type, source, clocks.estimateClockMs(handle, source), clocks.isSetBack(handle)));
+            new StagedEvidence(
+                event,
+                type,
+                source,
+                clocks.estimateClockMs(handle, source),
+                clocks.isSetBack(handle)));
     if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
       buffers.refuseEvent(index, outcome.getResult().ordinal());
       if (!outcome.getResult().isAcknowledged() && mayFollowHead(handle, event, outcome)) {

@@ -7,7 +7,8 @@ import io.tieline.engine.sequence.EventEvidence;
 import java.util.Arrays;
 
 /** The evidence on an event of the stage, which is not yet applied to {@code source}. */
-record StagedEvidence(StagedEvent event, SourceType type, SourceCursor source, long clockMs, boolean isClockSetBack)
+record StagedEvidence(
+    StagedEvent event, SourceType type, SourceCursor source, long clockMs, boolean isClockSetBack)
     implements EventEvidence {
   @Override
   public long hashValues() {
