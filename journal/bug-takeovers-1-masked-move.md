@@ -15,4 +15,4 @@ The first fix only removed duplicates, which lost both kinds of meter. A lost ed
 **Cost.** The first change after a heal lists the archives twice. One more value of a flag in an edit.
 A merge reads the whole topology and needs every site. It does not repeat the lost removals, ratings or moves within a site.
 
-**Tests.** `ReconciliationTest.aLostMoveWhoseVersionWasUsedAgainIsReplayed` and `aMeterThatWasMovedAgainAfterALostMove...`. `theOtherMetersOfALostChange...` and the three tests after it cover the merge. The tester's script passes.
+**Tests.** `ReconciliationTest.aLostMoveWhoseVersionWasUsedAgainIsReplayed` and `aMeterThatWasMovedAgainAfterALostMove...`. `theOtherMetersOfALostChange...` and the four tests after it cover the merge. The tester's script passes.

@@ -241,8 +241,9 @@ final class MissedEdits {
   private CompletableFuture<Boolean> readConcurrentEdits(Entry entry, boolean masked) {
     PartitionEdit edit = entry.edit();
     List<ArchiveKey> missedChanges = listChanges();
+    long commonVersion = listEdits().getFirst().baseVersions().editVersion();
     return AdminClient.runForEach(
-            archive.listLaterChanges(partitionId, edit.baseVersions().editVersion()).stream()
+            archive.listLaterChanges(partitionId, commonVersion).stream()
                 .filter(other ->
                     (masked || other.version() <= applied.editVersion())
                         && !missedChanges.contains(other))

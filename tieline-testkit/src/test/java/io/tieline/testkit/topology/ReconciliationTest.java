@@ -348,6 +348,20 @@ final class ReconciliationTest {
   }
 
   @Test
+  void aConflictWithTheSecondOfTwoLostChangesLeavesOneOwner() {
+    stopGateways();
+    cluster.getNetwork().isolate("b");
+    topology.draft.transformers[21] = 2;
+    topology.applyDraftFrom("a");
+    topology.draft.transformers[7] = 6;
+
+    loseDraftAndMoveMeterWithoutSiteC(7);
+
+    fixture.world.runFor(15_000 * MS);
+    checkOwnersAndReapplyDraft(21);
+  }
+
+  @Test
   void aMeterFollowsItsNewTransformerThatALostChangeHadMoved() {
     stopGateways();
     topology.draft.sites[1] = "c";
