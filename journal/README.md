@@ -212,7 +212,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [retest-1](bug-retest-1-rejections-after-last-gasp.md): retest-1, retest-2: the wrong rejections ended a known zero
 - [retest-4](bug-retest-4-invalid-before-last-gasp.md): An invalid reading before a last gasp held its meter
 - [seed-11313](bug-seed-11313-lost-owner-in-copy.md): A site's return waited for its lost nodes
-- [seed-320263](bug-seed-320263-missing-last-version.md): Open: a site has no last version of a substation
+- [seed-320263](bug-seed-320263-missing-last-version.md): A restarted holder got no last version of a substation
 - [seeds-B](bug-seeds-B-outdated-not-found.md): "Not found" for a meter that exists
 - [seeds-C](bug-seeds-C-owner-time.md): A new owner misjudged the outage
 - [seeds-E](bug-seeds-E-older-reading-shown.md): seeds-E, known-10, known-12: an older reading replaced the shown one

@@ -1,7 +1,12 @@
-# Open: a site has no last version of a substation
+# A restarted holder got no last version of a substation
 
-Found by `verify simulation`, in one of the 600 seeds from 320000. In the `history` workload, site-a-1 had no version of `substation/S2-1` at 70,101 ms.
+Found by `verify simulation`, in `history` seed 320263. A node that restarted during a cut had no version of `substation/S2-1`, although its neighbour held one.
 
-**Cause.** Not traced, and no fix was tried. It occurs with the fix of [seeds-I](bug-seeds-I-both-holders-down.md), which concerns the same promise.
+**Cause.** The second holder was still subscribed to the restarted one, so the two formed a cycle. The first node by name broke it, even if that
+node was the one without rows.
 
-**Test.** `.ci/reproductions/views/missing_last_version.py`, an expected failure.
+**Fix.** The node with more pinned views breaks a cycle. Names decide only a tie.
+
+**Cost.** A node in a cycle counts its pinned views at each tick. Not measured.
+
+**Test.** `LinkFaultTest.restartedHolderGetsPinnedViewsFromItsOwnSubscriber`. The seed passes. It was not run on real processes.

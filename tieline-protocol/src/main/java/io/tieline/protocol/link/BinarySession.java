@@ -165,12 +165,7 @@ final class BinarySession implements ConnectionListener {
 
     private void writeStatus() {
       CopyTable table = channel.table;
-      int pinnedCopyCount = 0;
-      if (table.getPath().isEmpty()) {
-        for (ActorAddress address : cache.listPinnedViews(table.partitionId)) {
-          pinnedCopyCount += table.findState(address) == RowTable.State.PRESENT ? 1 : 0;
-        }
-      }
+      int pinnedCopyCount = table.getPath().isEmpty() ? cache.countPinnedCopies(table) : 0;
       encoder.writeStatus(
           channel.id, table.getChain(), !table.getPath().isEmpty(), pinnedCopyCount);
     }

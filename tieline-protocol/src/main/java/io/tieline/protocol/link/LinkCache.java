@@ -163,6 +163,14 @@ public abstract class LinkCache implements RowTables, ViewSource {
     return pinnedViews.getOrDefault(partitionId, List.of());
   }
 
+  /** Returns how many of its partition's pinned views {@code table} has. */
+  int countPinnedCopies(CopyTable table) {
+    return (int)
+        listPinnedViews(table.partitionId).stream()
+            .filter(address -> table.findState(address) == RowTable.State.PRESENT)
+            .count();
+  }
+
   /** Closes every connection. Existing snapshots stay readable and turn stale. */
   public void close() {
     closed = true;

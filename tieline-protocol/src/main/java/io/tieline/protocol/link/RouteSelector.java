@@ -166,18 +166,23 @@ final class RouteSelector {
 
   /**
    * Nodes without a path can come to subscribe to each other. They would pass proofs around without
-   * end, because each conversion between clocks makes them older. The cycle's first node by name
-   * therefore keeps only a probe, until its upstream no longer depends on it.
+   * end, because each conversion between clocks makes them older. One node therefore keeps only a
+   * probe, until its upstream no longer depends on it: a node that has more pinned views than its
+   * upstream, which needs them, or else the cycle's first node by name.
    */
   private void breakCycle(SubscriberChannel current) {
     List<String> chain = current.getChain();
     int ownIndex = chain.indexOf(cache.nodeName);
+    int surplusCount =
+        ownIndex < 0 ? 0 : cache.countPinnedCopies(table) - current.getPinnedCopyCount();
     if (!current.isActive()) {
-      if (ownIndex < 0 && current.isResponsive()) {
+      if ((ownIndex < 0 || surplusCount < 0) && current.isResponsive()) {
         current.activate();
       }
-    } else if (ownIndex >= 0
-        && Collections.min(chain.subList(0, ownIndex + 1)).equals(cache.nodeName)) {
+    } else if (surplusCount > 0
+        || (ownIndex >= 0
+            && surplusCount == 0
+            && Collections.min(chain.subList(0, ownIndex + 1)).equals(cache.nodeName))) {
       current.close();
       active = cache.openChannel(current.connection.nodeName, table);
     }

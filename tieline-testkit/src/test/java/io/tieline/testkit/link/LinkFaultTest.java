@@ -227,6 +227,22 @@ class LinkFaultTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {50, 700, 5_000})
+  void restartedHolderGetsPinnedViewsFromItsOwnSubscriber(int downtimeMs) {
+    cluster.subscribe("b1", region);
+    cluster.subscribe("b2", region);
+    cluster.runFor(SECOND);
+    cluster.blocked = LinkTestCluster::isCrossSite;
+    cluster.runFor(2 * SECOND);
+    cluster.getNode("b0").loop.crash(true);
+    cluster.runFor(downtimeMs * MS);
+    cluster.startNode("b0");
+    CheckedReader reader = cluster.subscribe("b0", region);
+    cluster.runFor(2 * SECOND);
+    assertThat(reader.hasCopy()).isTrue();
+  }
+
   @Test
   void pinnedViewSurvivesTheLossOfTwoRelaysInASiteOfFive() {
     LinkTestCluster largeCluster = new LinkTestCluster(1, 2, 5);
