@@ -247,3 +247,5 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [views-13](bug-views-13-rules-with-ca-file.md): A partition refused 1,000 rules with a CA file
 - [views-14](bug-views-14-query-waits-twice.md): Lists waited for two timeouts during a cut
 - [views-15](bug-views-15-early-expiry.md): A pending command expired early after a restart
+- [followups lead](bug-followups-lead-suspended-rules-healthy.md): The status was healthy while a restore suspended the rules
+- [record lead](bug-record-lead-last-gasp-after-lost-feed.md): A last gasp confirmed a command after a lost feed

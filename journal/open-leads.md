@@ -26,5 +26,5 @@ The testers, all models, saw these once or read them in the code. None has a scr
 
 Failures that the developers, also models, saw and did not trace:
 
-- `SequencePropertyTest` seed 140 rejects a valid late reading. CI runs 60 seeds.
+- `SequencePropertyTest` seed 76 gives a true resend `expired`. CI runs 60 seeds.
 - `verify cluster` on shared cores reported 202 `SLOW_REPLY` and 156 `SLOW_HEAL` on 34799a18, and `FALSE_STALE` in another run at a load average of 60.
