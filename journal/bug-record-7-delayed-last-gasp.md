@@ -4,9 +4,10 @@ Found by the record tester, a model. Three of four meters lost their supply whil
 
 **Cause.** A delayed reading is held until the next current one, which a meter without supply never sends.
 
-**Fix.** A delayed last gasp from the meter's own feed makes the meter silent, and is a known zero while that feed is confirmed. One that is sent as backfill, or by another
-writer, stays held: no proof shows that it was the last reading.
+**Fix.** A delayed last gasp from the meter's own feed makes the meter silent, and is a known zero while that feed is confirmed. The same holds for that feed's
+backfill. Either confirms a hold only after one silence timeout, in which a meter with supply reports. One from another writer stays held.
 
 **Cost.** A feed that confirms while it still has a backlog can make a meter a known zero until its next reading arrives.
 
-**Test.** `HeldSourceTest.delayedLastGaspIsKnownZeroOnlyFromTheMetersOwnFeed`. `recovery/record_7_delayed_last_gasp.py` passes.
+**Test.** `OldValueRuleTest.aBackfilledLastGaspCausesACommandAfterTheSilenceTimeout` and
+`HeldSourceTest.delayedLastGaspIsKnownZeroOnlyFromTheMetersOwnFeed`. `recovery/record_7_delayed_last_gasp.py` passes.

@@ -7,6 +7,10 @@ clock that had stepped back were rejected too, left the last gasps known zeros, 
 
 **Fix.** Expired readings now count toward a current series, and any rejection in such a series ends the known zero. An older expired reading alone does not.
 
-**Cost.** That takes until the meter's third request, so a shorter hold can still pass.
+That takes until the meter's third request, so a shorter hold still passed. The partition now also stores the time of each event that may follow a known
+zero: one that is rejected or late, or backfill with a higher sequence. For one silence timeout after it, the known zero confirms no hold.
 
-**Test.** `HeldSourceTest.expiredReadingsEndAKnownZeroOnlyAtThePaceOfCurrentOnes`. The scripts are `views/retest_1_*.py` and `views/retest_2_*.py`.
+**Cost.** A rejected resend delays a command that needs the last gasp by up to 6 s, and continual ones keep it waiting. A clock record has 8 more bytes.
+
+**Test.** `OldValueRuleTest.aReadingThatMayFollowALastGaspDefersACommand`, which failed before the second fix, and
+`HeldSourceTest.expiredReadingsEndAKnownZeroOnlyAtThePaceOfCurrentOnes`. The scripts are `views/retest_1_*.py` and `views/retest_2_*.py`.

@@ -215,8 +215,10 @@ final class SourceScan implements GraphWalk.Visitor {
    */
   private boolean mayReportAgain(int handle, int feedId) {
     long restoredAgeMs = owner.getFeedRestoredAgeMs(feedId);
-    return restoredAgeMs < graph.getSettings().silentAfterMs()
-        && graph.getSources().getActivityMs(handle) < nowMs - restoredAgeMs;
+    long timeoutMs = graph.getSettings().silentAfterMs();
+    return graph.getSources().getAmbiguousEventMs(handle) > nowMs - timeoutMs
+        || (restoredAgeMs < timeoutMs
+            && graph.getSources().getActivityMs(handle) < nowMs - restoredAgeMs);
   }
 
   private int roundAge(long ageMs) {

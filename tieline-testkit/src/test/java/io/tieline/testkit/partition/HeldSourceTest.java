@@ -19,7 +19,6 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.runtime.wire.WireWriter;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -145,8 +144,8 @@ class HeldSourceTest {
         0, "gateway", true, List.of(new Reading("A", 0, 9, timestampMs, List.of(0L, 0L, NULL))));
     runFeed("gateway", 1_000);
     assertThat(cluster.read("meter/A").value()).containsEntry("voltage_mv", 0L);
-    KnownIssue.expectFailure(
-        "Counts", () -> assertThat(readCounts("meter/A")).isEqualTo(new Counts(1, 0, 0)));
+    assertThat(readCounts("meter/A")).isEqualTo(new Counts(1, 0, 0));
+    partition.restartFollowerFromSnapshot();
   }
 
   @Test

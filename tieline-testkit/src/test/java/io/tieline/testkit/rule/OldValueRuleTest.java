@@ -378,4 +378,45 @@ final class OldValueRuleTest {
     fixture.runFor(4_000);
     assertThat(fixture.listActions()).containsExactly(Action.SHED);
   }
+
+  /** The meters reboot with clocks that are 90 s slow, and report every 5 s. */
+  @ParameterizedTest
+  @CsvSource({"200, false, false", "2147483647, true, false", "200, true, true"})
+  void aReadingThatMayFollowALastGaspDefersACommand(
+      long powerW, boolean hasSequences, boolean backfill) {
+    RuleFixture.Gateway gateway = shedAndSendLastGasps(2_000);
+    fixture.runFor(1_000);
+    gateway.hasSequences = hasSequences;
+    gateway.timestampAgeMs = 90_000;
+    for (int request = 0; request < 3; request++) {
+      sendOneRequest(gateway, powerW, backfill);
+      fixture.runFor(500);
+      if (request == 1) {
+        fixture.findOwner("transformer/T0").kill();
+      }
+      fixture.runFor(4_500);
+    }
+    assertThat(fixture.listActions()).containsOnly(Action.SHED);
+  }
+
+  private void sendOneRequest(RuleFixture.Gateway gateway, long powerW, boolean backfill) {
+    gateway.heartbeatsOnly = false;
+    gateway.backfill = backfill;
+    gateway.stopAfterReading(powerW);
+    gateway.backfill = false;
+    gateway.heartbeatsOnly = true;
+    gateway.running = true;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000})
+  void aBackfilledLastGaspCausesACommandAfterTheSilenceTimeout(long holdMs) {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 200, "feed");
+    fixture.applyPowerRule(RuleFixture.REGION, holdMs);
+    fixture.runFor(3_100);
+    gateway.voltageMv = 0;
+    sendOneRequest(gateway, 0, true);
+    assertThat(fixture.waitForCommand()).isBetween(6_000L, 7_500L);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
+  }
 }

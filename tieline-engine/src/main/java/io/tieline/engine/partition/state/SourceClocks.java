@@ -20,7 +20,7 @@ import java.util.Arrays;
  * of the baseline. Any other source has {@link SourceTable#HAS_CLOCK_RECORD} and a record.
  */
 final class SourceClocks {
-  private static final int RECORD_LENGTH = 5;
+  private static final int RECORD_LENGTH = 6;
 
   private static final int BASELINE_MS = 0;
   private static final int REFERENCE_TIME_MS = 1;
@@ -39,6 +39,14 @@ final class SourceClocks {
    * delay.
    */
   private static final long POSSIBLE_DELAY_MARKER = NO_BASELINE + 1;
+
+  private static final int AMBIGUOUS_EVENT_MS = 5;
+
+  /** The value of {@link #AMBIGUOUS_EVENT_MS} without such an event. */
+  static final long NO_EVENT = Long.MIN_VALUE;
+
+  /** Like {@link #POSSIBLE_DELAY_MARKER}, which it follows, for {@link #AMBIGUOUS_EVENT_MS}. */
+  private static final long AMBIGUOUS_EVENT_MARKER = NO_BASELINE + 2;
 
   private static final int RATE_MASK = 3;
   private static final int SET_BACK = 4;
@@ -233,6 +241,18 @@ final class SourceClocks {
         && (records[handle * RECORD_LENGTH + FLAGS_AND_FALL_MS] & SET_BACK) != 0;
   }
 
+  /** Records an event that may follow the cursor's known zero. */
+  void recordAmbiguousEvent(int handle, SourceCursor source) {
+    loadClock(handle, source, source.getHeadTimestampMs());
+    sources.rows[handle * sources.stride + SourceTable.METADATA] |= storeRecord(handle);
+    records[handle * RECORD_LENGTH + AMBIGUOUS_EVENT_MS] = timeMs;
+  }
+
+  /** Returns the owner time of the last {@link #recordAmbiguousEvent}, or {@link #NO_EVENT}. */
+  long getAmbiguousEventMs(int handle) {
+    return hasRecord(handle) ? records[handle * RECORD_LENGTH + AMBIGUOUS_EVENT_MS] : NO_EVENT;
+  }
+
   boolean mayBeDelayed(int handle) {
     return hasRecord(handle) && records[handle * RECORD_LENGTH + POSSIBLE_DELAY_MS] > 0;
   }
@@ -278,6 +298,7 @@ final class SourceClocks {
   /** Stores {@link #clock}. Returns the flag that the caller must set in the source's status. */
   private long storeRecord(int handle) {
     int offset = allocateRecord(handle);
+    records[offset + AMBIGUOUS_EVENT_MS] = getAmbiguousEventMs(handle);
     records[offset + BASELINE_MS] = clock.baselineMs;
     records[offset + POSSIBLE_DELAY_MS] = clock.possibleDelayMs;
     records[offset + REFERENCE_TIME_MS] = clock.referenceTimeMs;
@@ -319,6 +340,10 @@ final class SourceClocks {
       if (record[POSSIBLE_DELAY_MS] > 0) {
         output.writeSignedVarLong(POSSIBLE_DELAY_MARKER).writeVarLong(record[POSSIBLE_DELAY_MS]);
       }
+      if (record[AMBIGUOUS_EVENT_MS] != NO_EVENT) {
+        output.writeSignedVarLong(AMBIGUOUS_EVENT_MARKER);
+        output.writeSignedVarLong(record[AMBIGUOUS_EVENT_MS] - originMs);
+      }
       long baselineMs = record[BASELINE_MS];
       output.writeSignedVarLong(baselineMs == NO_BASELINE ? NO_BASELINE : baselineMs - originMs);
       output.writeSignedVarLong(record[REFERENCE_TIME_MS] - originMs);
@@ -335,12 +360,18 @@ final class SourceClocks {
       possibleDelayMs = input.readVarLong();
       baselineMs = input.readSignedVarLong();
     }
+    long ambiguousEventMs = NO_EVENT;
+    if (baselineMs == AMBIGUOUS_EVENT_MARKER) {
+      ambiguousEventMs = input.readSignedVarLong() + originMs;
+      baselineMs = input.readSignedVarLong();
+    }
     return new long[] {
       baselineMs == NO_BASELINE ? NO_BASELINE : baselineMs + originMs,
       input.readSignedVarLong() + originMs,
       input.readSignedVarLong(),
       input.readVarLong(),
-      possibleDelayMs
+      possibleDelayMs,
+      ambiguousEventMs
     };
   }
 

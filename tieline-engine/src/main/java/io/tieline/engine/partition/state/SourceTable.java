@@ -185,6 +185,14 @@ public final class SourceTable {
     return clocks.mayBeDelayed(handle);
   }
 
+  /**
+   * Returns the owner time of the last event that left it open whether a known zero is the source's
+   * newest state; {@link Long#MIN_VALUE} without one.
+   */
+  public long getAmbiguousEventMs(int handle) {
+    return clocks.getAmbiguousEventMs(handle);
+  }
+
   public boolean isSilent(int handle) {
     return (getMetadata(handle) & SILENT) != 0;
   }

@@ -109,8 +109,8 @@ final class SourceUpdater {
       start = end;
     }
     for (InvalidEvent event : invalidEvents) {
-      if (!precedesHead(event.handle(), event.timestampMs())) {
-        endKnownZero(event.handle());
+      if (!backfill) {
+        updateKnownZero(event.handle(), !precedesHead(event.handle(), event.timestampMs()));
       }
     }
     invalidEvents.clear();
@@ -151,14 +151,20 @@ final class SourceUpdater {
     return event.hasSequence() || !precedesHead(handle, event.getTimestampMs());
   }
 
-  /** A rejected event shows that the silence which a known zero announced may have ended. */
-  private void endKnownZero(int handle) {
+  /**
+   * Records a sign that the silence which a known zero announced may have ended. Without {@code
+   * followsHead} the source is not held, because the event can as well be an old one.
+   */
+  private void updateKnownZero(int handle, boolean followsHead) {
     if (formatVersion > 2
-        && !backfill
         && SourceTable.acceptsEvents(source.moveTo(handle).getMetadata(), typeIndex)
         && !sources.isNotCurrent(handle)
         && graph.types.getSourceType(typeIndex).isKnownZero(source)) {
-      graph.statuses.markNotCurrent(handle, version);
+      if (followsHead) {
+        graph.statuses.markNotCurrent(handle, version);
+      } else {
+        clocks.recordAmbiguousEvent(handle, source);
+      }
     }
   }
 
@@ -319,13 +325,15 @@ final class SourceUpdater {
                 clocks.isSetBack(handle)));
     if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
       buffers.refuseEvent(index, outcome.getResult().ordinal());
-      if (!outcome.getResult().isAcknowledged() && mayFollowHead(handle, event, outcome)) {
-        endKnownZero(handle);
+      if (!outcome.getResult().isAcknowledged() && !backfill) {
+        updateKnownZero(handle, mayFollowHead(handle, event, outcome));
       }
       return;
     }
     evaluator.retractSource(source, version);
+    boolean ambiguous;
     if (outcome == SequenceOutcome.LATE) {
+      ambiguous = !backfill || source.getHeadTimestampMs() != previousTimestampMs;
       type.applyLateEvent(event, source);
       if (formatVersion > 2 && source.getHeadTimestampMs() != previousTimestampMs) {
         // Backfill became the head without being shown, so the row no longer implies the clock.
@@ -338,9 +346,11 @@ final class SourceUpdater {
       if ((newStatus & SourceTable.NOT_CURRENT) != 0 && !source.isHeld()) {
         sources.notifyHeldListeners(handle, true);
       }
+      ambiguous = (newStatus & SourceTable.NOT_CURRENT) != 0;
       type.applyEvent(event, source);
       if (isDelayedKnownZero(type, newStatus) && event.getTimestampMs() >= previousTimestampMs) {
-        newStatus = (newStatus & ~SourceTable.NOT_CURRENT) | SourceTable.SILENT;
+        // Backfill can arrive before the silence timeout has passed.
+        newStatus = (newStatus & ~SourceTable.NOT_CURRENT) | (backfill ? 0 : SourceTable.SILENT);
       }
       if ((source.getMetadata() & STATUS_MASK) != newStatus) {
         graph.statuses.setStatus(handle, newStatus);
@@ -348,6 +358,9 @@ final class SourceUpdater {
     }
     source.setVersion(version);
     evaluator.addSource(source);
+    if (ambiguous) {
+      updateKnownZero(handle, false);
+    }
   }
 
   /**
@@ -357,7 +370,6 @@ final class SourceUpdater {
   private boolean isDelayedKnownZero(SourceType type, long newStatus) {
     int feedId = SourceTable.extractFeedId(status);
     return formatVersion > 2
-        && !backfill
         && (newStatus & SourceTable.NOT_CURRENT) != 0
         && feedId != FeedTable.NO_FEED
         && feedId == SourceTable.extractFeedId(source.getMetadata())
