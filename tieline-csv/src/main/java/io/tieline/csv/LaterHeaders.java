@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the header of a concatenated file: a record with two of the table's column names. */
+/**
+ * Recognizes the header of a concatenated file: a record with two of the table's column names. One
+ * name suffices in a record without a digit, below rows with digits.
+ */
 final class LaterHeaders {
   private final List<String> names;
   private final int requiredCount;
@@ -12,6 +15,7 @@ final class LaterHeaders {
   private final List<String> letterSequences;
   private final int minLetterCount;
   private final StringBuilder letters = new StringBuilder();
+  private boolean followsDigit;
 
   LaterHeaders(List<String> names, int requiredCount) {
     this.names = names;
@@ -25,23 +29,33 @@ final class LaterHeaders {
 
   /** Returns the header in {@code text[start, end)}, which may lack columns; null for a row. */
   @Nullable Header findHeader(char[] text, int start, int end) {
-    if (!mayContainNames(text, start, end)) {
+    boolean hasDigit = collectLetters(text, start, end);
+    int nameCount = followsDigit && !hasDigit ? 1 : minNameCount;
+    followsDigit |= hasDigit;
+    if (nameCount == minNameCount && !mayContainNames()) {
       return null;
     }
     Header header =
         Header.splitHeader(new String(text, start, end - start), names, requiredCount, List.of());
-    return header != null && header.countKnownColumns() >= minNameCount ? header : null;
+    return header != null && header.countKnownColumns() >= nameCount ? header : null;
   }
 
-  /** Excludes an ordinary row without allocating. */
-  private boolean mayContainNames(char[] text, int start, int end) {
+  /** Fills {@link #letters}, and returns whether the text has a digit. */
+  private boolean collectLetters(char[] text, int start, int end) {
+    boolean hasDigit = false;
     letters.setLength(0);
     for (int index = start; index < end; index++) {
       char lowerCase = (char) (text[index] | ' ');
       if (lowerCase >= 'a' && lowerCase <= 'z') {
         letters.append(lowerCase);
       }
+      hasDigit |= text[index] >= '0' && text[index] <= '9';
     }
+    return hasDigit;
+  }
+
+  /** Excludes an ordinary row without allocating. */
+  private boolean mayContainNames() {
     int nameCount = 0;
     for (int index = 0;
         letters.length() >= minLetterCount && index < letterSequences.size();

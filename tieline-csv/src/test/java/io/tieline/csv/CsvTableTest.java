@@ -153,6 +153,21 @@ class CsvTableTest {
   }
 
   @Test
+  void rejectsTheRowsBelowALaterHeaderWithOneKnownName() throws IOException {
+    assertThat(readRows("id,power_w,rating\na,1,\nid,kVA,kW\nb,400,2\nid,power_w\nc,3"))
+        .containsExactly(
+            "a=1",
+            "line 3: the header in line 3 lacks power_w",
+            "line 4: the header in line 3 lacks power_w",
+            "c=3");
+  }
+
+  @Test
+  void anIdThatEqualsAColumnNameStartsNoHeader() throws IOException {
+    assertThat(readRows("id,power_w\na,1\nid,2\nb,3")).containsExactly("a=1", "id=2", "b=3");
+  }
+
+  @Test
   void acceptsTheMaximumNumberOfTitles() throws IOException {
     assertThat(readRows("title\n".repeat(200) + "id,power_w\na,1")).containsExactly("a=1");
   }
