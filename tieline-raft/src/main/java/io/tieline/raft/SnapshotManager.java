@@ -116,7 +116,7 @@ final class SnapshotManager {
       return false;
     }
     return bytesSinceSnapshot >= MAX_THRESHOLD_FACTOR * thresholdBytes
-        || (context.loop.getNowNs() >= earliestSnapshotNs
+        || ((context.loop.getNowNs() >= earliestSnapshotNs || context.store.exceedsSizeLimit())
             && (bytesSinceSnapshot >= thresholdBytes
                 || context.store.needsSnapshot(group.getGroupId())));
   }

@@ -52,6 +52,9 @@ public interface LogStore {
    */
   boolean needsSnapshot(int groupId);
 
+  /** Returns whether the log is so long that the snapshots that it needs must not be delayed. */
+  boolean exceedsSizeLimit();
+
   /** Returns whether the disk is so far behind that a follower must append nothing. */
   boolean isFull();
 

@@ -43,6 +43,10 @@ final class SegmentPool {
     return spareSequence;
   }
 
+  int getUsedCount() {
+    return usedSegments.size();
+  }
+
   boolean hasSpare() {
     return spareReady;
   }

@@ -155,12 +155,20 @@ public final class WriteAheadLog implements LogStore {
    */
   @Override
   public boolean needsSnapshot(int groupId) {
-    long retainedCount =
-        Math.max(MIN_RETAINED_SEGMENT_COUNT, 2 * totalSnapshotBytes / disk.getSegmentBytes());
     GroupIndex group = groups.get(groupId);
     return group != null
         && unfinishedSnapshotCount == 0
-        && writer.getSegmentSequence() - group.getOldestSegmentSequence() >= retainedCount;
+        && writer.getSegmentSequence() - group.getOldestSegmentSequence()
+            >= getRetainedSegmentCount();
+  }
+
+  @Override
+  public boolean exceedsSizeLimit() {
+    return pool.getUsedCount() >= 2 * getRetainedSegmentCount();
+  }
+
+  private long getRetainedSegmentCount() {
+    return Math.max(MIN_RETAINED_SEGMENT_COUNT, 2 * totalSnapshotBytes / disk.getSegmentBytes());
   }
 
   @Override

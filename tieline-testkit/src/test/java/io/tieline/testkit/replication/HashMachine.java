@@ -12,9 +12,6 @@ import java.util.Map;
 
 /** A state machine that hashes its commands, and checks the contract of {@link Replica}. */
 final class HashMachine implements StateMachine {
-  /** Makes a snapshot span several chunks. */
-  private static final int PADDING_BYTES = 1500;
-
   final Replica replica;
   int appliedCommandCount;
   int lossCount;
@@ -67,14 +64,17 @@ final class HashMachine implements StateMachine {
 
   @Override
   public void writeSnapshot(WireWriter output) {
-    output.writeBytes(new byte[PADDING_BYTES]).writeVarLong(commandIndex).writeLong(hash);
+    output
+        .writeBytes(new byte[node.snapshotPaddingBytes])
+        .writeVarLong(commandIndex)
+        .writeLong(hash);
     output.writeBoolean(corruptsSnapshots);
   }
 
   @Override
   public void restoreSnapshot(long index, WireReader input) {
     assertThat(leading).isFalse();
-    assertThat(input.readBytes()).isEqualTo(new byte[PADDING_BYTES]);
+    assertThat(input.readBytes()).isEqualTo(new byte[node.snapshotPaddingBytes]);
     commandIndex = input.readVarLong();
     hash = input.readLong();
     history.recordSnapshot(index, commandIndex, hash);

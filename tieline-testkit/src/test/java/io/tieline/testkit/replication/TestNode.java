@@ -29,6 +29,9 @@ final class TestNode {
   Runnable applyListener = () -> {};
   boolean writesCheckpoints = true;
 
+  /** Makes a snapshot span several chunks. It must be the same on all nodes. */
+  int snapshotPaddingBytes = 1500;
+
   /** The history of the next replica that this node starts, if it is not the group's. */
   @Nullable GroupHistory lostHistory;
 
