@@ -26,6 +26,15 @@ record Configuration(LogPosition position, List<Member> members) {
     FORMER_VOTER
   }
 
+  /** By stored code. Earlier formats used code 0 for learners and for demoted voters. */
+  private static final List<MemberRole> ROLES_BY_CODE =
+      List.of(
+          MemberRole.LEARNER,
+          MemberRole.VOTER,
+          MemberRole.LEAVING_VOTER,
+          MemberRole.FORMER_VOTER,
+          MemberRole.LEARNER);
+
   record Member(String name, MemberRole role, long incarnation) {
     boolean isVoter() {
       return role == MemberRole.VOTER || role == MemberRole.LEAVING_VOTER;
@@ -97,15 +106,20 @@ record Configuration(LogPosition position, List<Member> members) {
         (writer, member) ->
             writer
                 .writeString(member.name())
-                .writeByte(member.role().ordinal())
+                .writeByte(ROLES_BY_CODE.lastIndexOf(member.role()))
                 .writeLong(member.incarnation()));
   }
 
   static Configuration read(WireReader input) {
-    return new Configuration(
-        LogPosition.read(input),
-        input.readList(reader ->
-            new Member(
-                reader.readString(), reader.readEnum(MemberRole.values()), reader.readLong())));
+    return new Configuration(LogPosition.read(input), input.readList(Configuration::readMember));
+  }
+
+  private static Member readMember(WireReader input) {
+    String name = input.readString();
+    int code = input.readIndex(ROLES_BY_CODE.size());
+    long incarnation = input.readLong();
+    boolean mayHaveVoted = code == 0 && incarnation != NO_INCARNATION;
+    return new Member(
+        name, mayHaveVoted ? MemberRole.FORMER_VOTER : ROLES_BY_CODE.get(code), incarnation);
   }
 }
