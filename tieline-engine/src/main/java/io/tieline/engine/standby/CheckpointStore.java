@@ -58,6 +58,9 @@ final class CheckpointStore {
   /** The checkpoints in memory, except the newest, take at most the heap divided by this. */
   private static final int HEAP_DIVISOR = 6;
 
+  private static final int HEAP_BYTES_PER_RECEIVED_BYTE = 4;
+  private static final int MAX_CHECKPOINT_BYTES = Integer.MAX_VALUE - 8;
+
   @SuppressWarnings("ArrayRecordComponent")
   private record Entry(byte[] bytes, int length, long expiryNs) {}
 
@@ -278,7 +281,8 @@ final class CheckpointStore {
   private void sendChunk(String name, int offset, int length, ControlCallback reply) {
     Entry entry = entriesByName.get(name);
     if (entry == null || length > entry.length() - offset) {
-      reply.onFailure("this node lacks " + length + " bytes at offset " + offset + " of " + name);
+      reply.onFailure(
+          Seed.MISSING_BYTES_PREFIX + length + " bytes at offset " + offset + " of " + name);
       return;
     }
     putEntry(
@@ -295,24 +299,40 @@ final class CheckpointStore {
     byte[] chunk = request.readBytes();
     Entry entry = entriesByName.get(name);
     int length = entry == null ? 0 : entry.length();
-    if (offset > length || (long) offset + chunk.length > getMaxBytes()) {
-      reply.onFailure(
-          "this node has "
-              + length
-              + " bytes of "
-              + name
-              + " and a limit of "
-              + getMaxBytes()
-              + ", but got "
-              + chunk.length
-              + " at offset "
-              + offset);
+    String problem =
+        offset > length
+            ? Seed.MISSING_BYTES_PREFIX
+                + (offset - length)
+                + " bytes before offset "
+                + offset
+                + " of "
+                + name
+            : findLengthProblem((long) offset + chunk.length);
+    if (!problem.isEmpty()) {
+      reply.onFailure(problem);
       return;
     }
     byte[] bytes = Arrays.copyOf(entry == null ? chunk : entry.bytes(), offset + chunk.length);
     System.arraycopy(chunk, 0, bytes, offset, chunk.length);
     putEntry(name, bytes, bytes.length, UNREAD_TIMEOUT_NS);
     reply.onSuccess(new WireWriter(0));
+  }
+
+  /** Returns why this node cannot receive a checkpoint of {@code length} bytes, or "". */
+  String findLengthProblem(long length) {
+    if (length > MAX_CHECKPOINT_BYTES) {
+      return "a checkpoint of " + length + " bytes exceeds the limit of " + MAX_CHECKPOINT_BYTES;
+    }
+    long requiredHeapBytes = HEAP_BYTES_PER_RECEIVED_BYTE * length;
+    return requiredHeapBytes <= loop.getMaxHeapBytes()
+        ? ""
+        : "receiving "
+            + length
+            + " bytes of a checkpoint needs a heap of at least "
+            + requiredHeapBytes
+            + " bytes, but this node has "
+            + loop.getMaxHeapBytes()
+            + "; restart it with a larger heap";
   }
 
   private long getMaxBytes() {

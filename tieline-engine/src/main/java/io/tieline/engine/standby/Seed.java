@@ -28,6 +28,9 @@ public record Seed(
   /** The age of a checkpoint after which the site may have gone on serving. */
   public static final long UNKNOWN_AGE = -1;
 
+  /** Starts the failure of a transfer whose checkpoint a node has evicted from its memory. */
+  public static final String MISSING_BYTES_PREFIX = "this node lacks ";
+
   /**
    * Has {@code target} download the checkpoint of {@code copyId} from {@code source}, and store
    * this seed. {@code ageNs} is the time since the checkpoint's owner time.

@@ -144,16 +144,13 @@ final class SeedService implements EpochPolicy {
     Endpoint source = new Endpoint(request.readString(), request.readIndex(1 << 16));
     long ageNs = request.readSignedVarLong();
     long handoverNs = ageNs < 0 ? Replica.NO_TIME : loop.getNowNs() - ageNs;
-    if (seed.checkpoint().length() > loop.getMaxHeapBytes() / 4
-        || !seed.voters().contains(directory.getSelf().name())) {
-      reply.onFailure(
-          "node "
-              + directory.getSelf().name()
-              + " is not among "
-              + seed.voters()
-              + ", or its heap is too small for a checkpoint of "
-              + seed.checkpoint().length()
-              + " bytes");
+    String nodeName = directory.getSelf().name();
+    String problem =
+        seed.voters().contains(nodeName)
+            ? store.findLengthProblem(seed.checkpoint().length())
+            : "it is not among " + seed.voters();
+    if (!problem.isEmpty()) {
+      reply.onFailure("node " + nodeName + ": " + problem);
       return;
     }
     CompletableFuture<Boolean> staging =

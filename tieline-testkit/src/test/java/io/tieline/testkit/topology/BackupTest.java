@@ -17,6 +17,7 @@ import io.tieline.raft.ReplicationLimits;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,13 +57,8 @@ final class BackupTest {
   @Test
   void aRestoreIsNotRepeatedOnceItsClusterHasChanged() {
     Backup backup = fixture.writeBackup(new HashMap<>());
-    SimulatedCluster restored =
-        new SimulatedCluster(
-            new SimulatedWorld(2), new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
-    List<NodeInfo> nodes =
-        GridDraft.SITES.stream()
-            .map(site -> restored.addNodes(site, 1).getFirst().getInfo())
-            .toList();
+    SimulatedCluster restored = createEmptyCluster();
+    List<NodeInfo> nodes = restored.listNodes().stream().map(SimulatedNode::getInfo).toList();
     AdminClient admin = restored.createAdminClient("a");
     restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster());
     ClusterMap map =
@@ -72,5 +68,37 @@ final class BackupTest {
     assertThatThrownBy(() ->
             restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster()))
         .hasMessageContaining("nothing was restored");
+  }
+
+  @Test
+  void aRestoreNamesTheHeapThatItNeedsAndSucceedsWithIt() {
+    Backup backup = fixture.writeBackup(new HashMap<>());
+    long requiredHeapBytes =
+        4L
+            * backup.copies().stream()
+                .flatMap(copy -> copy.checkpoints().stream())
+                .mapToInt(CheckpointInfo::length)
+                .max()
+                .orElseThrow();
+    SimulatedCluster restored = createEmptyCluster();
+    List<NodeInfo> nodes = restored.listNodes().stream().map(SimulatedNode::getInfo).toList();
+    AdminClient admin = restored.createAdminClient("a");
+    restored.getWorld().setMaxHeapBytes(requiredHeapBytes - 1);
+    assertThatThrownBy(() ->
+            restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster()))
+        .hasMessageContaining("at least " + requiredHeapBytes + " bytes");
+
+    restored.getWorld().setMaxHeapBytes(requiredHeapBytes);
+    ClusterMap map =
+        restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster());
+    assertThat(map.listSiteNames()).isEqualTo(GridDraft.SITES);
+  }
+
+  private static SimulatedCluster createEmptyCluster() {
+    SimulatedCluster empty =
+        new SimulatedCluster(
+            new SimulatedWorld(2), new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
+    GridDraft.SITES.forEach(site -> empty.addNodes(site, 1));
+    return empty;
   }
 }

@@ -46,6 +46,9 @@ final class SiteSeeder {
   private final AdminClient admin;
   private final Set<String> stalledNodes = new HashSet<>();
 
+  /** Whether concurrent checkpoints may have evicted each other from a node's memory. */
+  private boolean stagesSerially;
+
   SiteSeeder(AdminClient admin) {
     this.admin = admin;
   }
@@ -60,8 +63,9 @@ final class SiteSeeder {
     return others.size() < requiredCount ? nodes : others;
   }
 
-  private void recordStalledNodes(List<String> voters, @Nullable Throwable failure) {
+  private void recordFailure(List<String> voters, @Nullable Throwable failure) {
     String message = failure == null ? "" : String.valueOf(failure.getMessage());
+    stagesSerially |= message.contains(Seed.MISSING_BYTES_PREFIX);
     voters.stream()
         .filter(name -> message.contains(Seed.describeStalledDisk(name)))
         .forEach(stalledNodes::add);
@@ -104,7 +108,7 @@ final class SiteSeeder {
             .collect(Collectors.toMap(CheckpointInfo::groupId, checkpoint -> checkpoint));
     return AdminClient.runInLanes(
         placed.listGroups().iterator(),
-        laneCount,
+        stagesSerially ? 1 : laneCount,
         group -> {
           CheckpointInfo checkpoint =
               checkpoints.getOrDefault(
@@ -137,7 +141,7 @@ final class SiteSeeder {
                       voter ->
                           seed.stageOn(
                               admin, voter, seed.id(), first, source.getAgeNs(checkpoint))))
-              .whenComplete((staged, failure) -> recordStalledNodes(group.replicas(), failure));
+              .whenComplete((staged, failure) -> recordFailure(group.replicas(), failure));
         });
   }
 
