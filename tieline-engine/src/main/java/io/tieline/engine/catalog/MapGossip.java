@@ -46,6 +46,8 @@ final class MapGossip {
 
   private static final long FIRST_CONTACT_INTERVAL_NS = 200_000_000;
 
+  private record SkippedWitness(String siteName, long epoch, String witnessName) {}
+
   private final EventLoop loop;
   private final ControlClient control;
   private final NodeDirectory directory;
@@ -59,7 +61,7 @@ final class MapGossip {
   /** By site name: when this process last compared its map with one of that site's nodes. */
   private final Map<String, Long> contactTimesNs = new HashMap<>();
 
-  private final Set<String> skippedWitnesses = new HashSet<>();
+  private final Set<SkippedWitness> skippedWitnesses = new HashSet<>();
   private String lastRefusal = "";
   private boolean siteExchangeFailed;
   private int idleContactCount;
@@ -97,14 +99,18 @@ final class MapGossip {
         .filter(name ->
             !name.equals(directory.getSelf().site())
                 && !contactTimesNs.containsKey(name)
-                && !skippedWitnesses.contains(name))
+                && !skippedWitnesses.contains(
+                    new SkippedWitness(site.name(), site.epoch().number(), name)))
         .findFirst()
         .orElse(null);
   }
 
-  /** Stops {@link #findUnreachedWitness} from returning {@code siteName}. */
-  void skipWitness(String siteName) {
-    skippedWitnesses.add(siteName);
+  /**
+   * Stops {@link #findUnreachedWitness} from returning {@code witnessName} for one epoch of one
+   * site.
+   */
+  void skipWitness(String siteName, long epoch, String witnessName) {
+    skippedWitnesses.add(new SkippedWitness(siteName, epoch, witnessName));
   }
 
   /** Returns whether this node's exchanges with the standby of its own site go unanswered. */

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeDirectory extends AbstractDirectory {
   /**
-   * Request: the name of a site that, by the operator's word, is lost or knows no later epoch. The
-   * node stops waiting for it. Reply: empty.
+   * Request: a site's name, its epoch, and the name of a site that, by the operator's word, is lost
+   * or knows no later one. The node stops waiting for it. Reply: empty.
    */
   public static final String SKIP_WITNESS_METHOD = "map.skip-witness";
 
@@ -81,7 +81,7 @@ public final class NodeDirectory extends AbstractDirectory {
         SKIP_WITNESS_METHOD,
         Role.ADMIN,
         (request, reply) -> {
-          gossip.skipWitness(request.readString());
+          gossip.skipWitness(request.readString(), request.readVarLong(), request.readString());
           reply.onSuccess(new WireWriter(0));
         });
     server.register(
@@ -100,6 +100,13 @@ public final class NodeDirectory extends AbstractDirectory {
       restoreMap(saved);
       loop.createTimer(this::publishCopy).scheduleBy(loop.getNowNs());
     }
+  }
+
+  public static WireWriter encodeSkipRequest(SiteMap site, String witnessName) {
+    return new WireWriter()
+        .writeString(site.name())
+        .writeVarLong(site.epoch().number())
+        .writeString(witnessName);
   }
 
   /** Sets what ends the process once this node learns that its site has been taken over. */

@@ -8,7 +8,6 @@ import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,7 +46,7 @@ public final class LossAcknowledgement {
                     admin.call(
                         node.endpoint(),
                         NodeDirectory.SKIP_WITNESS_METHOD,
-                        new WireWriter().writeString(name))));
+                        NodeDirectory.encodeSkipRequest(site, name))));
   }
 
   /** Returns the ids of the partitions that reported a loss. */

@@ -3,7 +3,10 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.topology.LossAcknowledgement;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.control.ControlCallback;
@@ -86,6 +89,54 @@ final class FormerEpochTest {
     cluster.getNetwork().heal();
     topology.checkConvergence();
     assertThat(fixture.getStatus().healthy()).isTrue();
+  }
+
+  @Test
+  void skippingTheVerificationOfAHostedSiteKeepsTheWitnessOfItsHost() {
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    fixture.world.runFor(2_000 * MS);
+    NodeDirectory directory = restartInIsolation("b");
+    SiteMap host = fixture.getMap().getSites().get(1);
+    assertThat(directory.findUnreachedWitness(host)).isEqualTo("c");
+
+    cluster.waitForResult(
+        LossAcknowledgement.skipVerification(
+            cluster.createAdminClient("b"), fixture.getMap(), "a"));
+    assertThat(directory.findUnreachedWitness(fixture.getMap().getSites().getFirst())).isNull();
+    assertThat(directory.findUnreachedWitness(host)).isEqualTo("c");
+  }
+
+  @Test
+  void aSkippedVerificationCoversOnlyTheEpochThatTheOperatorSaw() {
+    ClusterMap formerMap = fixture.getMap();
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    cluster.waitForResult(fixture.startMove("a", "a"));
+    fixture.world.runFor(2_000 * MS);
+    NodeDirectory directory = restartInIsolation("a");
+
+    cluster.waitForResult(
+        LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), formerMap, "a"));
+    assertThat(directory.findUnreachedWitness(fixture.getMap().getSites().getFirst()))
+        .isEqualTo("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerNodesThatStartInIsolationAcceptNoEvents(boolean moved) {
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    if (moved) {
+      cluster.waitForResult(fixture.startMove("a", "b"));
+    } else {
+      takeOverSite();
+    }
+    topology.checksUpdates = false;
+    topology.stopRepeatedReadings();
+    cluster.getNetwork().isolate("a");
+    restartFromImages(images);
+    boolean accepted = fixture.world.runUntil(this::acceptsEvents, 5_000 * MS);
+    KnownIssue.expectFailure(
+        "second owner", () -> assertThat(accepted).as("second owner").isFalse());
   }
 
   @Test
@@ -222,6 +273,15 @@ final class FormerEpochTest {
         .extracting(node ->
             Objects.requireNonNull(node.getNode().getDirectory().getOwnSite()).getHostName())
         .containsOnly("c");
+  }
+
+  /** Cuts off {@code siteName}, restarts its nodes, and returns the directory of the first. */
+  private NodeDirectory restartInIsolation(String siteName) {
+    cluster.getNetwork().isolate(siteName);
+    cluster.listNodes(siteName).forEach(SimulatedNode::kill);
+    cluster.listNodes(siteName).forEach(SimulatedNode::start);
+    fixture.world.runFor(4_000 * MS);
+    return cluster.listNodes(siteName).getFirst().getNode().getDirectory();
   }
 
   private void restartFromImages(List<Map<String, byte[]>> images) {

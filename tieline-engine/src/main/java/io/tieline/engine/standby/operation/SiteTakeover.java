@@ -168,13 +168,18 @@ public final class SiteTakeover {
     if (takeover.isDone() || site.isHosted()) {
       return;
     }
-    WireWriter request = new WireWriter().writeString(site.name());
     for (NodeInfo node :
         StandbyLayout.findStandbySite(map, site).map(SiteMap::nodes).orElse(List.of())) {
       admin
           .pushMap(node.endpoint(), map)
-          .thenCompose(
-              ignored -> admin.call(node.endpoint(), NodeDirectory.SKIP_WITNESS_METHOD, request));
+          .thenCompose(ignored ->
+              AdminClient.runForEach(
+                  map.getSites(),
+                  other ->
+                      admin.call(
+                          node.endpoint(),
+                          NodeDirectory.SKIP_WITNESS_METHOD,
+                          NodeDirectory.encodeSkipRequest(other, site.name()))));
     }
     admin.waitForDuration(ATTESTATION_INTERVAL_NS).thenRun(() -> attestLoss(map, takeover));
   }
