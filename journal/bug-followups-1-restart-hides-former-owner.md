@@ -13,3 +13,6 @@ service is reported, and its start can be too late.
 
 **Tests.** `FormerEpochTest.idleNodesThatServedFromDisksOfBeforeTheMoveAreReported`. On real processes,
 `recovery/followups_1_former_owner_restarts.py` passes.
+
+**Why it cannot be prevented.** Images from before the move equal the disks after a power loss at that moment, so the argument of
+[known-7](bug-known-7-isolated-former-nodes.md) and its expected failure apply.

@@ -10,3 +10,6 @@ removes the other.
 **Cost.** That node is idle until then.
 
 **Test.** `AddressChangeTest.nameThatTwoSitesAddedIsReportedAndGetsNoReplicaOfTheOtherSite`.
+
+**Not prevented.** Neither side of a cut sees the other's `add-node`. Prevention would have to refuse new nodes on one side, which could then replace no dead
+machine until the heal. The collision loses nothing, so it remains, as an expected failure in that test.

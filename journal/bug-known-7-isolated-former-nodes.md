@@ -14,3 +14,7 @@ got no event. It compares the refusing node's clock with that of the takeover co
 **Tests.** `FormerEpochTest.formerNodesThatServedInIsolationAreReportedAtTheirFirstContact`,
 `idleNodesThatServedFromDisksOfBeforeTheMoveAreReported`, `aCorruptMarkerKeepsAFormerNodeFromStarting`. On real processes,
 `recovery/backups_11_corrupt_takeover_marker.py`, `recovery/known_7_isolated_former_nodes.py` pass.
+
+**Why it cannot be prevented.** The site loses power and is cut off. In one history an operator then takes it over, and in the other nobody does. Its nodes restart
+with the same disks and get the same messages in both, and P6 requires them to serve in the second. A lease would end that service during every long cut.
+`FormerEpochTest.formerNodesThatStartInIsolationAcceptNoEvents` is the expected failure.

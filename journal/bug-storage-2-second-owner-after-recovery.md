@@ -19,7 +19,7 @@ group whose voters all restart before the others return needs another recovery. 
 
 **What cannot be prevented.** Four voters that start while cut off from the fifth see exactly what they see after a power loss in which the fifth died, and must
 resume then. A running majority that is only cut off is in the same position. That loss is now reported. A disk image from a time when the site had a single node
-still revives that group if it starts in isolation.
+still revives that group if it starts in isolation: it equals the disk of a one-node site that lost power at that moment, which must resume.
 
 **Tests.** `ForcedRecoveryTest`: `restartedVotersElectNobodyWithoutADemotedOne`, `imageOfTheRecoveredVoterElectsNoSecondLeader`,
 `fourVotersThatStartTogetherAreReplacedAndTheirCommitsReported`. `storage/forced_recovery_after_demotion.py` passes.

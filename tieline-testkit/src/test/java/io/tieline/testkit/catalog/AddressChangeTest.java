@@ -15,6 +15,7 @@ import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.GroupStatus;
 import io.tieline.runtime.Peer;
 import io.tieline.runtime.Role;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
@@ -81,6 +82,13 @@ final class AddressChangeTest {
     grid.cluster.getNetwork().heal();
     grid.world.runFor(30 * SECOND);
 
+    List<NodeInfo> namedNodes =
+        grid.getMap().getSites().stream()
+            .flatMap(site -> site.nodes().stream())
+            .filter(member -> member.name().equals(duplicate.name()))
+            .toList();
+    KnownIssue.expectFailure(
+        "nodes of one name", () -> assertThat(namedNodes).as("nodes of one name").hasSize(1));
     SimulatedNode shadowed = grid.cluster.getNode(duplicate.name());
     assertThat(node.getReplicationHost().getStatuses())
         .allMatch(status -> PartitionInfo.getSiteIndex(status.groupId()) == 1);
