@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fields the names of the row's 64-bit fields, in row order
  * @param priority the share of a congested link that the type gets
- * @param pinned whether every site always holds a copy of each actor of this type
+ * @param pinned whether every site always holds a copy of each actor of this type; always false for a source type
  * @param events the events that a source type accepts; null for a view type
  */
 public record ActorSchema(
@@ -26,6 +26,8 @@ public record ActorSchema(
 
   public ActorSchema {
     fields = List.copyOf(fields);
+    // Only views are placed in the map, from which pinned types are copied and listed.
+    pinned &= events == null;
     if (fields.size() > MAX_FIELD_COUNT) {
       throw new IllegalArgumentException(
           "type " + name + " has " + fields.size() + " fields; the limit is " + MAX_FIELD_COUNT);
