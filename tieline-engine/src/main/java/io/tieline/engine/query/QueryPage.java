@@ -1,4 +1,6 @@
 package io.tieline.engine.query;
+import java.util.Map;
+import java.util.LinkedHashMap;
 
 import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.query.Match.Rank;
@@ -16,11 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the first matches after a cursor, from any number of partitions. */
 public final class QueryPage {
-  long totalCount;
   boolean topologyChanging;
   final PartitionCoverage coverage = new PartitionCoverage();
 
   private final int limit;
+
+  /** The matches of walks over whole partitions, which visit each view once. */
+  private long partitionMatchCount;
+
+  /**
+   * The matches of other walks, by partition id and view handle. Several paths, also through
+   * different partitions, can lead to one view.
+   */
+  private final Map<Long, Integer> matchCountsByView = new LinkedHashMap<>();
 
   /** Holds one match beyond {@link #limit}, which shows that there is another page. */
   private final TreeMap<Rank, Match> matches = new TreeMap<>();
@@ -40,7 +50,7 @@ public final class QueryPage {
 
   /** Returns the number of matches on all pages. */
   public long getTotalCount() {
-    return totalCount;
+    return partitionMatchCount + matchCountsByView.values().stream().mapToLong(count -> count).sum();
   }
 
   /** Returns whether an actor that is moving between partitions may count twice or not at all. */
@@ -69,6 +79,14 @@ public final class QueryPage {
     return lastRank == null || lastRank.compareTo(severity, id) > 0;
   }
 
+  void addPartitionMatchCount(int count) {
+    partitionMatchCount += count;
+  }
+
+  void setViewMatchCount(int partitionId, int view, int count) {
+    matchCountsByView.put((long) partitionId << Integer.SIZE | view, count);
+  }
+
   void addMatch(Match match) {
     matches.put(match.rank(), match);
     if (matches.size() > limit + 1) {
@@ -95,7 +113,8 @@ public final class QueryPage {
   }
 
   WireWriter write(WireWriter output) {
-    coverage.write(output).writeVarLong(totalCount).writeBoolean(topologyChanging);
+    coverage.write(output).writeVarLong(partitionMatchCount).writeBoolean(topologyChanging);
+    output.writeList(matchCountsByView.entrySet(), (writer, entry) -> writer.writeVarLong(entry.getKey()).writeVarLong(entry.getValue()));
     output.writeList(List.copyOf(matches.values()), (writer, match) -> match.write(writer));
     return output.writeList(
         List.copyOf(unreachableSiteIndexes), (writer, index) -> writer.writeVarLong(index));
@@ -103,8 +122,11 @@ public final class QueryPage {
 
   /** Merges a page that {@link #write} has encoded. */
   void addReply(WireReader input) {
-    totalCount += coverage.addReply(input).readVarLong();
+    partitionMatchCount += coverage.addReply(input).readVarLong();
     topologyChanging |= input.readBoolean();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      matchCountsByView.put(input.readVarLong(), input.readVarInt());
+    }
     for (Match match : input.readList(Match::read)) {
       if (canContain(match.rank().severity(), match.rank().id())) {
         addMatch(match);

@@ -39,9 +39,13 @@ final class QueryScan implements GraphWalk.Visitor {
   private final Row viewFields = field -> viewRow[RowLayout.FIRST_FIELD + field];
   private final Candidate candidate = new Candidate();
   private final StringBuilder id = new StringBuilder();
+  private final boolean isWholePartition;
   private long wallClockOffsetMs;
+  private int countedView = -1;
+  private int viewMatchCount;
 
-  QueryScan(int partitionId, ActorGraph graph, QueryRequest request, QueryPage page) {
+  QueryScan(int partitionId, ActorGraph graph, QueryRequest request, QueryPage page, boolean isWholePartition) {
+    this.isWholePartition = isWholePartition;
     this.partitionId = partitionId;
     this.graph = graph;
     this.page = page;
@@ -76,6 +80,7 @@ final class QueryScan implements GraphWalk.Visitor {
 
   @Override
   public boolean enterView(int view, List<Integer> path) {
+    flushMatchCount();
     if (path.getLast() != viewTypeIndex
         || (query.sourceFilter() == null
             && !matchesSearch(id.replace(0, id.length(), views.getNode(view).address().id())))) {
@@ -97,7 +102,7 @@ final class QueryScan implements GraphWalk.Visitor {
     if (!filter.test(source) || !(search.isEmpty() || matchesSearch(readId(handle)))) {
       return;
     }
-    page.totalCount++;
+    countMatch(sources.getView(handle));
     candidate.selectActor(sources.getView(handle), source);
     long severity = query.severity().applyAsLong(candidate);
     // Most sources are outside the page by their severity alone, and need no decoded id.
@@ -112,13 +117,31 @@ final class QueryScan implements GraphWalk.Visitor {
   @Override
   public void leaveView(int view) {
     if (query.sourceFilter() == null) {
-      page.totalCount++;
+      countMatch(view);
       ActorAddress address = views.getNode(view).address();
       long severity = query.severity().applyAsLong(candidate);
       if (isOnPage(severity, address.id())) {
         addCandidate(address, severity);
       }
     }
+  }
+
+  private void countMatch(int view) {
+    if (view != countedView) {
+      flushMatchCount();
+      countedView = view;
+    }
+    viewMatchCount++;
+  }
+
+  /** Adds the matches of the last visited view to the page. Call this at the end of the walk. */
+  void flushMatchCount() {
+    if (isWholePartition) {
+      page.addPartitionMatchCount(viewMatchCount);
+    } else if (viewMatchCount > 0) {
+      page.setViewMatchCount(partitionId, countedView, viewMatchCount);
+    }
+    viewMatchCount = 0;
   }
 
   private StringBuilder readId(int handle) {

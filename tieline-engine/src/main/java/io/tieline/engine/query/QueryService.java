@@ -156,9 +156,8 @@ public final class QueryService {
       if (owner == null || !owner.hasCurrentProof() || loop.getNowNs() >= deadlineNs) {
         throw new AdminException("not a confirmed owner, or the query timed out in the queue");
       }
-      GraphWalk walk =
-          new GraphWalk(
-              owner.getGraph(), new QueryScan(partitionId, owner.getGraph(), request, page));
+      QueryScan scan = new QueryScan(partitionId, owner.getGraph(), request, page, scope == Scope.PARTITION);
+      GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
       if (scope == Scope.PARTITION) {
         walk.addAllSourceViews();
       }
@@ -171,6 +170,7 @@ public final class QueryService {
       recordTopology(partitionId);
       return walk.runSlices(loop, () -> host.findOwner(partitionId) == owner)
           .thenApply(complete -> {
+            scan.flushMatchCount();
             // An edit in place can be activated between two slices.
             recordTopology(partitionId);
             return walk;

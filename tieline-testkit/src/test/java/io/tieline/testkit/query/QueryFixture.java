@@ -1,4 +1,5 @@
 package io.tieline.testkit.query;
+import java.util.function.UnaryOperator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -58,13 +59,17 @@ final class QueryFixture {
   private final Map<Integer, @Nullable FeedToken> tokens = new HashMap<>();
 
   QueryFixture(Map<String, String> settings) {
+    this(settings, UnaryOperator.identity());
+  }
+
+  QueryFixture(Map<String, String> settings, UnaryOperator<Graph> initialGraphEdit) {
     this.settings = settings;
     Arrays.fill(powersW, 100);
     cluster =
         new SimulatedCluster(
             new SimulatedWorld(1), new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
     List.of("a", "b", "c").forEach(site -> cluster.addNodes(site, 3));
-    cluster.initialize(buildGraph(), settings, definition -> definition);
+    cluster.initialize(initialGraphEdit.apply(buildGraph()), settings, definition -> definition);
   }
 
   private Graph buildGraph() {

@@ -1,4 +1,6 @@
 package io.tieline.testkit.query;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -155,6 +157,31 @@ class QueryTest {
     fixture.cluster.getNetwork().isolate("b");
     fixture.runForMs(2_000);
     checkOutages(fixture, "substation/S2", List.of("T3", "T4", "T5"), "b");
+  }
+
+  @Test
+  void anActorWithSeveralPathsToTheViewCountsOnce() {
+    QueryFixture fixture = new QueryFixture(Map.of(), graph -> {
+      List<ViewDefinition> views = new ArrayList<>(graph.views());
+      views.add(createView("substation/P", "a", "transformer/T0", "transformer/T3"));
+      views.add(createView("substation/Q", "b", "transformer/T0", "transformer/T1", "transformer/T3"));
+      views.add(createView("region/X", "c", "substation/P", "substation/Q"));
+      return new Graph(views);
+    });
+    fixture.deenergizedMeters.set(0, 60);
+    fixture.silentMeters.set(7, 12);
+    fixture.startGateways();
+    QueryPage outages = fixture.runQuery("outages", "region/X");
+    assertThat(listIds(outages)).containsExactly("T0", "T1", "T3");
+    assertThat(outages.getTotalCount()).isEqualTo(3);
+    QueryPage meters = fixture.runQuery("missing_meters", "region/X");
+    assertThat(listIds(meters)).contains("M7", "M11");
+    assertThat(meters.getTotalCount()).isEqualTo(meters.listMatches().size());
+  }
+
+  private static ViewDefinition createView(String address, String site, String... inputs) {
+    return new ViewDefinition(ActorAddress.parse(address), site, List.of(address), List.of(), "", List.of(),
+        Arrays.stream(inputs).map(ActorAddress::parse).toList(), Map.of());
   }
 
   private static void checkOutages(
