@@ -14,11 +14,15 @@ TIMEOUT_S = 10
 class FakeSocket:
     def __init__(self):
         self.sent_messages = asyncio.Queue()
+        self.sent_lengths = []
         self.frames = []
         self.closed = asyncio.Event()
 
     async def send(self, text):
-        self.sent_messages.put_nowait(json.loads(text))
+        frame = json.loads(text)
+        self.sent_lengths.append(len(text))
+        for message in frame if isinstance(frame, list) else [frame]:
+            self.sent_messages.put_nowait(message)
 
     async def recv(self):
         await asyncio.sleep(0.01)
@@ -85,6 +89,17 @@ class LinkTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual((await socket.wait_for_subscribe())["version"], 7)
             socket.frames.append([{"type": "link", "id": 1, "group": "g"}])
             self.assertEqual((await subscription.wait_for_change()).reason, "owner_unreachable")
+
+    async def test_retries_refused_subscriptions_in_few_frames(self):
+        async with asyncio.timeout(TIMEOUT_S):
+            link_ids = [self.client.subscribe(f"meter/M{index}").link_id for index in range(3000)]
+            socket = await self.sockets.get()
+            self.assertCountEqual([(await socket.wait_for_subscribe())["id"] for _ in link_ids], link_ids)
+            socket.sent_lengths.clear()
+            socket.frames.append([{"type": "error", "id": link_id, "message": "no memory"} for link_id in link_ids])
+            self.assertCountEqual([(await socket.wait_for_subscribe())["id"] for _ in link_ids], link_ids)
+            self.assertLess(len(socket.sent_lengths), 10)
+            self.assertLess(max(socket.sent_lengths), 64 << 10)
 
     async def test_reconnects_after_an_end_of_file(self):
         async with asyncio.timeout(TIMEOUT_S):

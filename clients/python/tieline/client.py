@@ -5,7 +5,7 @@ import itertools
 import json
 import logging
 import urllib.parse
-from collections import defaultdict
+from collections import defaultdict, deque
 from dataclasses import dataclass, fields, replace
 from typing import Any, Iterable, Mapping, Sequence
 
@@ -17,6 +17,9 @@ from tieline.transport import TielineError, Transport
 SILENCE_TIMEOUT_S = 1.0
 RECONNECT_DELAY_S = 0.1
 REFUSAL_RETRY_DELAY_MS = 1000
+REQUEST_FRAME_BYTES = 32 << 10
+# Per received frame, so that requests neither delay credit nor cause more errors than a node buffers.
+MAX_REQUEST_FRAME_COUNT = 4
 ROW_MEMBERS = [field.name for field in fields(Row)]
 
 
@@ -44,7 +47,8 @@ class Client:
         self._clock = Clock()
         self._link_ids = itertools.count(1)
         self._subscriptions: dict[int, Subscription] = {}
-        self._retry_times_ms: dict[int, float] = {}
+        self._requests: deque[tuple[str, int]] = deque()  # message type, link id
+        self._retry_times_ms: deque[tuple[float, int]] = deque()  # time, link id
         self._task: asyncio.Task[None] | None = None
         self._cluster_id: str | None = None
         self._stale_after_ms = 1000
@@ -59,13 +63,15 @@ class Client:
         """Opens a link to view, such as "region/R1"."""
         subscription = Subscription(next(self._link_ids), view, self._clock)
         self._subscriptions[subscription.link_id] = subscription
+        self._requests.append(("subscribe", subscription.link_id))
         self._task = self._task or asyncio.create_task(self._maintain_links())
         return subscription
 
     def unsubscribe(self, subscription: Subscription) -> None:
         """Ends a link. Its copy stays readable and turns stale."""
         subscription.proof = replace(subscription.proof)
-        self._subscriptions.pop(subscription.link_id, None)
+        if self._subscriptions.pop(subscription.link_id, None):
+            self._requests.append(("unsubscribe", subscription.link_id))
         if not self._subscriptions:
             self.close()
 
@@ -116,36 +122,39 @@ class Client:
     async def _run_connection(self, url: str) -> None:
         async with self._transport.connect_socket(url) as socket:
             groups: defaultdict[str, Proof] = defaultdict(Proof)
-            sent_ids: set[int] = set()
-            outgoing: list[dict[str, object]] = [{"type": "credit"}]
+            replies: list[dict[str, object]] = [{"type": "credit"}]
             self._check_task()
             self._retry_times_ms.clear()
+            self._requests = deque(("subscribe", link_id) for link_id in self._subscriptions)
             while True:
-                outgoing += self._list_link_changes(sent_ids - self._pop_due_retries())
-                sent_ids = set(self._subscriptions)
-                for message in outgoing:
+                for message in replies:
                     await socket.send(json.dumps({**message, "token_ms": self._clock.read_ms()}))
+                while self._retry_times_ms and self._retry_times_ms[0][0] <= self._clock.read_ms():
+                    self._requests.append(("subscribe", self._retry_times_ms.popleft()[1]))
+                for _ in range(MAX_REQUEST_FRAME_COUNT):
+                    if messages := self._pop_request_messages():
+                        await socket.send(f"[{','.join(messages)}]")
                 async with asyncio.timeout(SILENCE_TIMEOUT_S):
                     frame = await socket.recv()
                 self._check_task()
-                outgoing = self._apply_frame(json.loads(frame), groups)
+                replies = self._apply_frame(json.loads(frame), groups)
 
-    def _pop_due_retries(self) -> set[int]:
-        now_ms = self._clock.read_ms()
-        due_ids = {link_id for link_id, time_ms in self._retry_times_ms.items() if time_ms <= now_ms}
-        for link_id in due_ids:
-            del self._retry_times_ms[link_id]
-        return due_ids
-
-    def _list_link_changes(self, sent_ids: set[int]) -> list[dict[str, object]]:
-        changes: list[dict[str, object]] = []
-        for link_id in self._subscriptions.keys() - sent_ids:
-            subscription = self._subscriptions[link_id]
-            row = subscription.row
-            held = {"version": row.version, "history_id": subscription.history_id} if row else {}
-            changes.append({"type": "subscribe", "id": link_id, "view": subscription.view, **held})
-        changes += [{"type": "unsubscribe", "id": link_id} for link_id in sent_ids - self._subscriptions.keys()]
-        return changes
+    def _pop_request_messages(self) -> list[str]:
+        """Removes the queued requests of one frame, and returns their JSON."""
+        messages: list[str] = []
+        length = 0
+        while self._requests and length < REQUEST_FRAME_BYTES:
+            message_type, link_id = self._requests.popleft()
+            message: dict[str, object] = {"type": message_type, "id": link_id}
+            if subscription := self._subscriptions.get(link_id):
+                message["view"] = subscription.view
+                if subscription.row:
+                    message.update(version=subscription.row.version, history_id=subscription.history_id)
+            elif message_type == "subscribe":
+                continue
+            messages.append(json.dumps(message))
+            length += len(messages[-1])
+        return messages
 
     def _apply_frame(self, messages: list[dict[str, Any]], groups: Mapping[str, Proof]) -> list[dict[str, object]]:
         """Applies a whole frame and returns the replies."""
@@ -175,7 +184,7 @@ class Client:
                     subscription.set_row(None, "not_found")
                 case "error" if subscription:
                     subscription.set_row(subscription.row, message["message"])
-                    self._retry_times_ms[subscription.link_id] = self._clock.read_ms() + REFUSAL_RETRY_DELAY_MS
+                    self._retry_times_ms.append((self._clock.read_ms() + REFUSAL_RETRY_DELAY_MS, subscription.link_id))
         return replies
 
     def _accept_hello(self, hello: Mapping[str, Any]) -> None:

@@ -123,3 +123,18 @@ test("keeps the copy of a refused subscription, and retries after a second", () 
   socket.receiveFrame({ type: "link", id: 1, group: "g" }, createProof());
   assertAge("fresh", 0);
 });
+
+test("refused subscriptions are repeated in few frames", () => {
+  const ids = Array.from({ length: 3000 }, (_, index) => index + 2);
+  for (const id of ids) client.subscribe(`meter/M${id}`);
+  socket.receiveFrame(...ids.map((id) => ({ type: "error", id, message: "no memory" })));
+  advanceClocks({ monotonicMs: 1100, bootMs: 1100, wallMs: 1100 });
+  socket.sentMessages = [];
+  const send = mock.method(socket, "send");
+  socket.receiveFrame();
+  assert.deepEqual(
+    socket.sentMessages.map((message) => message.id),
+    ids,
+  );
+  assert.ok(send.mock.callCount() < 20, `${send.mock.callCount()} frames`);
+});

@@ -5,6 +5,8 @@ const UPTIME_RESOLUTION_MS = 10;
 const SILENCE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+/** At three bytes per character, a frame stays within the 64 KiB that every node accepts. */
+const REQUEST_FRAME_CHARACTERS = 16 << 10;
 const REFUSAL_RETRY_DELAY_MS = 1000;
 /** Linux's uptime includes sleep and never steps. A browser has no such clock. */
 const nodeProcess = globalThis.process;
@@ -62,7 +64,7 @@ export class Client {
     urls;
     clock = new Clock();
     copies = new Map();
-    /** When to send each subscription again that the present connection has refused. */
+    /** When to send each subscription again that the present connection has refused, in ascending order. */
     retryTimesMs = new Map();
     groups = new Map();
     socket = null;
@@ -97,7 +99,7 @@ export class Client {
             this.timer = setInterval(() => this.checkConnection(), 100);
             this.connect();
         }
-        this.sendSubscription(id);
+        this.sendSubscriptions([id]);
         return {
             read: () => this.readCopy(copy),
             close: () => {
@@ -225,18 +227,45 @@ export class Client {
         this.deadlineMs = this.clock.readMs() + CONNECT_TIMEOUT_MS;
         socket.onopen = () => {
             this.send([{ type: "credit", token_ms: this.clock.readMs() }]);
-            for (const id of this.copies.keys())
-                this.sendSubscription(id);
+            this.sendSubscriptions(this.copies.keys());
         };
         socket.onmessage = (event) => this.applyFrame(JSON.parse(event.data));
         socket.onerror = () => { };
         socket.onclose = () => this.disconnect();
     }
-    sendSubscription(id) {
-        const copy = this.copies.get(id);
-        this.retryTimesMs.delete(id);
-        if (copy)
-            this.send([{ type: "subscribe", id, view: copy.view, version: copy.row?.version, history_id: copy.historyId }]);
+    /** Sends few frames, because a node answers each frame that has a refused subscription with a frame. */
+    sendSubscriptions(ids) {
+        let messages = [];
+        let length = 0;
+        for (const id of ids) {
+            const copy = this.copies.get(id);
+            this.retryTimesMs.delete(id);
+            if (!copy)
+                continue;
+            const message = {
+                type: "subscribe",
+                id,
+                view: copy.view,
+                version: copy.row?.version,
+                history_id: copy.historyId,
+            };
+            messages.push(message);
+            length += JSON.stringify(message).length;
+            if (length >= REQUEST_FRAME_CHARACTERS) {
+                this.send(messages);
+                messages = [];
+                length = 0;
+            }
+        }
+        if (messages.length > 0)
+            this.send(messages);
+    }
+    *listDueRetries() {
+        for (const [id, timeMs] of this.retryTimesMs) {
+            if (timeMs > this.lastFrameMs)
+                return;
+            yield id;
+        }
     }
     disconnect() {
         if (this.socket) {
@@ -285,9 +314,7 @@ export class Client {
                 }
             }
         }
-        for (const [id, timeMs] of this.retryTimesMs)
-            if (timeMs <= this.lastFrameMs)
-                this.sendSubscription(id);
+        this.sendSubscriptions(this.listDueRetries());
         for (const copy of changed)
             copy.listener();
     }
