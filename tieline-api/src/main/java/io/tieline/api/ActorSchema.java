@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fields the names of the row's 64-bit fields, in row order
  * @param priority the share of a congested link that the type gets
- * @param pinned whether every site always holds a copy of each actor of this type; always false for a source type
+ * @param pinned whether every site always holds a copy of each actor of this type; always false for
+ *     a source type
  * @param events the events that a source type accepts; null for a view type
  */
 public record ActorSchema(

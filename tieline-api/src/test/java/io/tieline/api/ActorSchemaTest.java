@@ -10,7 +10,8 @@ class ActorSchemaTest {
   @Test
   void onlyAViewTypeIsPinned() {
     EventSchema events = new EventSchema("passages", "gate_id", List.of());
-    assertThat(new ActorSchema("gate", List.of(), LinkPriority.LOW, true, events).pinned()).isFalse();
+    assertThat(new ActorSchema("gate", List.of(), LinkPriority.LOW, true, events).pinned())
+        .isFalse();
     assertThat(new ActorSchema("zone", List.of(), LinkPriority.LOW, true, null).pinned()).isTrue();
   }
 }

@@ -1,6 +1,4 @@
 package io.tieline.engine.query;
-import java.util.Map;
-import java.util.LinkedHashMap;
 
 import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.query.Match.Rank;
@@ -9,7 +7,9 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -50,7 +50,8 @@ public final class QueryPage {
 
   /** Returns the number of matches on all pages. */
   public long getTotalCount() {
-    return partitionMatchCount + matchCountsByView.values().stream().mapToLong(count -> count).sum();
+    return partitionMatchCount
+        + matchCountsByView.values().stream().mapToLong(count -> count).sum();
   }
 
   /** Returns whether an actor that is moving between partitions may count twice or not at all. */
@@ -114,7 +115,9 @@ public final class QueryPage {
 
   WireWriter write(WireWriter output) {
     coverage.write(output).writeVarLong(partitionMatchCount).writeBoolean(topologyChanging);
-    output.writeList(matchCountsByView.entrySet(), (writer, entry) -> writer.writeVarLong(entry.getKey()).writeVarLong(entry.getValue()));
+    output.writeList(
+        matchCountsByView.entrySet(),
+        (writer, entry) -> writer.writeVarLong(entry.getKey()).writeVarLong(entry.getValue()));
     output.writeList(List.copyOf(matches.values()), (writer, match) -> match.write(writer));
     return output.writeList(
         List.copyOf(unreachableSiteIndexes), (writer, index) -> writer.writeVarLong(index));

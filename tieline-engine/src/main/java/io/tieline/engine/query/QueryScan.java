@@ -44,7 +44,12 @@ final class QueryScan implements GraphWalk.Visitor {
   private int countedView = -1;
   private int viewMatchCount;
 
-  QueryScan(int partitionId, ActorGraph graph, QueryRequest request, QueryPage page, boolean isWholePartition) {
+  QueryScan(
+      int partitionId,
+      ActorGraph graph,
+      QueryRequest request,
+      QueryPage page,
+      boolean isWholePartition) {
     this.isWholePartition = isWholePartition;
     this.partitionId = partitionId;
     this.graph = graph;

@@ -156,7 +156,8 @@ public final class QueryService {
       if (owner == null || !owner.hasCurrentProof() || loop.getNowNs() >= deadlineNs) {
         throw new AdminException("not a confirmed owner, or the query timed out in the queue");
       }
-      QueryScan scan = new QueryScan(partitionId, owner.getGraph(), request, page, scope == Scope.PARTITION);
+      QueryScan scan =
+          new QueryScan(partitionId, owner.getGraph(), request, page, scope == Scope.PARTITION);
       GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
       if (scope == Scope.PARTITION) {
         walk.addAllSourceViews();

@@ -26,6 +26,11 @@ public final class LinkServer implements ConnectionAcceptor {
     clientPool = new PublisherPool(cache.loop, PublisherLimits.CLIENTS);
   }
 
+  /** A client must be refused otherwise, so that it tries another node. */
+  public boolean isAnsweringReads() {
+    return cache.isAnsweringReads();
+  }
+
   public AddressSession openSession(AddressSession.Transport transport) {
     return new AddressSession(cache.trackers, clientPool, budget, transport);
   }
@@ -49,7 +54,7 @@ public final class LinkServer implements ConnectionAcceptor {
         Role role = connection.getPeer().role();
         if (role.includes(Role.VIEWER)
             && cache.directory.getMap() != null
-            && (role == Role.NODE || cache.isAnsweringReads())) {
+            && (role == Role.NODE || isAnsweringReads())) {
           PublisherPool pool = role == Role.NODE ? nodePool : clientPool;
           session = new BinarySession(cache, pool, budget, connection, output);
         } else {

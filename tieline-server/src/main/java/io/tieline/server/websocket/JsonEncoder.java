@@ -15,6 +15,7 @@ final class JsonEncoder implements AddressSession.Transport {
   private final LinkSocket socket;
   private final RowJsonCache rows;
   private final ClusterSettings settings;
+  private final int fieldCount;
   private StringBuilder text = new StringBuilder();
   private int channelId;
   private StreamKind kind = StreamKind.HIGH;
@@ -23,6 +24,7 @@ final class JsonEncoder implements AddressSession.Transport {
     this.socket = socket;
     this.rows = rows;
     this.settings = settings;
+    fieldCount = HistoryToken.countFields(settings);
   }
 
   private StringBuilder beginMessage(String type) {
@@ -83,7 +85,10 @@ final class JsonEncoder implements AddressSession.Transport {
   @Override
   public void writeJoin(int linkId, int serial, int group, long historyId) {
     beginMessage("link", linkId);
-    appendGroup(group).append(",\"history_id\":\"").append(historyId).append("\"}");
+    appendGroup(group)
+        .append(",\"history_id\":\"")
+        .append(new HistoryToken(historyId, fieldCount).formatText())
+        .append("\"}");
   }
 
   @Override

@@ -56,6 +56,9 @@ final class LinkSocket {
   /** Used only on the node's event loop. */
   private @Nullable AddressSession session;
 
+  /** See {@link HistoryToken}. Used only on the event loop. */
+  private int fieldCount;
+
   /** The errors of the requests being applied, which share a frame. Used only on the event loop. */
   private final List<String> pendingErrors = new ArrayList<>(0);
 
@@ -96,6 +99,7 @@ final class LinkSocket {
 
   void startSession(AddressSession newSession, ClusterSettings settings) {
     session = newSession;
+    fieldCount = HistoryToken.countFields(settings);
     sendMessage(
         createMessage("hello")
             .put("protocol_version", PROTOCOL_VERSION)
@@ -220,8 +224,9 @@ final class LinkSocket {
                 ? readInteger(message, "version", Long.MAX_VALUE)
                 : Copy.NO_VERSION;
         String view = message.path("view").asString("");
-        HeldVersion held = new HeldVersion(readHistoryId(message), version, false);
-        return target -> subscribe(target, id, view, held);
+        HistoryToken history = readHistoryId(message);
+        return target ->
+            subscribe(target, id, view, history.createHeldVersion(version, fieldCount));
       }
       case "unsubscribe" -> {
         int id = (int) readInteger(message, "id", Integer.MAX_VALUE);
@@ -240,17 +245,12 @@ final class LinkSocket {
     }
   }
 
-  private static long readHistoryId(JsonNode message) {
+  private static HistoryToken readHistoryId(JsonNode message) {
     if (!message.hasNonNull("history_id")) {
-      return HeldVersion.UNKNOWN_HISTORY;
+      return HistoryToken.ABSENT;
     }
     JsonNode text = message.get("history_id");
-    try {
-      return Long.parseLong(text.isString() ? text.asString() : "");
-    } catch (NumberFormatException exception) {
-      throw new IllegalArgumentException(
-          "history_id must be the string from a link message", exception);
-    }
+    return HistoryToken.parseText(text.isString() ? text.asString() : "");
   }
 
   private static long readInteger(JsonNode message, String name, long maximum) {

@@ -84,6 +84,8 @@ public final class LinkSocketHandler {
       ClusterMap map = directory.getMap();
       if (map == null) {
         linkSocket.close(LinkSocket.TRY_AGAIN_LATER, "the node has not joined a cluster");
+      } else if (!links.getServer().isAnsweringReads()) {
+        linkSocket.close(LinkSocket.TRY_AGAIN_LATER, "the node has not been ready since its start");
       } else {
         closeOutdatedSockets();
         greetedSockets.add(linkSocket);

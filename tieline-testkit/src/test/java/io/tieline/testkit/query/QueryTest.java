@@ -1,12 +1,12 @@
 package io.tieline.testkit.query;
-import io.tieline.api.Graph;
-import io.tieline.api.ViewDefinition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
 import io.tieline.engine.query.Match;
 import io.tieline.engine.query.Match.Rank;
 import io.tieline.engine.query.QueryPage;
@@ -161,13 +161,18 @@ class QueryTest {
 
   @Test
   void anActorWithSeveralPathsToTheViewCountsOnce() {
-    QueryFixture fixture = new QueryFixture(Map.of(), graph -> {
-      List<ViewDefinition> views = new ArrayList<>(graph.views());
-      views.add(createView("substation/P", "a", "transformer/T0", "transformer/T3"));
-      views.add(createView("substation/Q", "b", "transformer/T0", "transformer/T1", "transformer/T3"));
-      views.add(createView("region/X", "c", "substation/P", "substation/Q"));
-      return new Graph(views);
-    });
+    QueryFixture fixture =
+        new QueryFixture(
+            Map.of(),
+            graph -> {
+              List<ViewDefinition> views = new ArrayList<>(graph.views());
+              views.add(createView("substation/P", "a", "transformer/T0", "transformer/T3"));
+              views.add(
+                  createView(
+                      "substation/Q", "b", "transformer/T0", "transformer/T1", "transformer/T3"));
+              views.add(createView("region/X", "c", "substation/P", "substation/Q"));
+              return new Graph(views);
+            });
     fixture.deenergizedMeters.set(0, 60);
     fixture.silentMeters.set(7, 12);
     fixture.startGateways();
@@ -180,8 +185,15 @@ class QueryTest {
   }
 
   private static ViewDefinition createView(String address, String site, String... inputs) {
-    return new ViewDefinition(ActorAddress.parse(address), site, List.of(address), List.of(), "", List.of(),
-        Arrays.stream(inputs).map(ActorAddress::parse).toList(), Map.of());
+    return new ViewDefinition(
+        ActorAddress.parse(address),
+        site,
+        List.of(address),
+        List.of(),
+        "",
+        List.of(),
+        Arrays.stream(inputs).map(ActorAddress::parse).toList(),
+        Map.of());
   }
 
   private static void checkOutages(
