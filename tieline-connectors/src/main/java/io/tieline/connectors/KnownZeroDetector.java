@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Application;
 import io.tieline.api.Event;
@@ -60,10 +61,8 @@ final class KnownZeroDetector {
 
   KnownZeroDetector(ClusterSettings settings, ActorSchema schema) {
     try {
-      type =
-          (SourceType)
-              Application.find(settings.application())
-                  .createTypes(settings.applicationSettings())
+      Application application = Application.find(settings.application());
+type = (SourceType) application.createTypes(AcceptedSettings.omitRefusedKeys(application, settings))
                   .get(settings.schemas().indexOf(schema));
     } catch (RuntimeException exception) {
       LOGGER.warn("a known zero in a backlog will stay held: {}", exception.getMessage());

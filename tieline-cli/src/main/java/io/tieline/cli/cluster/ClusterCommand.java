@@ -1,5 +1,8 @@
 package io.tieline.cli.cluster;
 
+import io.tieline.protocol.cluster.ClusterSettings;
+import java.util.ArrayList;
+import java.util.TreeMap;
 import io.tieline.admin.AdminSession;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.engine.catalog.operation.MembershipEditor;
@@ -84,24 +87,33 @@ public final class ClusterCommand {
       description = "Change thresholds and application settings in the whole cluster.")
   static final class SetValues extends ClusterSubcommand {
     @Parameters(
-        arity = "1..*",
-        paramLabel = "KEY=VALUE",
-        description =
-            "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, or an application setting.")
-    Map<String, String> values;
+        arity = "0..*", paramLabel = "KEY=VALUE", description = "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, or an application setting.")
+    Map<String, String> values = new TreeMap<>();
+
+    @Option(names = "--remove", paramLabel = "KEY", description = "An application setting to remove.")
+    List<String> removedKeys = new ArrayList<>();
 
     @Override
     ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+      if (values.isEmpty() && removedKeys.isEmpty()) {
+        throw new IllegalArgumentException("give KEY=VALUE or --remove KEY");
+      }
       ClusterMap map = session.fetchMap(connection.getUrls());
-      String siteName =
-          session.runOperation(admin -> ClusterStatus.collect(admin, map)).sites().stream()
+      Map<String, String> changes = new TreeMap<>(values);
+      for (String key : removedKeys) {
+        if (!map.getSettings().applicationSettings().containsKey(key) || values.containsKey(key)) {
+          throw new IllegalArgumentException("--remove must name one of the application settings " + map.getSettings().applicationSettings().keySet() + " that this command does not set, got " + key);
+        }
+        changes.put(key, ClusterSettings.REMOVED_VALUE);
+      }
+      String siteName = session.runOperation(admin -> ClusterStatus.collect(admin, map)).sites().stream()
               .filter(site -> site.groups().getFirst().owner() != null)
               .map(ClusterStatus.Site::name)
               .findFirst()
               .orElse(map.listSiteNames().getFirst());
       SiteMap site = Objects.requireNonNull(map.findSite(siteName));
-      SiteMap changed = session.runOperation(admin -> admin.changeSettings(map, site, values));
-      printProgress("the catalog of site " + siteName + " committed " + values);
+      SiteMap changed = session.runOperation(admin -> admin.changeSettings(map, site, changes));
+      printProgress("the catalog of site " + siteName + " committed " + values + (removedKeys.isEmpty() ? "" : " and removed " + removedKeys));
       return map.withSite(changed);
     }
   }

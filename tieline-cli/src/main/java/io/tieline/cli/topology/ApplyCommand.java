@@ -1,5 +1,6 @@
 package io.tieline.cli.topology;
 
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.admin.AdminSession;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
@@ -95,7 +96,7 @@ final class ApplyCommand implements Callable<Integer> {
   private Planner readFile(AdminSession session, TopologyEditor editor, ClusterMap map)
       throws IOException {
     Application application = Application.find(map.getSettings().application());
-    Map<String, String> settings = map.getSettings().applicationSettings();
+    Map<String, String> settings = AcceptedSettings.omitRefusedKeys(application, map.getSettings());
     if (listsChanges) {
       TopologyChanges changes =
           application.readTopologyChanges(file, map.listSiteNames(), settings);

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.balance.SiteController;
 import io.tieline.engine.catalog.balance.SplitPolicy;
@@ -218,7 +219,10 @@ final class SiteCatalog implements SiteController.Catalog {
               .getLength();
       return length > MAX_SETTINGS_BYTES
           ? "the application settings have " + length + " bytes; the limit is " + MAX_SETTINGS_BYTES
-          : changed.findApplicationProblem(application);
+          : settings
+              .withApplicationSettings(AcceptedSettings.omitRefusedKeys(application, settings))
+              .withValues(values)
+              .findApplicationProblem(application);
     } catch (IllegalArgumentException exception) {
       return String.valueOf(exception.getMessage());
     }

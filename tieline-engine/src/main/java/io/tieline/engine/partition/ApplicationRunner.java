@@ -1,5 +1,8 @@
 package io.tieline.engine.partition;
 
+import java.util.Map;
+import io.tieline.engine.partition.state.FormerSettings;
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ApplicationActivation;
@@ -49,7 +52,7 @@ final class ApplicationRunner {
   private final Timer failureTimer;
   private @Nullable ApplicationActivator activator;
   private String failureMessage = "";
-  private long refusedSettingsRevision;
+  
 
   ApplicationRunner(
       PartitionHost host,
@@ -74,6 +77,10 @@ final class ApplicationRunner {
   String describeProblem() {
     if (guard.hasFailed()) {
       return failureMessage;
+    }
+    String settingsProblem = findSettingsProblem();
+    if (!settingsProblem.isEmpty()) {
+      return settingsProblem;
     }
     if (activator != null && versioned.hasWithdrawnState()) {
       return "waiting for a replica whose state the active application version computed; start every replica";
@@ -116,8 +123,8 @@ final class ApplicationRunner {
   private void proposeVersion(int checkpointBytes) {
     ActorGraph graph = Objects.requireNonNull(state.getGraph());
     long timeMs = graph.getTimeMs() + leadership.estimateElapsedMs(graph);
-    ClusterSettings settings = graph.getSettings().withSchemasOf(application);
-    if (proposeActivation(settings, versioned.getSettingsRevision(), checkpointBytes, timeMs)) {
+    ClusterSettings settings = selectSettings(graph);
+    if (settings != null && proposeActivation(settings.withSchemasOf(application), checkpointBytes, timeMs)) {
       loop.getLog()
           .logInfo(
               "partition "
@@ -137,26 +144,67 @@ final class ApplicationRunner {
     if (map == null
         || graph == null
         || map.getSettingsRevision()
-            <= Math.max(versioned.getSettingsRevision(), refusedSettingsRevision)) {
-      return false;
-    }
-    ClusterSettings settings = map.getSettings().withSchemas(graph.getSettings().schemas());
-    String problem = settings.findApplicationProblem(application);
-    if (!problem.isEmpty()) {
-      refusedSettingsRevision = map.getSettingsRevision();
-      loop.getLog()
-          .logWarning("partition " + replica.getGroupId() + " keeps its settings: " + problem);
+            <= versioned.getSettingsRevision()) {
       return false;
     }
     return proposeActivation(
-        settings,
-        map.getSettingsRevision(),
+        Objects.requireNonNullElse(selectSettings(graph), graph.getSettings()),
         0,
         graph.getTimeMs() + leadership.estimateElapsedMs(graph));
   }
 
-  private boolean proposeActivation(
-      ClusterSettings settings, long revision, int checkpointBytes, long timeMs) {
+  /** Returns the map, unless its settings are older than the logged ones. */
+  private @Nullable ClusterMap findCurrentMap() {
+    ClusterMap map = host.getMap();
+    return map != null && map.getSettingsRevision() >= versioned.getSettingsRevision() ? map : null;
+  }
+
+  private ClusterSettings getRequestedSettings(ActorGraph graph) {
+    ClusterMap map = findCurrentMap();
+    return map == null ? graph.getSettings() : map.getSettings().withSchemas(graph.getSettings().schemas());
+  }
+
+  /**
+   * Returns the cluster's settings, with the logged schemas. A key that this node's version refuses
+   * keeps the state with which that version last ran here. Returns null if it has never run.
+   */
+  private @Nullable ClusterSettings selectSettings(ActorGraph graph) {
+    ClusterSettings requested = getRequestedSettings(graph);
+    Map<String, String> fallback =
+        getFormerSettings(graph).findValues(versioned.getNodeVersion()).orElse(graph.getSettings().applicationSettings());
+    Map<String, String> values = AcceptedSettings.findNearest(application, requested.applicationSettings(), fallback);
+    if (values == null) {
+      return null;
+    }
+    ClusterSettings selected = requested.withApplicationSettings(values);
+    // Only an activation with a checkpoint may change the schemas.
+    return versioned.needsCheckpoint() || selected.findApplicationProblem(application).isEmpty()
+        ? selected
+        : requested.withApplicationSettings(fallback);
+  }
+
+  private FormerSettings getFormerSettings(ActorGraph graph) {
+    return versioned.getFormerSettings().withEntry(versioned.getActiveVersion(), graph.getSettings().applicationSettings());
+  }
+
+  /** Returns why the settings keep this node's version from becoming active; otherwise an empty string. */
+  String findSettingsProblem() {
+    ActorGraph graph = state.getGraph();
+    return graph == null || !versioned.needsCheckpoint() || selectSettings(graph) != null
+        ? ""
+        : "application version " + versioned.getNodeVersion() + " refuses the settings: "
+            + ControlCharacters.replaceAll(getRequestedSettings(graph).findApplicationProblem(application))
+            + "; correct them with `cluster set KEY=VALUE` or `cluster set --remove KEY`";
+  }
+
+  private boolean proposeActivation(ClusterSettings settings, int checkpointBytes, long timeMs) {
+    ActorGraph graph = Objects.requireNonNull(state.getGraph());
+    ClusterSettings requested = getRequestedSettings(graph);
+    if (!settings.applicationSettings().equals(requested.applicationSettings())) {
+      loop.getLog().logWarning("partition " + replica.getGroupId() + " keeps the former state of a setting: " + requested.findApplicationProblem(application));
+    }
+    ClusterMap map = findCurrentMap();
+    long revision = map == null ? versioned.getSettingsRevision() : map.getSettingsRevision();
     Discontinuity discontinuity = Discontinuity.create(loop.getRandom(), replica);
     return leadership.proposeActivation(
         new ApplicationActivation(
@@ -164,8 +212,7 @@ final class ApplicationRunner {
                 settings,
                 revision,
                 checkpointBytes,
-                timeMs,
-                discontinuity)
+                timeMs, discontinuity, getFormerSettings(graph))
             .encode());
   }
 

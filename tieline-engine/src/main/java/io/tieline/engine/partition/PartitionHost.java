@@ -151,8 +151,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
    */
   String findUsableVersion(int partitionId) {
     Partition partition = partitions.get(partitionId);
-    return partition == null || partition.isStopped()
-        ? ""
+    return partition == null || partition.isStopped() || !partition.getRunner().findSettingsProblem().isEmpty() ? ""
         : VoterVersions.describeVersion(partition.getRunner().versioned);
   }
 

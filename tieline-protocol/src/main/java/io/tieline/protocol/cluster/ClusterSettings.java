@@ -36,6 +36,9 @@ public record ClusterSettings(
   public static final List<String> THRESHOLD_KEYS =
       List.of("stale_after_ms", "silent_after_ms", "replace_after_ms", "standby_interval_ms");
 
+  /** The value with which {@link #withValues} removes an application setting. */
+  public static final String REMOVED_VALUE = "\0";
+
   private static final long DEFAULT_STANDBY_INTERVAL_MS = 8_000;
   private static final long MIN_THRESHOLD_MS = 100;
   private static final long MAX_THRESHOLD_MS = 30L * 24 * 3600 * 1000;
@@ -83,6 +86,7 @@ public record ClusterSettings(
     Map<String, String> merged = new TreeMap<>(applicationSettings);
     merged.putAll(values);
     merged.keySet().removeAll(THRESHOLD_KEYS);
+merged.values().removeIf(REMOVED_VALUE::equals);
     return new ClusterSettings(
         clusterId,
         application,
@@ -123,7 +127,7 @@ public record ClusterSettings(
    */
   public String findApplicationProblem(Application code) {
     try {
-      return withSchemasOf(code).equals(this)
+      return createSchemas(code, applicationSettings).equals(schemas)
           ? ""
           : "the settings would change the application's schemas";
     } catch (Throwable failure) {
@@ -131,6 +135,10 @@ public record ClusterSettings(
           ? String.valueOf(failure.getMessage())
           : failure.toString();
     }
+  }
+
+  public ClusterSettings withApplicationSettings(Map<String, String> values) {
+    return new ClusterSettings(clusterId, application, values, schemas, staleAfterMs, silentAfterMs, replaceAfterMs, inputChecksum);
   }
 
   public ClusterSettings withSchemas(List<ActorSchema> newSchemas) {
@@ -147,8 +155,11 @@ public record ClusterSettings(
 
   /** Returns these settings with the schemas that {@code code} creates for them. */
   public ClusterSettings withSchemasOf(Application code) {
-    return withSchemas(
-        code.createTypes(applicationSettings).stream().map(ActorType::getSchema).toList());
+    return withSchemas(createSchemas(code, AcceptedSettings.omitRefusedKeys(code, this)));
+  }
+
+  private static List<ActorSchema> createSchemas(Application code, Map<String, String> values) {
+    return code.createTypes(values).stream().map(ActorType::getSchema).toList();
   }
 
   /**

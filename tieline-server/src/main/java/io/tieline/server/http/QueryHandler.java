@@ -1,5 +1,6 @@
 package io.tieline.server.http;
 
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.api.Query;
@@ -62,7 +63,7 @@ record QueryHandler(NodeBridge node, QueryService service, Application applicati
 
   private Query findQuery(ClusterMap map, String name) {
     List<Query> queries =
-        application.createTypes(map.getSettings().applicationSettings()).stream()
+        application.createTypes(AcceptedSettings.omitRefusedKeys(application, map.getSettings())).stream()
             .flatMap(
                 type -> type instanceof ViewType view ? view.getQueries().stream() : Stream.of())
             .toList();

@@ -1,5 +1,6 @@
 package io.tieline.testkit.upgrade;
 
+import io.tieline.protocol.cluster.ClusterSettings;
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static io.tieline.testkit.upgrade.SensorApplication.FAILING_VALUE;
@@ -260,6 +261,46 @@ final class ApplicationUpgradeTest {
     restartNodes(cluster.listNodes("b"), ORIGINAL);
     saveAmount("b", 3);
     waitForAmount("group/b", 3);
+  }
+
+  @Test
+  void rollbackRevertsOnlyTheSettingsThatItsVersionRefuses() {
+    changeSettings("a", Map.of("scale", "3"));
+    saveAmount("b", 5);
+    waitForAmount("group/b", 15);
+    restartNodes(cluster.listNodes(), DOUBLING);
+    changeSettings("a", Map.of("unit", "x", "scale", "2"));
+    waitForAmount("group/b", 2 * client.readView("sensor/b").getField("amount"));
+
+    restartNodes(cluster.listNodes(), ORIGINAL);
+    saveAmount("b", 0);
+    long amount = client.readView("sensor/b").getField("amount");
+    waitForAmount("group/b", 2 * amount);
+    assertThat(collectStatus().healthy()).isTrue();
+    changeSettings("a", Map.of("scale", "4"));
+    waitForAmount("group/b", 4 * amount);
+
+    restartNodes(cluster.listNodes(), DOUBLING);
+    changeSettings("a", Map.of("scale", "20"));
+    waitForAmount("group/b", 20 * amount);
+    restartNodes(cluster.listNodes(), ORIGINAL);
+    waitForAmount("group/b", 4 * amount);
+    restartNodes(cluster.listNodes(), DOUBLING);
+    waitForAmount("group/b", 20 * amount);
+  }
+
+  @Test
+  void newVersionThatRefusesASettingWaitsForItsRemoval() {
+    restartNodes(cluster.listNodes(), DOUBLING);
+    changeSettings("a", Map.of("unit", "x"));
+    world.runFor(4 * SECOND_NS);
+    restartNodes(cluster.listNodes(), new SensorApplication(1, false, Defect.APPLY_EVENT));
+    assertThat(getGroup(collectStatus()).applicationVersion()).isEqualTo(DOUBLING.getVersion());
+    assertThat(getGroup(collectStatus()).problems()).anyMatch(problem -> problem.contains("[unit]") && problem.contains("--remove"));
+
+    changeSettings("a", Map.of("unit", ClusterSettings.REMOVED_VALUE));
+    saveAmount("b", 3);
+    waitForAmount("total/all", 3);
   }
 
   @Test

@@ -63,10 +63,14 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
 
   @Override
   public List<ActorType> createTypes(Map<String, String> settings) {
-    if (!dropAppended(List.of("scale", "unit")).containsAll(settings.keySet())) {
+    List<String> keys = extended || factor > 1 ? List.of("scale", "unit") : List.of("scale");
+if (!keys.containsAll(settings.keySet())) {
       throw new IllegalArgumentException("unknown setting in " + settings.keySet());
     }
     long scale = Long.parseLong(settings.getOrDefault("scale", "1"));
+    if (scale > 10L * factor) {
+      throw new IllegalArgumentException("scale must be at most 10 times the factor, got " + scale);
+    }
     List<ActorType> types =
         List.of(new Sensor(), new Sum("group", scale), new Sum("total", 1), new Sum("report", 1));
     return dropAppended(types);

@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.protocol.cluster.AcceptedSettings;
+import java.util.Map;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.ActorType;
 import io.tieline.api.Application;
@@ -11,7 +13,7 @@ import java.util.Objects;
 
 /**
  * The types of this node's application, by type index. They can have more fields than the logged
- * schemas until their version is activated.
+ * schemas, and lack a logged setting, until their version is activated.
  */
 final class ActorTypes {
   private static final int MAX_TYPE_COUNT = 256;
@@ -24,7 +26,7 @@ final class ActorTypes {
   private final SourceLoops[] loops;
 
   private final List<ActorSchema> loggedSchemas;
-  private final boolean hasLoggedSchemas;
+  private final boolean matchesLoggedSettings;
 
   /**
    * Creates the types.
@@ -41,11 +43,12 @@ final class ActorTypes {
               + application.getName()
               + "'");
     }
-    types = List.copyOf(application.createTypes(settings.applicationSettings()));
+    Map<String, String> acceptedSettings = AcceptedSettings.omitRefusedKeys(application, settings);
+types = List.copyOf(application.createTypes(acceptedSettings));
     List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
     int expectedCount = settings.schemas().size();
     loggedSchemas = settings.schemas();
-    hasLoggedSchemas = schemas.equals(loggedSchemas);
+    matchesLoggedSettings = schemas.equals(loggedSchemas) && acceptedSettings.equals(settings.applicationSettings());
     String conflict = settings.findSchemaConflict(schemas);
     if (!conflict.isEmpty()) {
       throw new IllegalStateException(
@@ -90,8 +93,8 @@ final class ActorTypes {
     return Objects.requireNonNull(getSchema(sourceTypeIndex).events()).fields().size();
   }
 
-  boolean hasLoggedSchemas() {
-    return hasLoggedSchemas;
+  boolean matchesLoggedSettings() {
+    return matchesLoggedSettings;
   }
 
   ActorSchema getLoggedSchema(int typeIndex) {

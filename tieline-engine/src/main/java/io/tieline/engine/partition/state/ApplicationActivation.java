@@ -19,12 +19,12 @@ public record ApplicationActivation(
     long settingsRevision,
     int checkpointBytes,
     long timeMs,
-    Discontinuity discontinuity) {
+    Discontinuity discontinuity, FormerSettings formerSettings) {
   public byte[] encode() {
     WireWriter output = new WireWriter().writeByte(EntryType.APPLICATION_ACTIVATION.ordinal());
     MapCodec.writeSettings(output.writeString(version), settings);
     output.writeVarLong(settingsRevision).writeVarLong(checkpointBytes).writeVarLong(timeMs);
-    return discontinuity.write(output).toByteArray();
+    return formerSettings.write(discontinuity.write(output)).toByteArray();
   }
 
   static ApplicationActivation read(WireReader input) {
@@ -34,6 +34,6 @@ public record ApplicationActivation(
         input.readVarLong(),
         input.readVarInt(),
         input.readVarLong(),
-        Discontinuity.read(input));
+        Discontinuity.read(input), FormerSettings.read(input));
   }
 }

@@ -23,6 +23,7 @@ public final class VersionedState {
   private String activeVersion = "";
 
   private long settingsRevision;
+private FormerSettings formerSettings = FormerSettings.EMPTY;
   private boolean divergent;
   private WireWriter checkpoint = new WireWriter(0);
   private boolean skippedTopology;
@@ -49,11 +50,15 @@ public final class VersionedState {
     return settingsRevision;
   }
 
+  public FormerSettings getFormerSettings() {
+    return formerSettings;
+  }
+
   /** Returns whether a leader must log a checkpoint before it serves. */
   public boolean needsCheckpoint() {
     ActorGraph graph = state.getGraph();
     return graph != null
-        && (divergent || !nodeVersion.equals(activeVersion) || !graph.types.hasLoggedSchemas());
+        && (divergent || !nodeVersion.equals(activeVersion) || !graph.types.matchesLoggedSettings());
   }
 
   /** Returns whether the node has the active version, but another one computed this state. */
@@ -130,6 +135,7 @@ public final class VersionedState {
     checkpoint = new WireWriter(0);
     activeVersion = activation.version();
     settingsRevision = activation.settingsRevision();
+formerSettings = activation.formerSettings();
     // Chunks are missing only after a snapshot that failed to load, and the guard has that failure.
     if (activation.checkpointBytes() > 0 && activation.checkpointBytes() == staged.getRemaining()) {
       divergent = false;
@@ -160,6 +166,7 @@ public final class VersionedState {
     output
         .writeVarLong(checkpoint.getLength())
         .writeRaw(checkpoint.getArray(), 0, checkpoint.getLength());
+formerSettings.write(output);
   }
 
   public void restoreSnapshot(long index, WireReader input) {
@@ -173,6 +180,7 @@ public final class VersionedState {
         divergent = input.readBoolean();
         int length = input.readVarInt();
         checkpoint.writeRaw(input.getArray(), input.skipBytes(length), length);
+formerSettings = FormerSettings.read(input);
       }
       divergent = needsCheckpoint();
       if (divergent) {

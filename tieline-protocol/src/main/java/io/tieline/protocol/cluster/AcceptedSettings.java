@@ -1,0 +1,62 @@
+package io.tieline.protocol.cluster;
+
+import java.util.Objects;
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.HashSet;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tieline.api.Application;
+
+/** Selects the application settings that one version of an application accepts. */
+public final class AcceptedSettings {
+  private static final int MAX_CANDIDATE_COUNT = 1024;
+
+  private AcceptedSettings() {}
+
+  /** Returns the application settings of {@code settings} without the keys that {@code code} refuses. */
+  public static Map<String, String> omitRefusedKeys(Application code, ClusterSettings settings) {
+    return Objects.requireNonNullElse(
+        findNearest(code, settings.applicationSettings(), Map.of()), settings.applicationSettings());
+  }
+
+  /**
+   * Returns {@code requested}, with as few keys as possible reverted to their state in {@code
+   * fallback} so that {@code code} accepts the result; null if it accepts none.
+   */
+  public static @Nullable Map<String, String> findNearest(
+      Application code, Map<String, String> requested, Map<String, String> fallback) {
+    Set<String> keys = new TreeSet<>(requested.keySet());
+    keys.addAll(fallback.keySet());
+    Set<Map<String, String>> visited = new HashSet<>(Set.of(requested));
+    Queue<Map<String, String>> candidates = new ArrayDeque<>(visited);
+    while (!candidates.isEmpty()) {
+      Map<String, String> candidate = candidates.remove();
+      if (!isRefused(code, candidate)) {
+        return candidate;
+      }
+      for (String key : keys) {
+        Map<String, String> reverted = new TreeMap<>(candidate);
+        reverted.compute(key, (name, value) -> fallback.get(name));
+        if (visited.size() < MAX_CANDIDATE_COUNT && visited.add(reverted)) {
+          candidates.add(Collections.unmodifiableMap(reverted));
+        }
+      }
+    }
+    return isRefused(code, fallback) ? null : fallback;
+  }
+
+  /** Any other failure is left to the caller, which creates the types again. */
+  private static boolean isRefused(Application code, Map<String, String> settings) {
+    try {
+      code.createTypes(settings);
+      return false;
+    } catch (Throwable failure) {
+      return failure instanceof IllegalArgumentException;
+    }
+  }
+}
