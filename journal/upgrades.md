@@ -13,11 +13,11 @@ Replicas take snapshots at different indexes. After a change of code each theref
 |---|---|
 | Jump versions once, at the activation | Rejected. Replicas still differ, so the next failover gives one version two values |
 | Jump whenever the new owner's mix differs | Rejected. Versions are right, but the value changes back and forth with each failover |
-| Keep the old jar, and replay with it | Rejected. It needs class loaders, and cannot recover from old code that throws |
+| Keep the old jar, and replay with it | Rejected at first: it needs class loaders, and old code may throw. [Added later](bug-known-88-upgrade-changes-earlier-events.md) |
 | Make followers install a Raft snapshot | Needs a new state in replication, with a follower that cannot lead until then |
 | **Log the leader's state as a checkpoint** | Chosen. Ordinary entries, which also repair a stopped replica |
 
-Only the last was built. Upgrading 300,000 meters from 0.1.0 logged checkpoints of 10.7, 12.3 and 13.3 MB, or 121 bytes per meter,
+Only the last was built then. Upgrading 300,000 meters from 0.1.0 logged checkpoints of 10.7, 12.3 and 13.3 MB, or 121 bytes per meter,
 and the compared region's sums and counts of readings and overloads were unchanged.
 
 The first rule was to activate a version once all voters have it. A rolling restart then has no owner while the last old node is

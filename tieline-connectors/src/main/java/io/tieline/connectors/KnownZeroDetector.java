@@ -1,12 +1,12 @@
 package io.tieline.connectors;
 
-import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Application;
 import io.tieline.api.Event;
 import io.tieline.api.MutableRow;
 import io.tieline.api.SourceType;
 import io.tieline.formats.EventReader;
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,7 +62,10 @@ final class KnownZeroDetector {
   KnownZeroDetector(ClusterSettings settings, ActorSchema schema) {
     try {
       Application application = Application.find(settings.application());
-type = (SourceType) application.createTypes(AcceptedSettings.omitRefusedKeys(application, settings))
+      type =
+          (SourceType)
+              application
+                  .createTypes(AcceptedSettings.omitRefusedKeys(application, settings))
                   .get(settings.schemas().indexOf(schema));
     } catch (RuntimeException exception) {
       LOGGER.warn("a known zero in a backlog will stay held: {}", exception.getMessage());

@@ -268,7 +268,7 @@ final class LogApplier {
         getStateMachine()
             .applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));
       } else if (entry.kind() == GroupLog.LOSS) {
-        getStateMachine().applyLoss(entry.openPayload().readVarLong());
+        getStateMachine().applyLoss(entry.index(), entry.openPayload().readVarLong());
       }
     }
   }

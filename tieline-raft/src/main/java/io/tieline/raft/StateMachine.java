@@ -34,7 +34,7 @@ public interface StateMachine {
   default void applyDiscontinuity(long index, Discontinuity discontinuity) {}
 
   /** Applies the report that a member held committed entries which this log does not contain. */
-  default void applyLoss(long wallClockMs) {}
+  default void applyLoss(long index, long wallClockMs) {}
 
   /**
    * Returns whether a failure has made the state invalid. The replica then keeps its log for a

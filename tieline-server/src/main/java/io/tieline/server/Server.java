@@ -5,6 +5,7 @@ import io.tieline.engine.node.Node;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.configuration.ServerConfiguration;
+import io.tieline.server.disk.ApplicationJars;
 import io.tieline.server.disk.FileDisk;
 import io.tieline.server.http.HttpApi;
 import io.tieline.server.http.NodeBridge;
@@ -64,6 +65,8 @@ public final class Server implements AutoCloseable {
       throws IOException, InterruptedException {
     FileDisk openedDisk = openDisk(configuration);
     disk = openedDisk;
+    ApplicationJars archive = new ApplicationJars(configuration.dataDirectory());
+    archive.saveVersion(configuration.application());
     loop.bind(
         configuration.listenAddress(),
         configuration.self().endpoint(),
@@ -73,6 +76,7 @@ public final class Server implements AutoCloseable {
           Node created =
               new Node(loop, openedDisk, configuration.self(), configuration.application());
           created.getPartitionHost().setWebhookSender(new HttpWebhookSender(loop));
+          created.getPartitionHost().setApplicationArchive(archive);
           created.getDirectory().setStopHandler(failureHandler::accept);
           loop.setAddressResolver(created.getDirectory()::findEndpoint);
           created.getDirectory().addMapListener(() -> adoptClusterId(created));

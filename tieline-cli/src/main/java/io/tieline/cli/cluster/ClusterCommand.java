@@ -1,20 +1,20 @@
 package io.tieline.cli.cluster;
 
-import io.tieline.protocol.cluster.ClusterSettings;
-import java.util.ArrayList;
-import java.util.TreeMap;
 import io.tieline.admin.AdminSession;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -87,10 +87,16 @@ public final class ClusterCommand {
       description = "Change thresholds and application settings in the whole cluster.")
   static final class SetValues extends ClusterSubcommand {
     @Parameters(
-        arity = "0..*", paramLabel = "KEY=VALUE", description = "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, or an application setting.")
+        arity = "0..*",
+        paramLabel = "KEY=VALUE",
+        description =
+            "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, or an application setting.")
     Map<String, String> values = new TreeMap<>();
 
-    @Option(names = "--remove", paramLabel = "KEY", description = "An application setting to remove.")
+    @Option(
+        names = "--remove",
+        paramLabel = "KEY",
+        description = "An application setting to remove.")
     List<String> removedKeys = new ArrayList<>();
 
     @Override
@@ -102,18 +108,28 @@ public final class ClusterCommand {
       Map<String, String> changes = new TreeMap<>(values);
       for (String key : removedKeys) {
         if (!map.getSettings().applicationSettings().containsKey(key) || values.containsKey(key)) {
-          throw new IllegalArgumentException("--remove must name one of the application settings " + map.getSettings().applicationSettings().keySet() + " that this command does not set, got " + key);
+          throw new IllegalArgumentException(
+              "--remove must name one of the application settings "
+                  + map.getSettings().applicationSettings().keySet()
+                  + " that this command does not set, got "
+                  + key);
         }
         changes.put(key, ClusterSettings.REMOVED_VALUE);
       }
-      String siteName = session.runOperation(admin -> ClusterStatus.collect(admin, map)).sites().stream()
+      String siteName =
+          session.runOperation(admin -> ClusterStatus.collect(admin, map)).sites().stream()
               .filter(site -> site.groups().getFirst().owner() != null)
               .map(ClusterStatus.Site::name)
               .findFirst()
               .orElse(map.listSiteNames().getFirst());
       SiteMap site = Objects.requireNonNull(map.findSite(siteName));
       SiteMap changed = session.runOperation(admin -> admin.changeSettings(map, site, changes));
-      printProgress("the catalog of site " + siteName + " committed " + values + (removedKeys.isEmpty() ? "" : " and removed " + removedKeys));
+      printProgress(
+          "the catalog of site "
+              + siteName
+              + " committed "
+              + values
+              + (removedKeys.isEmpty() ? "" : " and removed " + removedKeys));
       return map.withSite(changed);
     }
   }

@@ -1,6 +1,5 @@
 package io.tieline.cli.topology;
 
-import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.admin.AdminSession;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
@@ -15,6 +14,7 @@ import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.Console;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog;
 
-import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.balance.SiteController;
 import io.tieline.engine.catalog.balance.SplitPolicy;
@@ -8,6 +7,7 @@ import io.tieline.engine.catalog.lookup.LookupService;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;

@@ -1,6 +1,5 @@
 package io.tieline.engine.partition;
 
-import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
@@ -8,8 +7,11 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While a voter can own the partition with the active version of the application, that version
  * stays. Otherwise the version of a majority of the voters succeeds it. The leader logs a
  * checkpoint if it has the chosen version, and else transfers the leadership to a voter that has
- * it.
+ * it. Voters with the {@linkplain VersionedState#hasOriginalState original state} take precedence.
  */
 final class ApplicationActivator {
   private static final long POLL_INTERVAL_NS = 100_000_000;
@@ -29,7 +31,7 @@ final class ApplicationActivator {
 
   private final EventLoop loop;
   private final Replica replica;
-  private final PartitionState state;
+
   private final VersionedState versioned;
   private final VoterVersions voters;
   private final IntConsumer activationProposer;
@@ -43,13 +45,12 @@ final class ApplicationActivator {
   ApplicationActivator(
       EventLoop loop,
       Replica replica,
-      PartitionState state,
       VersionedState versioned,
       VoterVersions voters,
       IntConsumer activationProposer) {
     this.loop = loop;
     this.replica = replica;
-    this.state = state;
+
     this.versioned = versioned;
     this.voters = voters;
     this.activationProposer = activationProposer;
@@ -60,10 +61,14 @@ final class ApplicationActivator {
   private void pollVoters() {
     int voterCount = replica.getVoters().size();
     Map<String, String> versions = new TreeMap<>();
+    Set<String> originalStateVoters = new TreeSet<>();
     voters.fetchVersions(
         replica,
-        (voter, version) -> {
-          versions.put(voter, version);
+        (voter, answer) -> {
+          versions.put(voter, answer.version());
+          if (answer.hasOriginalState()) {
+            originalStateVoters.add(voter);
+          }
           if (closed || chosen) {
             return;
           }
@@ -71,16 +76,24 @@ final class ApplicationActivator {
             pollTimer.scheduleBy(loop.getNowNs() + POLL_INTERVAL_NS);
           }
           String target = chooseStayingVersion(versions, voterCount);
+          List<String> candidates =
+              versions.keySet().stream().filter(name -> target.equals(versions.get(name))).toList();
+          List<String> preferred =
+              candidates.stream().filter(originalStateVoters::contains).toList();
+          if (preferred.isEmpty() && versions.size() < voterCount) {
+            return;
+          }
           chosen =
               target.equals(VoterVersions.describeVersion(versioned))
+                  && (preferred.isEmpty() || versioned.hasOriginalState())
                   && versioned.prepareSnapshot();
           if (chosen) {
             proposeCheckpoint();
           } else if (!target.isEmpty()) {
-            versions.keySet().stream()
-                .filter(name -> target.equals(versions.get(name)))
-                .sorted(Comparator.comparing(voters.listDrainingVoters(replica)::contains))
-                .forEach(replica::transferLeadership);
+            (preferred.isEmpty() ? candidates : preferred)
+                .stream()
+                    .sorted(Comparator.comparing(voters.listDrainingVoters(replica)::contains))
+                    .forEach(replica::transferLeadership);
           }
         });
   }
@@ -121,7 +134,7 @@ final class ApplicationActivator {
         && replica.getPendingBytes() == 0
         && versioned.prepareSnapshot()) {
       checkpoint = new WireWriter();
-      state.writeSnapshot(checkpoint);
+      versioned.writeCheckpoint(checkpoint);
     }
     if (checkpoint == null) {
       return;

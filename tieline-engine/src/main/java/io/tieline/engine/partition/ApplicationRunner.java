@@ -1,14 +1,13 @@
 package io.tieline.engine.partition;
 
-import java.util.Map;
-import io.tieline.engine.partition.state.FormerSettings;
-import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ApplicationActivation;
 import io.tieline.engine.partition.state.FailureGuard;
+import io.tieline.engine.partition.state.FormerSettings;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.partition.state.VersionedState;
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.raft.Discontinuity;
@@ -17,6 +16,7 @@ import io.tieline.runtime.ControlCharacters;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,6 @@ final class ApplicationRunner {
   private final Timer failureTimer;
   private @Nullable ApplicationActivator activator;
   private String failureMessage = "";
-  
 
   ApplicationRunner(
       PartitionHost host,
@@ -66,7 +65,7 @@ final class ApplicationRunner {
     this.state = state;
     this.leadership = leadership;
     application = host.getApplication();
-    versioned = new VersionedState(state, guard, application.getVersion());
+    versioned = new VersionedState(state, guard, application.getVersion(), host.applicationArchive);
     checkpoints =
         new CheckpointRequester(
             loop, versioned, () -> host.getVoterVersions().requestCheckpoint(replica));
@@ -107,7 +106,7 @@ final class ApplicationRunner {
     if (activator == null) {
       activator =
           new ApplicationActivator(
-              loop, replica, state, versioned, host.getVoterVersions(), this::proposeVersion);
+              loop, replica, versioned, host.getVoterVersions(), this::proposeVersion);
     }
     activator.proposeCheckpoint();
     return false;
@@ -124,7 +123,8 @@ final class ApplicationRunner {
     ActorGraph graph = Objects.requireNonNull(state.getGraph());
     long timeMs = graph.getTimeMs() + leadership.estimateElapsedMs(graph);
     ClusterSettings settings = selectSettings(graph);
-    if (settings != null && proposeActivation(settings.withSchemasOf(application), checkpointBytes, timeMs)) {
+    if (settings != null
+        && proposeActivation(settings.withSchemasOf(application), checkpointBytes, timeMs)) {
       loop.getLog()
           .logInfo(
               "partition "
@@ -143,8 +143,7 @@ final class ApplicationRunner {
     ActorGraph graph = state.getGraph();
     if (map == null
         || graph == null
-        || map.getSettingsRevision()
-            <= versioned.getSettingsRevision()) {
+        || map.getSettingsRevision() <= versioned.getSettingsRevision()) {
       return false;
     }
     return proposeActivation(
@@ -161,7 +160,9 @@ final class ApplicationRunner {
 
   private ClusterSettings getRequestedSettings(ActorGraph graph) {
     ClusterMap map = findCurrentMap();
-    return map == null ? graph.getSettings() : map.getSettings().withSchemas(graph.getSettings().schemas());
+    return map == null
+        ? graph.getSettings()
+        : map.getSettings().withSchemas(graph.getSettings().schemas());
   }
 
   /**
@@ -171,8 +172,11 @@ final class ApplicationRunner {
   private @Nullable ClusterSettings selectSettings(ActorGraph graph) {
     ClusterSettings requested = getRequestedSettings(graph);
     Map<String, String> fallback =
-        getFormerSettings(graph).findValues(versioned.getNodeVersion()).orElse(graph.getSettings().applicationSettings());
-    Map<String, String> values = AcceptedSettings.findNearest(application, requested.applicationSettings(), fallback);
+        getFormerSettings(graph)
+            .findValues(versioned.getNodeVersion())
+            .orElse(graph.getSettings().applicationSettings());
+    Map<String, String> values =
+        AcceptedSettings.findNearest(application, requested.applicationSettings(), fallback);
     if (values == null) {
       return null;
     }
@@ -184,16 +188,24 @@ final class ApplicationRunner {
   }
 
   private FormerSettings getFormerSettings(ActorGraph graph) {
-    return versioned.getFormerSettings().withEntry(versioned.getActiveVersion(), graph.getSettings().applicationSettings());
+    return versioned
+        .getFormerSettings()
+        .withEntry(versioned.getActiveVersion(), graph.getSettings().applicationSettings());
   }
 
-  /** Returns why the settings keep this node's version from becoming active; otherwise an empty string. */
+  /**
+   * Returns why the settings keep this node's version from becoming active; otherwise an empty
+   * string.
+   */
   String findSettingsProblem() {
     ActorGraph graph = state.getGraph();
     return graph == null || !versioned.needsCheckpoint() || selectSettings(graph) != null
         ? ""
-        : "application version " + versioned.getNodeVersion() + " refuses the settings: "
-            + ControlCharacters.replaceAll(getRequestedSettings(graph).findApplicationProblem(application))
+        : "application version "
+            + versioned.getNodeVersion()
+            + " refuses the settings: "
+            + ControlCharacters.replaceAll(
+                getRequestedSettings(graph).findApplicationProblem(application))
             + "; correct them with `cluster set KEY=VALUE` or `cluster set --remove KEY`";
   }
 
@@ -201,7 +213,12 @@ final class ApplicationRunner {
     ActorGraph graph = Objects.requireNonNull(state.getGraph());
     ClusterSettings requested = getRequestedSettings(graph);
     if (!settings.applicationSettings().equals(requested.applicationSettings())) {
-      loop.getLog().logWarning("partition " + replica.getGroupId() + " keeps the former state of a setting: " + requested.findApplicationProblem(application));
+      loop.getLog()
+          .logWarning(
+              "partition "
+                  + replica.getGroupId()
+                  + " keeps the former state of a setting: "
+                  + requested.findApplicationProblem(application));
     }
     ClusterMap map = findCurrentMap();
     long revision = map == null ? versioned.getSettingsRevision() : map.getSettingsRevision();
@@ -212,7 +229,9 @@ final class ApplicationRunner {
                 settings,
                 revision,
                 checkpointBytes,
-                timeMs, discontinuity, getFormerSettings(graph))
+                timeMs,
+                discontinuity,
+                getFormerSettings(graph))
             .encode());
   }
 

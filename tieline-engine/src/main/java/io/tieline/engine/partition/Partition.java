@@ -291,33 +291,33 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   @Override
   public void applyDiscontinuity(long index, Discontinuity discontinuity) {
-    ActorGraph graph = state.getGraph();
-    if (graph != null) {
-      runner.guard.runTask(() ->
-          new HistoryEntries(graph, state.getChange()).applyDiscontinuity(index, discontinuity));
-    }
+    runner.versioned.changeState(
+        index,
+        (target, graph) ->
+            new HistoryEntries(graph, target.getChange()).applyDiscontinuity(index, discontinuity));
   }
 
   @Override
-  public void applyLoss(long wallClockMs) {
-    ActorGraph graph = state.getGraph();
-    if (graph != null) {
-      graph.getHistory().recordLoss(wallClockMs);
-    }
+  public void applyLoss(long index, long wallClockMs) {
+    runner.versioned.changeState(
+        index, (target, graph) -> graph.getHistory().recordLoss(wallClockMs));
   }
 
   @Override
   public void onHistoryReset(long index) {
-    ActorGraph graph = state.getGraph();
-    if (graph != null) {
-      runner.guard.runTask(() ->
-          new HistoryEntries(graph, state.getChange())
-              .applyForcedRecovery(
-                  index, createDiscontinuity(), host.topologyVersionSupplier.getAsLong()));
-      state
-          .getRules()
-          .forgetActions(index, graph.getHistory().getId(), replica.getMedianWallClockMs());
-      state.getChange().requestVerification(Verification.RESTORED);
+    if (state.getGraph() != null) {
+      Discontinuity discontinuity = createDiscontinuity();
+      long topologyVersion = host.topologyVersionSupplier.getAsLong();
+      runner.versioned.changeState(
+          index,
+          (target, graph) -> {
+            new HistoryEntries(graph, target.getChange())
+                .applyForcedRecovery(index, discontinuity, topologyVersion);
+            target
+                .getRules()
+                .forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
+            target.getChange().requestVerification(Verification.RESTORED);
+          });
     }
   }
 

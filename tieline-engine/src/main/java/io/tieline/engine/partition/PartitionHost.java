@@ -8,6 +8,7 @@ import io.tieline.engine.partition.explain.InputList;
 import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.ApplicationArchive;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleEvaluator;
@@ -51,6 +52,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   BooleanSupplier servingCheck = () -> true;
 
   Consumer<Throwable> failureListener = failure -> {};
+  ApplicationArchive applicationArchive = ApplicationArchive.EMPTY;
   long divergenceCount;
 
   private final EventLoop loop;
@@ -91,6 +93,11 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Sets the source of the map, whose settings the owners copy into their logs. */
   public void setMapSupplier(Supplier<@Nullable ClusterMap> mapSupplier) {
     this.mapSupplier = mapSupplier;
+  }
+
+  /** Call it before replication starts. */
+  public void setApplicationArchive(ApplicationArchive applicationArchive) {
+    this.applicationArchive = applicationArchive;
   }
 
   /** Sets what must be true before any partition is served. */
@@ -151,8 +158,16 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
    */
   String findUsableVersion(int partitionId) {
     Partition partition = partitions.get(partitionId);
-    return partition == null || partition.isStopped() || !partition.getRunner().findSettingsProblem().isEmpty() ? ""
+    return partition == null
+            || partition.isStopped()
+            || !partition.getRunner().findSettingsProblem().isEmpty()
+        ? ""
         : VoterVersions.describeVersion(partition.getRunner().versioned);
+  }
+
+  boolean hasOriginalState(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition != null && partition.getRunner().versioned.hasOriginalState();
   }
 
   @Nullable ActiveApplication findActiveApplication(int partitionId) {

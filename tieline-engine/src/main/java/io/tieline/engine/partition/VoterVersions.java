@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the voters of a partition with which version of the application they can own it. */
 public final class VoterVersions {
+  /** A voter's reply. {@code version} is empty if the voter cannot own. */
+  record Answer(String version, boolean hasOriginalState) {
+    static final Answer NONE = new Answer("", false);
+  }
+
   private static final String METHOD = "partition.application-version";
   private static final String CHECKPOINT_METHOD = "partition.request-checkpoint";
 
@@ -43,10 +48,13 @@ public final class VoterVersions {
     server.register(
         METHOD,
         Role.NODE,
-        (request, reply) ->
-            reply.onSuccess(
-                new WireWriter()
-                    .writeString(stopping ? "" : host.findUsableVersion(request.readVarInt()))));
+        (request, reply) -> {
+          int partitionId = request.readVarInt();
+          reply.onSuccess(
+              new WireWriter()
+                  .writeString(stopping ? "" : host.findUsableVersion(partitionId))
+                  .writeBoolean(host.hasOriginalState(partitionId)));
+        });
     server.register(
         CHECKPOINT_METHOD,
         Role.NODE,
@@ -102,15 +110,12 @@ public final class VoterVersions {
     stopping = true;
   }
 
-  /**
-   * Passes each voter's name and version to {@code callback}. The version is empty if the voter
-   * cannot own.
-   */
-  void fetchVersions(Replica replica, BiConsumer<String, String> callback) {
+  /** Passes each voter's name and answer to {@code callback}. */
+  void fetchVersions(Replica replica, BiConsumer<String, Answer> callback) {
     for (String voter : replica.getVoters()) {
       Endpoint endpoint = endpoints.apply(voter);
       if (endpoint == null) {
-        callback.accept(voter, "");
+        callback.accept(voter, Answer.NONE);
       } else {
         control.call(
             endpoint,
@@ -118,8 +123,9 @@ public final class VoterVersions {
             new WireWriter().writeVarLong(replica.getGroupId()),
             CALL_TIMEOUT_NS,
             ControlCallback.of(
-                reply -> callback.accept(voter, reply.readString()),
-                message -> callback.accept(voter, "")));
+                reply ->
+                    callback.accept(voter, new Answer(reply.readString(), reply.readBoolean())),
+                message -> callback.accept(voter, Answer.NONE)));
       }
     }
   }

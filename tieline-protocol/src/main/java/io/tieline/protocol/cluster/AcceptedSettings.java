@@ -1,16 +1,16 @@
 package io.tieline.protocol.cluster;
 
-import java.util.Objects;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.HashSet;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tieline.api.Application;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the application settings that one version of an application accepts. */
 public final class AcceptedSettings {
@@ -18,10 +18,14 @@ public final class AcceptedSettings {
 
   private AcceptedSettings() {}
 
-  /** Returns the application settings of {@code settings} without the keys that {@code code} refuses. */
+  /**
+   * Returns the application settings of {@code settings} without the keys that {@code code}
+   * refuses.
+   */
   public static Map<String, String> omitRefusedKeys(Application code, ClusterSettings settings) {
     return Objects.requireNonNullElse(
-        findNearest(code, settings.applicationSettings(), Map.of()), settings.applicationSettings());
+        findNearest(code, settings.applicationSettings(), Map.of()),
+        settings.applicationSettings());
   }
 
   /**

@@ -86,7 +86,7 @@ public record ClusterSettings(
     Map<String, String> merged = new TreeMap<>(applicationSettings);
     merged.putAll(values);
     merged.keySet().removeAll(THRESHOLD_KEYS);
-merged.values().removeIf(REMOVED_VALUE::equals);
+    merged.values().removeIf(REMOVED_VALUE::equals);
     return new ClusterSettings(
         clusterId,
         application,
@@ -138,7 +138,15 @@ merged.values().removeIf(REMOVED_VALUE::equals);
   }
 
   public ClusterSettings withApplicationSettings(Map<String, String> values) {
-    return new ClusterSettings(clusterId, application, values, schemas, staleAfterMs, silentAfterMs, replaceAfterMs, inputChecksum);
+    return new ClusterSettings(
+        clusterId,
+        application,
+        values,
+        schemas,
+        staleAfterMs,
+        silentAfterMs,
+        replaceAfterMs,
+        inputChecksum);
   }
 
   public ClusterSettings withSchemas(List<ActorSchema> newSchemas) {

@@ -1,6 +1,5 @@
 package io.tieline.server.http;
 
-import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.api.Query;
@@ -11,6 +10,7 @@ import io.tieline.engine.query.Match.Rank;
 import io.tieline.engine.query.QueryPage;
 import io.tieline.engine.query.QueryRequest;
 import io.tieline.engine.query.QueryService;
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
@@ -63,7 +63,9 @@ record QueryHandler(NodeBridge node, QueryService service, Application applicati
 
   private Query findQuery(ClusterMap map, String name) {
     List<Query> queries =
-        application.createTypes(AcceptedSettings.omitRefusedKeys(application, map.getSettings())).stream()
+        application
+            .createTypes(AcceptedSettings.omitRefusedKeys(application, map.getSettings()))
+            .stream()
             .flatMap(
                 type -> type instanceof ViewType view ? view.getQueries().stream() : Stream.of())
             .toList();

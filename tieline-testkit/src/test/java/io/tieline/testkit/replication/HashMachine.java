@@ -81,7 +81,7 @@ final class HashMachine implements StateMachine {
   }
 
   @Override
-  public void applyLoss(long wallClockMs) {
+  public void applyLoss(long index, long wallClockMs) {
     lossCount++;
   }
 

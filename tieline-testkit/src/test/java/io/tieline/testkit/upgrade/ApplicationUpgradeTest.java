@@ -1,6 +1,5 @@
 package io.tieline.testkit.upgrade;
 
-import io.tieline.protocol.cluster.ClusterSettings;
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static io.tieline.testkit.upgrade.SensorApplication.FAILING_VALUE;
@@ -24,6 +23,7 @@ import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestReply;
@@ -82,7 +82,7 @@ final class ApplicationUpgradeTest {
   void replayByOtherCodeGetsHigherVersions() {
     saveAmount("b", 30);
     long version = waitForAmount("sensor/b", 30).getVersion();
-
+    cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
     restartNodes(cluster.listNodes(), DOUBLING);
 
     assertThat(waitForAmount("sensor/b", 60).getVersion()).isGreaterThan(version);
@@ -128,6 +128,7 @@ final class ApplicationUpgradeTest {
     assertThat(client.writeEvent("b", 0, ++sequence, client.getWallClockMs(), 100))
         .isEqualTo(EventResult.IMPLAUSIBLE_VALUE);
     saveAmount("b", 200);
+    cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
 
     restartNodes(cluster.listNodes(), DOUBLING);
 
@@ -296,7 +297,8 @@ final class ApplicationUpgradeTest {
     world.runFor(4 * SECOND_NS);
     restartNodes(cluster.listNodes(), new SensorApplication(1, false, Defect.APPLY_EVENT));
     assertThat(getGroup(collectStatus()).applicationVersion()).isEqualTo(DOUBLING.getVersion());
-    assertThat(getGroup(collectStatus()).problems()).anyMatch(problem -> problem.contains("[unit]") && problem.contains("--remove"));
+    assertThat(getGroup(collectStatus()).problems())
+        .anyMatch(problem -> problem.contains("[unit]") && problem.contains("--remove"));
 
     changeSettings("a", Map.of("unit", ClusterSettings.REMOVED_VALUE));
     saveAmount("b", 3);
@@ -307,6 +309,53 @@ final class ApplicationUpgradeTest {
   void upgradeKeepsTheEffectOfEarlierEvents() {
     saveAmount("b", 30);
     waitForAmount("sensor/b", 30);
+    restartNodes(cluster.listNodes(), DOUBLING);
+    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(30);
+    saveAmount("b", 1);
+    waitForAmount("total/all", 32);
+    restartNodes(cluster.listNodes(), ORIGINAL);
+    saveAmount("b", 1);
+    waitForAmount("total/all", 33);
+    restartNodes(cluster.listNodes(), new SensorApplication(3, true, Defect.NONE));
+    saveAmount("b", 1);
+    waitForAmount("total/all", 36);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneVoterWithTheFormerCodeKeepsTheEffectOfEarlierEvents(int voterIndex) {
+    List<SimulatedNode> nodes = cluster.listNodes("b");
+    for (SimulatedNode node : nodes) {
+      for (int count = 0; count < 101; count++) {
+        saveAmount("b", 1);
+      }
+      if (node != nodes.get(voterIndex)) {
+        node.clearApplicationArchive();
+      }
+      restartNodes(List.of(node), DOUBLING);
+    }
+    saveAmount("b", 1);
+    waitForAmount("total/all", 305);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPLY_EVENT", "ADD_INPUT", "IS_DEGRADED"})
+  void correctedVersionAppliesOnlyFromTheFailingEventOn(Defect defect) {
+    restartNodes(cluster.listNodes(), new SensorApplication(1, false, defect));
+    saveAmount("b", 30);
+    CompletableFuture<EventResult> result =
+        client.sendEvent("b", 0, ++sequence, client.getWallClockMs(), FAILING_VALUE);
+    world.runFor(2 * SECOND_NS);
+    restartNodes(cluster.listNodes(), DOUBLING);
+    assertThat(cluster.waitForResult(result).isAcknowledged()).isTrue();
+    waitForAmount("total/all", 30 + 2 * FAILING_VALUE);
+  }
+
+  @Test
+  void upgradeWithoutTheFormerCodeKeepsTheEffectOfEarlierEvents() {
+    saveAmount("b", 30);
+    waitForAmount("sensor/b", 30);
+    cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
     restartNodes(cluster.listNodes(), DOUBLING);
     long amount = client.readView("sensor/b").getField("amount");
     KnownIssue.expectFailure("60", () -> assertThat(amount).isEqualTo(30));

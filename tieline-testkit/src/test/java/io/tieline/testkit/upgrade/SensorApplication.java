@@ -64,7 +64,7 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
   @Override
   public List<ActorType> createTypes(Map<String, String> settings) {
     List<String> keys = extended || factor > 1 ? List.of("scale", "unit") : List.of("scale");
-if (!keys.containsAll(settings.keySet())) {
+    if (!keys.containsAll(settings.keySet())) {
       throw new IllegalArgumentException("unknown setting in " + settings.keySet());
     }
     long scale = Long.parseLong(settings.getOrDefault("scale", "1"));

@@ -1,14 +1,14 @@
 package io.tieline.engine.partition.state;
 
-import io.tieline.protocol.cluster.AcceptedSettings;
-import java.util.Map;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.ActorType;
 import io.tieline.api.Application;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterSettings;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -44,11 +44,12 @@ final class ActorTypes {
               + "'");
     }
     Map<String, String> acceptedSettings = AcceptedSettings.omitRefusedKeys(application, settings);
-types = List.copyOf(application.createTypes(acceptedSettings));
+    types = List.copyOf(application.createTypes(acceptedSettings));
     List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
     int expectedCount = settings.schemas().size();
     loggedSchemas = settings.schemas();
-    matchesLoggedSettings = schemas.equals(loggedSchemas) && acceptedSettings.equals(settings.applicationSettings());
+    matchesLoggedSettings =
+        schemas.equals(loggedSchemas) && acceptedSettings.equals(settings.applicationSettings());
     String conflict = settings.findSchemaConflict(schemas);
     if (!conflict.isEmpty()) {
       throw new IllegalStateException(

@@ -19,7 +19,8 @@ public record ApplicationActivation(
     long settingsRevision,
     int checkpointBytes,
     long timeMs,
-    Discontinuity discontinuity, FormerSettings formerSettings) {
+    Discontinuity discontinuity,
+    FormerSettings formerSettings) {
   public byte[] encode() {
     WireWriter output = new WireWriter().writeByte(EntryType.APPLICATION_ACTIVATION.ordinal());
     MapCodec.writeSettings(output.writeString(version), settings);
@@ -34,6 +35,7 @@ public record ApplicationActivation(
         input.readVarLong(),
         input.readVarInt(),
         input.readVarLong(),
-        Discontinuity.read(input), FormerSettings.read(input));
+        Discontinuity.read(input),
+        FormerSettings.read(input));
   }
 }

@@ -1,12 +1,12 @@
 package io.tieline.engine.partition.state;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The application settings with which a partition's former versions last ran, newest first. */
 public record FormerSettings(List<Entry> entries) {
@@ -27,21 +27,27 @@ public record FormerSettings(List<Entry> entries) {
   }
 
   public Optional<Map<String, String>> findValues(String version) {
-    return entries.stream().filter(entry -> entry.version().equals(version)).map(Entry::values).findFirst();
+    return entries.stream()
+        .filter(entry -> entry.version().equals(version))
+        .map(Entry::values)
+        .findFirst();
   }
 
   WireWriter write(WireWriter output) {
     return output.writeList(
         entries,
         (writer, entry) ->
-            MapCodec.writeEntries(writer.writeString(entry.version()), entry.values(), WireWriter::writeString));
+            MapCodec.writeEntries(
+                writer.writeString(entry.version()), entry.values(), WireWriter::writeString));
   }
 
   /** The data of disk format 2 ends before this list. */
   static FormerSettings read(WireReader input) {
     return input.hasRemaining()
         ? new FormerSettings(
-            input.readList(reader -> new Entry(reader.readString(), MapCodec.readEntries(reader, WireReader::readString))))
+            input.readList(reader ->
+                new Entry(
+                    reader.readString(), MapCodec.readEntries(reader, WireReader::readString))))
         : EMPTY;
   }
 }

@@ -209,6 +209,23 @@ public final class PartitionState {
     }
   }
 
+  /** Returns the application version of a definition's activation whose type has been read. */
+  static String readDefiningVersion(WireReader input) {
+    try {
+      input.readVarLong();
+      input.readInt();
+      input.readVarInt();
+      return input.readString();
+    } catch (MalformedDataException exception) {
+      // Release 0.1.0 logged no version, and applyEntry refuses a malformed command.
+      return "";
+    }
+  }
+
+  PartitionState createEmptyState() {
+    return new PartitionState(application);
+  }
+
   private WireReader joinChunks(int definitionChecksum, int chunkCount) {
     WireWriter definition = new WireWriter();
     for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {

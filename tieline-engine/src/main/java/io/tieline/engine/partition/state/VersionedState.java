@@ -1,8 +1,13 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.api.Application;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the log to a {@link PartitionState}, and tracks which version of the application computed
@@ -13,29 +18,36 @@ import java.util.Objects;
  * same versions, so it must not serve them. To serve, a leader logs its own state as a checkpoint
  * and activates its version. Every replica then continues from that checkpoint in a new version
  * history, also one that an exception had stopped.
+ *
+ * <p>If the node has archived the active version, a {@link ReferenceState} applies the entries with
+ * that code too. Checkpoints and snapshots then come from it, so each entry keeps its effect.
  */
 public final class VersionedState {
   private final PartitionState state;
   private final FailureGuard guard;
   private final String nodeVersion;
+  private final ApplicationArchive archive;
+  private @Nullable ReferenceState reference;
 
   /** Empty in the data of release 0.1.0, and before the partition is defined. */
   private String activeVersion = "";
 
   private long settingsRevision;
-private FormerSettings formerSettings = FormerSettings.EMPTY;
+  private FormerSettings formerSettings = FormerSettings.EMPTY;
   private boolean divergent;
   private WireWriter checkpoint = new WireWriter(0);
   private boolean skippedTopology;
   private String refusal = "";
 
-  public VersionedState(PartitionState state, FailureGuard guard, String nodeVersion) {
+  public VersionedState(
+      PartitionState state, FailureGuard guard, String nodeVersion, ApplicationArchive archive) {
     if (nodeVersion.isEmpty()) {
       throw new IllegalArgumentException("Application.getVersion must not return an empty string");
     }
     this.state = state;
     this.guard = guard;
     this.nodeVersion = nodeVersion;
+    this.archive = archive;
   }
 
   public String getNodeVersion() {
@@ -58,12 +70,28 @@ private FormerSettings formerSettings = FormerSettings.EMPTY;
   public boolean needsCheckpoint() {
     ActorGraph graph = state.getGraph();
     return graph != null
-        && (divergent || !nodeVersion.equals(activeVersion) || !graph.types.matchesLoggedSettings());
+        && (divergent
+            || !nodeVersion.equals(activeVersion)
+            || !graph.types.matchesLoggedSettings());
   }
 
   /** Returns whether the node has the active version, but another one computed this state. */
   public boolean hasWithdrawnState() {
     return divergent && nodeVersion.equals(activeVersion);
+  }
+
+  /** Returns whether the state of a checkpoint would give each entry its original effect. */
+  public boolean hasOriginalState() {
+    VersionedState source = getCheckpointSource();
+    return source.state.getGraph() != null && !source.divergent && !source.hasFailed();
+  }
+
+  private VersionedState getCheckpointSource() {
+    return reference == null ? this : reference.getState();
+  }
+
+  boolean hasFailed() {
+    return guard.hasFailed();
   }
 
   /** Returns false if a failure may have kept an actor from being added or removed. */
@@ -97,6 +125,70 @@ private FormerSettings formerSettings = FormerSettings.EMPTY;
 
   /** Like {@link PartitionState#applyEntry}, but an exception goes to the guard. */
   public String applyEntry(EntryType type, long index, WireReader input) {
+    if (type == EntryType.TOPOLOGY_ACTIVATION && state.getGraph() == null && !hasFailed()) {
+      startReference(
+          PartitionState.readDefiningVersion(input.createDuplicate()), index, this::encodeSnapshot);
+    }
+    if (type == EntryType.APPLICATION_ACTIVATION) {
+      ApplicationActivation activation = ApplicationActivation.read(input.createDuplicate());
+      if (hasStagedCheckpoint(activation)) {
+        startReference(activation.version(), index, this::encodeStagedCheckpoint);
+      }
+    }
+    if (reference == null) {
+      applyOwnEntry(type, index, input);
+    } else {
+      byte[] entry = input.readRaw(input.getRemaining());
+      applyUpdate(
+          index, entry.length, target -> target.applyOwnEntry(type, index, new WireReader(entry)));
+    }
+    if (reference != null && reference.getState().state.getGraph() == null) {
+      // The active version refused the definition, so it has computed nothing.
+      reference = null;
+    }
+    return refusal;
+  }
+
+  /** Applies a change at {@code index} that is not a command, if the partition is defined. */
+  public void changeState(long index, BiConsumer<PartitionState, ActorGraph> change) {
+    applyUpdate(
+        index,
+        0,
+        target -> {
+          ActorGraph graph = target.state.getGraph();
+          if (graph != null) {
+            target.guard.runTask(() -> change.accept(target.state, graph));
+          }
+        });
+  }
+
+  private void applyUpdate(long index, int byteCount, Consumer<VersionedState> action) {
+    action.accept(this);
+    if (reference != null
+        && !reference.applyUpdate(new ReferenceState.Update(index, action), byteCount)) {
+      continueFromFailedReference(reference);
+    }
+  }
+
+  private void startReference(String version, long index, Supplier<byte[]> snapshot) {
+    Application application = version.equals(nodeVersion) ? null : archive.findVersion(version);
+    reference =
+        application == null
+            ? null
+            : new ReferenceState(application, version, index, snapshot.get());
+  }
+
+  /** No replica can have a result of the active version from the failing entry on. */
+  private void continueFromFailedReference(ReferenceState failed) {
+    reference = null;
+    if (!hasFailed()) {
+      ReferenceState.Replay replay = failed.rewindToFailure();
+      restoreOwnSnapshot(replay.index(), new WireReader(replay.snapshot()));
+      replay.updates().forEach(update -> update.action().accept(this));
+    }
+  }
+
+  private void applyOwnEntry(EntryType type, long index, WireReader input) {
     if (type == EntryType.CHECKPOINT_CHUNK) {
       stageChunk(input);
     } else if (type == EntryType.APPLICATION_ACTIVATION) {
@@ -104,7 +196,6 @@ private FormerSettings formerSettings = FormerSettings.EMPTY;
     } else if (!guard.runTask(() -> applyToState(type, index, input))) {
       skippedTopology |= type == EntryType.CHANGE_STEP || type == EntryType.CHANGE_ACTIVATION;
     }
-    return refusal;
   }
 
   private void applyToState(EntryType type, long index, WireReader input) {
@@ -130,14 +221,22 @@ private FormerSettings formerSettings = FormerSettings.EMPTY;
     }
   }
 
+  /**
+   * Chunks are missing only after a snapshot that failed to load, and the guard has that failure.
+   */
+  private boolean hasStagedCheckpoint(ApplicationActivation activation) {
+    return activation.checkpointBytes() > 0
+        && activation.checkpointBytes() == checkpoint.getLength();
+  }
+
   private void applyActivation(long index, ApplicationActivation activation) {
+    boolean replacesState = hasStagedCheckpoint(activation);
     WireReader staged = new WireReader(checkpoint.getArray(), 0, checkpoint.getLength());
     checkpoint = new WireWriter(0);
     activeVersion = activation.version();
     settingsRevision = activation.settingsRevision();
-formerSettings = activation.formerSettings();
-    // Chunks are missing only after a snapshot that failed to load, and the guard has that failure.
-    if (activation.checkpointBytes() > 0 && activation.checkpointBytes() == staged.getRemaining()) {
+    formerSettings = activation.formerSettings();
+    if (replacesState) {
       divergent = false;
       replaceState(() -> state.restoreSnapshot(index, staged));
     }
@@ -152,6 +251,9 @@ formerSettings = activation.formerSettings();
 
   /** Runs the application code that a snapshot needs, and returns whether the state is valid. */
   public boolean prepareSnapshot() {
+    if (reference != null && !reference.getState().prepareSnapshot()) {
+      continueFromFailedReference(reference);
+    }
     return guard.runTask(() -> {
       ActorGraph graph = state.getGraph();
       if (graph != null) {
@@ -160,16 +262,45 @@ formerSettings = activation.formerSettings();
     });
   }
 
+  /** Writes the checkpoint of an activation. Call {@link #prepareSnapshot} first. */
+  public void writeCheckpoint(WireWriter output) {
+    getCheckpointSource().state.writeSnapshot(output);
+  }
+
   public void writeSnapshot(WireWriter output) {
-    state.writeSnapshot(output);
+    writeCheckpoint(output);
+    getCheckpointSource().writeVersionFields(output);
+  }
+
+  byte[] encodeSnapshot() {
+    WireWriter output = new WireWriter();
+    writeSnapshot(output);
+    return output.toByteArray();
+  }
+
+  /** Returns a snapshot that has no state but the staged checkpoint. */
+  private byte[] encodeStagedCheckpoint() {
+    WireWriter output = new WireWriter();
+    state.createEmptyState().writeSnapshot(output);
+    writeVersionFields(output);
+    return output.toByteArray();
+  }
+
+  private void writeVersionFields(WireWriter output) {
     output.writeString(activeVersion).writeVarLong(settingsRevision).writeBoolean(divergent);
     output
         .writeVarLong(checkpoint.getLength())
         .writeRaw(checkpoint.getArray(), 0, checkpoint.getLength());
-formerSettings.write(output);
+    formerSettings.write(output);
   }
 
   public void restoreSnapshot(long index, WireReader input) {
+    WireReader snapshot = input.createDuplicate();
+    restoreOwnSnapshot(index, input);
+    startReference(activeVersion, index, () -> snapshot.readRaw(snapshot.getRemaining()));
+  }
+
+  private void restoreOwnSnapshot(long index, WireReader input) {
     checkpoint = new WireWriter(0);
     replaceState(() -> {
       state.restoreSnapshot(index, input);
@@ -180,7 +311,7 @@ formerSettings.write(output);
         divergent = input.readBoolean();
         int length = input.readVarInt();
         checkpoint.writeRaw(input.getArray(), input.skipBytes(length), length);
-formerSettings = FormerSettings.read(input);
+        formerSettings = FormerSettings.read(input);
       }
       divergent = needsCheckpoint();
       if (divergent) {

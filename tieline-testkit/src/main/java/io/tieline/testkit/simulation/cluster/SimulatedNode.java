@@ -11,6 +11,8 @@ import io.tieline.runtime.disk.StorageException;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class SimulatedNode extends SimulatedHost {
   private final ReplicationLimits limits;
   private @Nullable Node node;
   private boolean removed;
+  private final Map<String, Application> archivedVersions = new HashMap<>();
 
   SimulatedNode(
       SimulatedWorld world,
@@ -49,6 +52,11 @@ public final class SimulatedNode extends SimulatedHost {
   /** Sets the application of later processes. */
   public void setApplication(Application application) {
     this.application = application;
+  }
+
+  /** Deletes the code of the application versions that earlier processes ran. */
+  public void clearApplicationArchive() {
+    archivedVersions.clear();
   }
 
   public SimulatedDisk getDisk() {
@@ -94,6 +102,8 @@ public final class SimulatedNode extends SimulatedHost {
   void createComponents(SimulatedLoop process) {
     try {
       node = new Node(process, disk.attach(process), info, application, limits);
+      archivedVersions.put(application.getVersion(), application);
+      node.getPartitionHost().setApplicationArchive(archivedVersions::get);
       node.getDirectory().setStopHandler(process::stopAfterFailure);
       if (application instanceof GridApplication) {
         // The grid's types never throw, so a stopped replica is a defect that must end the

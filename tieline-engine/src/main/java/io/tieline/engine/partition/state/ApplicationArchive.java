@@ -1,0 +1,13 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.Application;
+import org.jspecify.annotations.Nullable;
+
+/** The versions of the application that a node has run before. Any thread may call it. */
+@FunctionalInterface
+public interface ApplicationArchive {
+  ApplicationArchive EMPTY = version -> null;
+
+  /** Returns the code of {@code version}, or null. */
+  @Nullable Application findVersion(String version);
+}

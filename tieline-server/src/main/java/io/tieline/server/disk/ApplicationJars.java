@@ -1,0 +1,223 @@
+package io.tieline.server.disk;
+
+import io.tieline.admin.security.PrivateFiles;
+import io.tieline.api.Application;
+import io.tieline.engine.partition.state.ApplicationArchive;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the code of the application versions that a node has run, as jars in its data directory.
+ */
+public final class ApplicationJars implements ApplicationArchive {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationJars.class);
+  private static final String FILE_PREFIX = "application-";
+  private static final String FILE_SUFFIX = ".jar";
+  private static final String CLASS_NAME_ENTRY = "META-INF/tieline-application";
+  private static final Pattern SIGNATURE_ENTRY =
+      Pattern.compile("META-INF/[^/]*\\.(SF|RSA|DSA|EC)");
+  private static final int MAX_VERSION_COUNT = 8;
+
+  private final Path directory;
+  private final Map<String, Optional<Application>> loadedVersions = new ConcurrentHashMap<>();
+
+  public ApplicationJars(Path directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Saves the code of {@code application} durably, and deletes the least recently used versions.
+   */
+  public void saveVersion(Application application) throws IOException {
+    List<Path> locations;
+    try {
+      locations = listCodeLocations(application);
+    } catch (URISyntaxException | NoSuchMethodException | RuntimeException exception) {
+      LOGGER.warn(
+          "cannot locate the class files of the application, so the next version will replay recent events with its own code: {}",
+          exception.toString());
+      return;
+    }
+    Path temporary = directory.resolve("application.tmp");
+    try {
+      writeJar(temporary, application.getClass().getName(), locations);
+      Files.move(temporary, getFile(application.getVersion()), StandardCopyOption.ATOMIC_MOVE);
+      deleteOldVersions(getFile(application.getVersion()));
+    } catch (IOException exception) {
+      throw new IOException(
+          "cannot save the application's code in " + temporary + ": " + exception, exception);
+    }
+    new DirectoryOperations(directory, false).syncDirectory();
+  }
+
+  @Override
+  public @Nullable Application findVersion(String version) {
+    return loadedVersions.computeIfAbsent(version, this::loadVersion).orElse(null);
+  }
+
+  private Path getFile(String version) {
+    return directory.resolve(
+        FILE_PREFIX
+            + UUID.nameUUIDFromBytes(version.getBytes(StandardCharsets.UTF_8))
+            + FILE_SUFFIX);
+  }
+
+  /** An application overrides {@code getVersion} if code outside its jar can change a row. */
+  private static List<Path> listCodeLocations(Application application)
+      throws URISyntaxException, NoSuchMethodException {
+    Path location = getCodeLocation(application.getClass());
+    if (application.getClass().getMethod("getVersion").getDeclaringClass() == Application.class) {
+      return List.of(location);
+    }
+    Path libraryDirectory = getCodeLocation(Application.class).getParent();
+    return Stream.concat(
+            Stream.of(location),
+            Pattern.compile(File.pathSeparator)
+                .splitAsStream(System.getProperty("java.class.path"))
+                .filter(entry -> !entry.isEmpty())
+                .map(entry -> Path.of(entry).toAbsolutePath())
+                .filter(path ->
+                    Files.isDirectory(path)
+                        || (Files.exists(path) && path.toString().endsWith(FILE_SUFFIX)))
+                .filter(path -> !Objects.equals(path.getParent(), libraryDirectory)))
+        .distinct()
+        .toList();
+  }
+
+  private static Path getCodeLocation(Class<?> type) throws URISyntaxException {
+    return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+  }
+
+  private void writeJar(Path file, String className, List<Path> locations) throws IOException {
+    try (FileChannel channel =
+            PrivateFiles.openForWriting(file, StandardOpenOption.TRUNCATE_EXISTING);
+        ZipOutputStream output =
+            new ZipOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)))) {
+      output.setLevel(Deflater.BEST_SPEED);
+      output.putNextEntry(new ZipEntry(CLASS_NAME_ENTRY));
+      output.write(className.getBytes(StandardCharsets.UTF_8));
+      Set<String> names = new HashSet<>(Set.of(CLASS_NAME_ENTRY));
+      for (Path location : locations) {
+        if (Files.isDirectory(location)) {
+          // A class path entry such as the working directory can contain the node's data.
+          Path root = location.toRealPath();
+          copyEntries(root, directory.toRealPath().startsWith(root) ? ".class" : "", names, output);
+        } else {
+          try (FileSystem jar = FileSystems.newFileSystem(location)) {
+            copyEntries(jar.getPath("/"), "", names, output);
+          }
+        }
+      }
+      output.finish();
+      output.flush();
+      channel.force(false);
+    }
+  }
+
+  /**
+   * Copies the files that end with {@code suffix} and are not in {@code names}, and adds them to
+   * it.
+   */
+  private static void copyEntries(
+      Path root, String suffix, Set<String> names, ZipOutputStream output) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path file : paths.filter(Files::isRegularFile).filter(Files::isReadable).toList()) {
+        String name = root.relativize(file).toString().replace(File.separatorChar, '/');
+        if (name.endsWith(suffix) && !SIGNATURE_ENTRY.matcher(name).matches() && names.add(name)) {
+          output.putNextEntry(new ZipEntry(name));
+          Files.copy(file, output);
+        }
+      }
+    }
+  }
+
+  private void deleteOldVersions(Path currentFile) throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(
+            directory, FILE_PREFIX + "????????-????-????-????-????????????" + FILE_SUFFIX)) {
+      paths.forEach(files::add);
+    }
+    files.remove(currentFile);
+    files.sort(Comparator.comparingLong(file -> file.toFile().lastModified()));
+    while (files.size() >= MAX_VERSION_COUNT) {
+      Files.delete(files.removeFirst());
+    }
+  }
+
+  private Optional<Application> loadVersion(String version) {
+    Path file = getFile(version);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try {
+      String className = verifyJar(file);
+      Application application =
+          new ArchiveClassLoader(file.toUri().toURL())
+              .loadClass(className)
+              .asSubclass(Application.class)
+              .getConstructor()
+              .newInstance();
+      if (!application.getVersion().equals(version)) {
+        throw new IOException("it has version " + application.getVersion());
+      }
+      Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
+      LOGGER.info("applying the entries of application version {} with {}", version, file);
+      return Optional.of(application);
+    } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError failure) {
+      LOGGER.warn(
+          "cannot load application version {} from {}: {}", version, file, failure.toString());
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Checks each entry's CRC, which a class loader does not, and returns the application's class.
+   */
+  private static String verifyJar(Path file) throws IOException {
+    String className = "";
+    try (ZipInputStream input =
+        new ZipInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+        if (entry.getName().equals(CLASS_NAME_ENTRY)) {
+          className = new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        }
+      }
+    }
+    return className;
+  }
+}
