@@ -11,7 +11,7 @@ excluded the other types.
 **Fix.** The count is unknown. While the WebSocket is silent, the sites' links are unknown and lists are stale. A list shows both
 marks. Other types are searched for the whole text.
 
-Still open: the page of the ids `.` and `..` lacks its link to the parent, because a browser removes those segments from any path.
+The page of the ids `.` and `..` lacked its link to the parent, because a browser removes those segments from any path. The console now encodes the slash before them, which the routes accept.
 That needs another form of the request.
 
 **Cost.** None.

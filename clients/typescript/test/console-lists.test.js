@@ -7,7 +7,7 @@ import { basename, extname, join } from "node:path";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { WebSocketServer } from "ws";
 import { launchBrowser } from "./browser.js";
-import { directory, root, waitUntil } from "./local-cluster.js";
+import { directory, root } from "./local-cluster.js";
 
 const OUTAGES = '[aria-label="Outages"]';
 const CONTENT_TYPES = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
@@ -45,7 +45,7 @@ function createReply(url) {
       next_cursor: null,
     },
   };
-  const parents = /^\/v1\/views\/meter\/./.test(url.pathname) ? ["transformer/T1"] : [];
+  const parents = /^\/v1\/views\/meter\/./.test(decodeURIComponent(url.pathname)) ? ["transformer/T1"] : [];
   return replies[url.pathname] ?? { parents, sites: [], rules: [], decisions: [], feeds: [], unreachable_sites: [] };
 }
 
@@ -56,7 +56,6 @@ function handleRequest(request, response) {
     response.setHeader("Content-Type", CONTENT_TYPES[extname(name)]);
     response.end(readFileSync(join(root, "tieline-grid/src/main/resources/console", name)));
   } else if (!node.paused) {
-    node.requestCount++;
     response.end(JSON.stringify(createReply(url)));
   }
 }
@@ -102,7 +101,6 @@ beforeEach(async () => {
     matchesByQuery: {},
     valuesByView: { "region_local/R1@a": { meter_count: 10 } },
     unreachableSites: [],
-    requestCount: 0,
   };
   await browser.page.goto("about:blank");
   server.closeAllConnections();
@@ -173,13 +171,9 @@ test("search finds an id that starts like another type's address", async () => {
   await browser.waitForText('[aria-label="Meters"] tbody a', /^meter\/region\/5$/);
 });
 
-test("known issue: the page of a meter with the id '.' links to its transformer", async () => {
+test("the page of a meter with the id '.' links to its transformer", async () => {
   node.valuesByView["meter/."] = { power_w: 1 };
   await browser.openPage("view=meter/.");
   await browser.waitForText("article", /1 W/);
-  // The browser removes that segment from the path of the request for the parents.
-  node.requestCount = 0;
-  await waitUntil(() => node.requestCount > 10);
-  const links = await browser.listTexts("nav a");
-  assert.throws(() => assert.deepEqual(links, ["transformer/T1"]), assert.AssertionError);
+  await browser.waitForText("nav a", /^transformer\/T1$/);
 });

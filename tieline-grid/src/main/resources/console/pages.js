@@ -20,7 +20,9 @@ const AREA_SORT_FIELDS = ["overloaded_transformer_count", "dark_meter_count", "u
 /** @param {string} resource @param {string} name */
 function createPath(resource, name) {
   const { type, id } = splitViewName(name);
-  return `/v1/${resource}/${encodeURIComponent(type)}/${encodeURIComponent(id)}`;
+  // The browser removes the path segments "." and "..".
+  const separator = /^\.\.?$/.test(id) ? "%2F" : "/";
+  return `/v1/${resource}/${encodeURIComponent(type)}${separator}${encodeURIComponent(id)}`;
 }
 
 /** @param {{ view?: string }} filter */
