@@ -356,7 +356,12 @@ class HttpApiTest {
       String encoded = URLEncoder.encode(id, UTF_8).replace("+", "%20").replace(".", "%2E");
       assertThat(nodes.get("/v1/views/meter/" + encoded).parseJson().path("view").asString(""))
           .isEqualTo("meter/" + id);
-      assertThat(nodes.get("/v1/views/meter%2F" + encoded.replace("%2E", ".")).parseJson().path("view").asString(""))
+      assertThat(
+              nodes
+                  .get("/v1/views/meter%2F" + encoded.replace("%2E", "."))
+                  .parseJson()
+                  .path("view")
+                  .asString(""))
           .isEqualTo("meter/" + id);
     }
     assertThat(

@@ -30,7 +30,8 @@ public record Route(
 
   String toRegex() {
     return path.replace(".", "\\.")
-        // A browser removes the segments "." and "..", so it must encode the slash before such an id.
+        // A browser removes the segments "." and "..", so it must encode the slash before such an
+        // id.
         .replace("{type}/{id}", "{type}(?:/|%2[Ff]){id}")
         .replace("{id}", ".+")
         .replace("{file}", ResourceHandler.FILE_PATTERN)
