@@ -172,7 +172,7 @@ final class SourceScan implements GraphWalk.Visitor {
       frozenAgeMs = roundAge(2 * retentionMs);
       values.oldWeight = FrozenValues.addWeights(values.oldWeight, weight);
       values.oldCount++;
-    } else if (!held && !periodic && type.isHeldWhileSilent() && mayReportAgain(handle, feedId)) {
+    } else if (!held && !periodic && type.isHeldWhileSilent() && mayReportAgain(handle)) {
       frozenAgeMs = roundAge(2 * retentionMs);
       values.unverifiedWeight = FrozenValues.addWeights(values.unverifiedWeight, weight);
       values.unverifiedCount++;
@@ -211,14 +211,11 @@ final class SourceScan implements GraphWalk.Visitor {
 
   /**
    * Returns whether a known zero may have ended within the silence timeout, so that its source's
-   * next event is not yet due. A feed that was lost may have demoted later events to backfill.
+   * next event is not yet due.
    */
-  private boolean mayReportAgain(int handle, int feedId) {
-    long restoredAgeMs = owner.getFeedRestoredAgeMs(feedId);
-    long timeoutMs = graph.getSettings().silentAfterMs();
-    return graph.getSources().getAmbiguousEventMs(handle) > nowMs - timeoutMs
-        || (restoredAgeMs < timeoutMs
-            && graph.getSources().getActivityMs(handle) < nowMs - restoredAgeMs);
+  private boolean mayReportAgain(int handle) {
+    return graph.getSources().getAmbiguousEventMs(handle)
+        > nowMs - graph.getSettings().silentAfterMs();
   }
 
   private int roundAge(long ageMs) {

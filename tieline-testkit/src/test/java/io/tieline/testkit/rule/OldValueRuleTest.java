@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.rule.Action;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.issue.KnownIssue;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -418,5 +422,64 @@ final class OldValueRuleTest {
     sendOneRequest(gateway, 0, true);
     assertThat(fixture.waitForCommand()).isBetween(6_000L, 7_500L);
     assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWaitAfterALostFeedContinuesAtANewOwner(boolean movesMeters) {
+    RuleFixture.Gateway gateway = shedAndSendLastGasps(1_000);
+    fixture.runFor(400);
+    gateway.running = false;
+    fixture.runFor(10_000);
+    gateway.running = true;
+    fixture.runFor(1_000);
+    if (movesMeters) {
+      Arrays.fill(fixture.sites, "b");
+      var _ = fixture.startTopologyChange();
+    } else {
+      fixture.transferOwnership("a", "transformer/T0");
+    }
+    assertThat(fixture.waitForCommand()).isBetween(5_000L, 10_000L);
+  }
+
+  /** The supply returns after the last standby copy, and the meters report every 5 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10_000})
+  void aLastGaspFromAStandbyCopyConfirmsNothingBeforeItsMeterCouldReport(long feedDelayMs) {
+    RuleFixture fixture = new RuleFixture(new GridApplication(), List.of("a", "b", "c"));
+    fixture.startGateway(0, 30, 0, "");
+    RuleFixture.Gateway gateway = fixture.startGateway(30, 40, 0, "feed");
+    gateway.voltageMv = 0;
+    fixture.runFor(1_000);
+    gateway.heartbeatsOnly = true;
+    fixture.runFor(20_000);
+    gateway.voltageMv = 230_000;
+    sendOneRequest(gateway, 200, false);
+    fixture.maxHeldPercent = 10;
+    fixture.applyRule(RuleFixture.REGION, "power_w", 800, 1_000, 1_000);
+    fixture.cluster.listNodes("b").forEach(SimulatedNode::kill);
+    gateway.running = feedDelayMs == 0;
+    fixture.runFor(15_000);
+    fixture.cluster.waitForResult(
+        new SiteTakeover(
+                fixture.cluster.createAdminClient("a"),
+                fixture.cluster.getNewestMap("a"),
+                "b",
+                null)
+            .takeOverSite());
+    fixture.runFor(feedDelayMs);
+    gateway.running = true;
+    assertThat(fixture.commands).isEmpty();
+    assertThat(fixture.waitForCommand()).isBetween(5_500L, 12_000L);
+  }
+
+  @Test
+  void backfillWithAHigherSequenceAndAnEarlierTimestampEndsAKnownZero() {
+    RuleFixture.Gateway gateway = shedAndSendLastGasps(2_000);
+    fixture.runFor(1_000);
+    gateway.timestampAgeMs = 90_000;
+    sendOneRequest(gateway, 200, true);
+    fixture.runFor(15_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
   }
 }

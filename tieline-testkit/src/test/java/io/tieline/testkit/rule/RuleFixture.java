@@ -234,6 +234,16 @@ final class RuleFixture {
         cluster.findOwner(cluster.locatePartition(ActorAddress.parse(view))));
   }
 
+  /** Hands the partition of {@code view} to another node of {@code site}. */
+  void transferOwnership(String site, String view) {
+    SimulatedNode owner = findOwner(view);
+    SimulatedNode successor =
+        cluster.listNodes(site).stream().filter(node -> node != owner).findFirst().orElseThrow();
+    int partitionId = cluster.locatePartition(ActorAddress.parse(view));
+    Objects.requireNonNull(owner.getNode().getReplicationHost().findReplica(partitionId))
+        .transferLeadership(successor.getName());
+  }
+
   void runFor(long durationMs) {
     cluster.getWorld().runFor(durationMs * MS);
   }

@@ -2,8 +2,8 @@ package io.tieline.engine.partition.state;
 
 /** What a record of an {@link EntryType#TICK} entry states about a feed. Ordinals are stored. */
 public enum FeedStatus {
-  /** The feed is confirmed again. */
-  RESTORED,
+  /** {@link #RESTORED} up to format version 2, which marks no known zero. */
+  RESTORED_V2,
   /** The feed is cut off or behind, so its sources are unreachable. */
   LOST,
   /** An operator has removed the feed. Its sources have no feed, and are silent immediately. */
@@ -13,16 +13,20 @@ public enum FeedStatus {
    * For a lost feed this equals {@link #RETIRED}.
    */
   CLOSED,
-  /**
-   * The released sources of a transit feed return to their feed. The record has the release version
-   * instead of a time, and has no effect after a later release.
-   */
-  MERGED,
+  /** {@link #MERGED} of format version 2, which marks no known zero. */
+  MERGED_V2,
   /**
    * The feed has confirmed since a source last joined it. The record has the join number instead of
    * a time, and has no effect after a later join.
    */
-  JOIN_CONFIRMED;
+  JOIN_CONFIRMED,
+  /** The feed is confirmed again. */
+  RESTORED,
+  /**
+   * The released sources of a transit feed return to their feed. The record has the release version
+   * instead of a time, and has no effect after a later release.
+   */
+  MERGED;
 
   static final FeedStatus[] VALUES = values();
 }

@@ -242,10 +242,10 @@ final class SourceClocks {
   }
 
   /** Records an event that may follow the cursor's known zero. */
-  void recordAmbiguousEvent(int handle, SourceCursor source) {
+  void recordAmbiguousEvent(int handle, SourceCursor source, long eventTimeMs) {
     loadClock(handle, source, source.getHeadTimestampMs());
     sources.rows[handle * sources.stride + SourceTable.METADATA] |= storeRecord(handle);
-    records[handle * RECORD_LENGTH + AMBIGUOUS_EVENT_MS] = timeMs;
+    records[handle * RECORD_LENGTH + AMBIGUOUS_EVENT_MS] = eventTimeMs;
   }
 
   /** Returns the owner time of the last {@link #recordAmbiguousEvent}, or {@link #NO_EVENT}. */

@@ -139,7 +139,12 @@ final class SourceStatuses {
       FeedStatus status = input.readEnum(FeedStatus.VALUES);
       long argument = input.readVarLong();
       Feed feed = graph.getFeeds().findFeed(name);
-      if (feed != null && status == FeedStatus.MERGED) {
+      if (feed != null
+          && feed.isLost()
+          && (status == FeedStatus.RESTORED || status == FeedStatus.MERGED)) {
+        markKnownZerosAmbiguous(feed);
+      }
+      if (feed != null && (status == FeedStatus.MERGED || status == FeedStatus.MERGED_V2)) {
         mergeTransitFeed(feed, argument, version);
       } else if (feed != null && status == FeedStatus.JOIN_CONFIRMED) {
         feed.joinNumber = feed.joinNumber == argument ? 0 : feed.joinNumber;
@@ -149,6 +154,18 @@ final class SourceStatuses {
       Feed transit = graph.getFeeds().findTransitFeed(name);
       if (transit != null && (status == FeedStatus.RETIRED || status == FeedStatus.CLOSED)) {
         applyFeedStatus(transit, status, argument, version);
+      }
+    }
+  }
+
+  /** A feed that was lost may have demoted the events after a known zero to backfill. */
+  private void markKnownZerosAmbiguous(Feed feed) {
+    for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
+      if (graph
+          .types
+          .getSourceType(sources.getTypeIndex(handle))
+          .isKnownZero(source.moveTo(handle))) {
+        sources.clocks.recordAmbiguousEvent(handle, source, graph.getTimeMs());
       }
     }
   }

@@ -186,8 +186,8 @@ public final class SourceTable {
   }
 
   /**
-   * Returns the owner time of the last event that left it open whether a known zero is the source's
-   * newest state; {@link Long#MIN_VALUE} without one.
+   * Returns the owner time of the last event, or return of a lost feed, that left it open whether a
+   * known zero is the source's newest state; {@link Long#MIN_VALUE} without one.
    */
   public long getAmbiguousEventMs(int handle) {
     return clocks.getAmbiguousEventMs(handle);

@@ -163,7 +163,7 @@ final class SourceUpdater {
       if (followsHead) {
         graph.statuses.markNotCurrent(handle, version);
       } else {
-        clocks.recordAmbiguousEvent(handle, source);
+        clocks.recordAmbiguousEvent(handle, source, graph.getTimeMs());
       }
     }
   }
@@ -359,7 +359,8 @@ final class SourceUpdater {
     source.setVersion(version);
     evaluator.addSource(source);
     if (ambiguous) {
-      updateKnownZero(handle, false);
+      // Backfill that became the head without being shown has a higher sequence than the row.
+      updateKnownZero(handle, backfill && outcome == SequenceOutcome.LATE);
     }
   }
 
