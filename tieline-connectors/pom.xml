@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>io.vertx</groupId>
-      <artifactId>vertx-web</artifactId>
+      <artifactId>vertx-mqtt</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

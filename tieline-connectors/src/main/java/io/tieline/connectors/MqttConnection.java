@@ -1,112 +1,128 @@
 package io.tieline.connectors;
 
-import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
-import org.jspecify.annotations.Nullable;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.mqtt.MqttClient;
+import io.vertx.mqtt.messages.MqttPublishMessage;
+import io.vertx.mqtt.messages.codes.MqttPubAckReasonCode;
+import java.util.ArrayDeque;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One connection to a broker. A thread of its own writes, so acknowledgements and pings continue
- * while the reader waits for memory or for the rest of a large message. Any thread may send.
+ * The messages and acknowledgements of one connection. It has a client of its own, so that a late
+ * acknowledgement cannot reach a later connection. It belongs to the session's thread.
  */
-final class MqttConnection implements AutoCloseable {
+final class MqttConnection {
+  /** The topic in the inbox of a copy from an earlier connection. No MQTT topic has a wildcard. */
+  static final String COPY_TOPIC = "# (requeued)";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttConnection.class);
 
-  /** Applies to each read, not to a whole packet. */
-  private static final int SILENCE_TIMEOUT_MS = 6_000;
+  private final Context context;
+  private final MqttClient client;
+  private final MqttInbox inbox;
+  private final String markTopic;
+  private final MqttAcknowledgements acknowledgements = new MqttAcknowledgements(this::publishCopy);
+  private final ArrayDeque<Promise<Void>> pendingPings = new ArrayDeque<>();
 
-  private static final long PING_INTERVAL_NS = 1_000_000_000L;
-  private static final long IDLE_WAIT_MS = 100;
-  private static final int INPUT_BUFFER_BYTES = 64 << 10;
+  /** A copy's correlation data is this id and the message's number. */
+  private final long connectionId = ThreadLocalRandom.current().nextLong();
 
-  private final Socket socket = new Socket();
-
-  // Guarded by the monitor.
-  private final ByteArrayOutputStream unsentBytes = new ByteArrayOutputStream();
-  private final MqttAcknowledgements acknowledgements =
-      new MqttAcknowledgements(receipt ->
-          sendPacket(
-              MqttCodec.encodeAcknowledgement(
-                  receipt.qos == 1 ? MqttCodec.PUBACK : MqttCodec.PUBREC, receipt.packetId)));
-
-  /** Connects, with TLS unless {@code tls} is null, and returns what the broker sends. */
-  DataInputStream openSocket(String host, int port, @Nullable SSLContext tls) throws IOException {
-    socket.setTcpNoDelay(true);
-    socket.setSoTimeout(SILENCE_TIMEOUT_MS);
-    socket.connect(new InetSocketAddress(InetAddress.getByName(host), port), SILENCE_TIMEOUT_MS);
-    Socket stream = socket;
-    if (tls != null) {
-      SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, host, port, true);
-      SSLParameters parameters = secure.getSSLParameters();
-      parameters.setEndpointIdentificationAlgorithm("HTTPS");
-      secure.setSSLParameters(parameters);
-      secure.startHandshake();
-      stream = secure;
-    }
-    OutputStream output = stream.getOutputStream();
-    Thread.ofPlatform().daemon().name("mqtt-writer").start(() -> writePackets(output));
-    return new DataInputStream(
-        new BufferedInputStream(stream.getInputStream(), INPUT_BUFFER_BYTES));
+  MqttConnection(Context context, MqttClient client, MqttInbox inbox, String markTopic) {
+    this.context = context;
+    this.client = client;
+    this.inbox = inbox;
+    this.markTopic = markTopic;
+    client.publishHandler(this::receiveMessage);
+    client.pingResponseHandler(ignored -> pendingPings.remove().complete());
   }
 
-  synchronized void sendPacket(byte[] packet) {
-    unsentBytes.writeBytes(packet);
-    notifyAll();
-  }
-
-  /** Records the arrival of a message, and returns the task that acknowledges it. */
-  synchronized Runnable addMessage(MqttCodec.PublishHeader header) {
-    if (header.qos() == 0) {
-      return () -> {};
-    }
-    MqttAcknowledgements.Receipt receipt =
-        acknowledgements.addMessage(header.packetId(), header.qos(), System.nanoTime());
-    return () -> completeMessage(receipt);
-  }
-
-  private synchronized void completeMessage(MqttAcknowledgements.Receipt receipt) {
-    acknowledgements.completeMessage(receipt, System.nanoTime());
-  }
-
-  private void writePackets(OutputStream output) {
-    long nextPingNs = System.nanoTime() + PING_INTERVAL_NS;
-    try {
-      while (!socket.isClosed()) {
-        output.write(takeUnsentBytes());
-        if (System.nanoTime() - nextPingNs >= 0) {
-          nextPingNs = System.nanoTime() + PING_INTERVAL_NS;
-          output.write(MqttCodec.encodeEmptyPacket(MqttCodec.PINGREQ));
+  private void receiveMessage(MqttPublishMessage message) {
+    String topic = message.topicName();
+    if (topic.equals(markTopic)
+        && message.properties().getProperty(MqttProperties.CORRELATION_DATA) instanceof MqttProperties.BinaryProperty property
+        && property.value().length == 2 * Long.BYTES) {
+      Buffer copyId = Buffer.buffer(property.value());
+      if (copyId.getLong(0) == connectionId) {
+        if (message.qosLevel() != MqttQoS.AT_MOST_ONCE) {
+          acknowledgements.addCopy(copyId.getLong(Long.BYTES), createAcknowledgement(message), System.nanoTime());
         }
+        return;
       }
-    } catch (IOException | InterruptedException exception) {
-      // The reader fails too, after the broker's last packet, which may have the cause.
-      LOGGER.debug("writing to the broker failed", exception);
+      topic = COPY_TOPIC;
+    }
+    boolean isMark = MqttMarks.isMarkTopic(topic);
+    inbox.addMessage(topic, message.isRetain(), message.payload(), payload -> {
+      if (message.qosLevel() == MqttQoS.AT_MOST_ONCE) {
+        return () -> {};
+      }
+      MqttAcknowledgements.Receipt receipt =
+          acknowledgements.addMessage(isMark || payload.length == 0 ? null : payload, createAcknowledgement(message), System.nanoTime());
+      return () -> runIfConnected(() -> acknowledgements.completeMessage(receipt));
+    });
+  }
+
+  /** For QoS 1 the task does not refer to {@code message}, whose payload it would retain. */
+  private Runnable createAcknowledgement(MqttPublishMessage message) {
+    int packetId = message.messageId();
+    return message.qosLevel() == MqttQoS.EXACTLY_ONCE
+        ? message::ack
+        : () -> client.publishAcknowledge(packetId, MqttPubAckReasonCode.SUCCESS, MqttProperties.NO_PROPERTIES);
+  }
+
+  private void publishCopy(long messageNumber, byte[] payload) {
+    MqttProperties properties = new MqttProperties();
+    properties.add(new MqttProperties.BinaryProperty(
+        MqttProperties.CORRELATION_DATA, Buffer.buffer().appendLong(connectionId).appendLong(messageNumber).getBytes()));
+    client
+        .publish(markTopic, Buffer.buffer(payload), MqttQoS.AT_LEAST_ONCE, false, false, properties)
+        .onFailure(cause -> acknowledgements.cancelCopy(messageNumber));
+  }
+
+  /** Any thread may call this. The mark is dropped while the broker's send quota is exhausted. */
+  void publishMark(MqttMarks.Mark mark) {
+    runIfConnected(() -> sendMark(mark));
+  }
+
+  void sendMark(MqttMarks.Mark mark) {
+    client.publish(markTopic, mark.payload(), MqttQoS.AT_LEAST_ONCE, false, mark.retained());
+  }
+
+  void runPeriodicTasks() {
+    if (client.isConnected()) {
+      sendPing();
+      acknowledgements.copyStalledMessages(System.nanoTime());
     }
   }
 
-  @SuppressWarnings("WaitNotInLoop") // An empty result is harmless.
-  private synchronized byte[] takeUnsentBytes() throws InterruptedException {
-    if (unsentBytes.size() == 0) {
-      wait(IDLE_WAIT_MS);
-    }
-    acknowledgements.sendDueAcknowledgements(System.nanoTime());
-    byte[] bytes = unsentBytes.toByteArray();
-    unsentBytes.reset();
-    return bytes;
+  private Future<Void> sendPing() {
+    Promise<Void> response = Promise.promise();
+    pendingPings.add(response);
+    client.ping();
+    return response.future();
   }
 
-  @Override
-  public void close() throws IOException {
-    socket.close();
+  /** Waits for a ping's response first, because a reset could discard the last acknowledgements. */
+  Future<Void> disconnect() {
+    return client.isConnected() ? sendPing().compose(ignored -> client.disconnect()) : Future.succeededFuture();
+  }
+
+  private void runIfConnected(Runnable task) {
+    try {
+      context.runOnContext(ignored -> {
+        if (client.isConnected()) {
+          task.run();
+        }
+      });
+    } catch (RejectedExecutionException exception) {
+      LOGGER.debug("the session is closed", exception);
+    }
   }
 }

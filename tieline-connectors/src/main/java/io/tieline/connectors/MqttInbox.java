@@ -1,16 +1,15 @@
 package io.tieline.connectors;
 
-import java.io.DataInputStream;
-import java.io.IOException;
+import io.vertx.core.buffer.Buffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes what a session receives to the source's thread, in order. It limits the bytes of the
- * messages whose events lack a result.
+ * messages whose events lack a result, by blocking the session's thread.
  */
 final class MqttInbox {
   /** The objects of a message, so that empty ones are limited too. */
@@ -21,72 +20,69 @@ final class MqttInbox {
   sealed interface Entry {}
 
   /** The start of a connection, which is not subscribed yet. */
-  record Connected(MqttConnection connection, MqttCodec.ConnAck reply) implements Entry {}
+  record Connected(MqttConnection connection, boolean sessionPresent, boolean retainAvailable) implements Entry {}
 
-  record Replied(MqttCodec.Reply reply) implements Entry {}
+  record Subscribed() implements Entry {}
 
-  /** A message. The payload of one that does not fit into the heap is empty. */
+  /** A message. The payload of one that is too large to parse is empty. */
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
   record Message(
-      MqttCodec.PublishHeader header,
+      String topic,
+      boolean retained,
       byte[] payload,
+      int receivedBytes,
       long discardedEventCount,
       Runnable completionTask)
       implements Entry {}
 
   private final int maxBytes;
   private final long maxPayloadBytes;
-  private final Semaphore freeBytes;
   private final BlockingQueue<Entry> entries = new LinkedBlockingQueue<>();
+
+  // Guarded by the monitor.
+  private int usedBytes;
+  private boolean closed;
 
   MqttInbox(int maxBytes, long maxPayloadBytes) {
     this.maxBytes = maxBytes;
     this.maxPayloadBytes = maxPayloadBytes;
-    freeBytes = new Semaphore(maxBytes);
   }
 
-  void addEntry(Entry entry) throws InterruptedException {
-    freeBytes.acquire(OTHER_ENTRY_BYTES);
-    entries.add(entry);
-  }
-
-  /**
-   * Waits until the payload fits, and reads it. A message above the limit takes all of it, and so
-   * is processed alone.
-   */
-  void readMessage(MqttCodec.PublishHeader header, DataInputStream input, Runnable acknowledgement)
-      throws IOException, InterruptedException {
-    boolean fits = header.payloadBytes() <= maxPayloadBytes;
-    int payloadBytes = fits ? header.payloadBytes() : 0;
-    int byteCount =
-        Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + header.topic().length() + payloadBytes);
-    freeBytes.acquire(byteCount);
-    try {
-      byte[] payload = new byte[payloadBytes];
-      input.readFully(payload);
-      entries.add(
-          new Message(
-              header,
-              payload,
-              fits ? 0 : skipEvents(input, header.payloadBytes()),
-              () -> {
-                acknowledgement.run();
-                freeBytes.release(byteCount);
-              }));
-    } catch (IOException exception) {
-      freeBytes.release(byteCount);
-      throw exception;
+  void addEntry(Entry entry) {
+    if (acquireBytes(OTHER_ENTRY_BYTES)) {
+      entries.add(entry);
     }
   }
 
-  /** Returns the number of JSON objects in the skipped bytes, or else of lines after the first. */
-  private static long skipEvents(DataInputStream input, int byteCount) throws IOException {
+  /**
+   * Waits until the message fits. One above the limit takes all of it, and so is processed alone.
+   *
+   * @param acknowledgementFactory takes the payload, and returns the task that acknowledges it
+   */
+  void addMessage(String topic, boolean retained, Buffer received, Function<byte[], Runnable> acknowledgementFactory) {
+    boolean fits = received.length() <= maxPayloadBytes;
+    byte[] payload = fits ? received.getBytes() : new byte[0];
+    int byteCount = Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + topic.length() + payload.length);
+    // A message that a closed inbox drops must still hold back later acknowledgements.
+    Runnable acknowledgement = acknowledgementFactory.apply(payload);
+    if (acquireBytes(byteCount)) {
+      entries.add(
+          new Message(topic, retained, payload, received.length(), fits ? 0 : countEvents(received),
+              () -> {
+                acknowledgement.run();
+                releaseBytes(byteCount);
+              }));
+    }
+  }
+
+  /** Returns the number of JSON objects, or else of lines after the first. */
+  private static long countEvents(Buffer payload) {
     long objectCount = 0;
     long lineCount = 0;
-    for (int remaining = byteCount; remaining > 0; remaining--) {
-      byte next = input.readByte();
+    for (int index = 0; index < payload.length(); index++) {
+      byte next = payload.getByte(index);
       objectCount += next == '{' ? 1 : 0;
-      lineCount += next == '\n' && remaining > 1 ? 1 : 0;
+      lineCount += next == '\n' && index < payload.length() - 1 ? 1 : 0;
     }
     return objectCount > 0 ? objectCount : Math.max(1, lineCount);
   }
@@ -95,8 +91,32 @@ final class MqttInbox {
   @Nullable Entry pollEntry(long timeoutMs) throws InterruptedException {
     Entry entry = entries.poll(timeoutMs, TimeUnit.MILLISECONDS);
     if (entry != null && !(entry instanceof Message)) {
-      freeBytes.release(OTHER_ENTRY_BYTES);
+      releaseBytes(OTHER_ENTRY_BYTES);
     }
     return entry;
+  }
+
+  /** Releases a blocked thread, and drops its entry and all later ones. */
+  synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+
+  private synchronized boolean acquireBytes(int byteCount) {
+    try {
+      while (!closed && usedBytes + byteCount > maxBytes) {
+        wait();
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      closed = true;
+    }
+    usedBytes += closed ? 0 : byteCount;
+    return !closed;
+  }
+
+  private synchronized void releaseBytes(int byteCount) {
+    usedBytes -= byteCount;
+    notifyAll();
   }
 }

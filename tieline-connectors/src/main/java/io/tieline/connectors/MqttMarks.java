@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.vertx.core.buffer.Buffer;
 import io.tieline.client.EventWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +19,8 @@ import org.slf4j.LoggerFactory;
  * stays behind until every earlier current value has been replaced or is silent.
  */
 final class MqttMarks {
+  record Mark(Buffer payload, boolean retained) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttMarks.class);
   private static final String TOPIC_PREFIX = "tieline/marks/";
   private static final long MARK_INTERVAL_NS = 100_000_000L;
@@ -94,9 +97,9 @@ final class MqttMarks {
     }
   }
 
-  /** Records a message that is not a mark. */
-  MessageAge recordMessage(boolean retained) {
-    if (retained) {
+  /** Records a message that is not a mark. A retained or requeued one is {@code outOfOrder}. */
+  MessageAge recordMessage(boolean outOfOrder) {
+    if (outOfOrder) {
       return MessageAge.UNKNOWN;
     }
     long nowMark = EventWriter.createFeedMark();
@@ -119,10 +122,10 @@ final class MqttMarks {
    */
   void receiveMark(MqttInbox.Message message) throws IOException {
     ByteBuffer payload = ByteBuffer.wrap(message.payload());
-    if (payload.remaining() != 2 * Long.BYTES || !message.header().topic().equals(getTopic())) {
+    if (payload.remaining() != 2 * Long.BYTES || !message.topic().equals(getTopic())) {
       return;
     }
-    boolean retained = message.header().retained();
+    boolean retained = message.retained();
     long senderId = payload.getLong();
     if (senderId == processId && !retained) {
       receiveOwnMark(payload.getLong());
@@ -167,12 +170,12 @@ final class MqttMarks {
    * Returns a mark that comes back only if the session has kept its subscriptions. A connection
    * that failed before its CONNACK leaves a session without any. Any thread may call this.
    */
-  byte[] createProbe(int packetId) throws IOException {
-    return encodeMark(packetId, false, PROBE_MARK);
+  Mark createProbe() {
+    return encodeMark(false, PROBE_MARK);
   }
 
-  /** Returns the PUBLISH of the next mark, or null if none is due. */
-  byte @Nullable [] createMark(int packetId) throws IOException {
+  /** Returns the next mark, or null if none is due. */
+  @Nullable Mark createMark() {
     long mark = EventWriter.createFeedMark();
     boolean first = publishedMark < connectedMark;
     long intervalNs = receivedMark == publishedMark ? MARK_INTERVAL_NS : LOST_MARK_INTERVAL_NS;
@@ -180,14 +183,10 @@ final class MqttMarks {
       return null;
     }
     publishedMark = mark;
-    return encodeMark(packetId, first && retainAvailable, mark);
+    return encodeMark(first && retainAvailable, mark);
   }
 
-  private byte[] encodeMark(int packetId, boolean retained, long mark) throws IOException {
-    return MqttCodec.encodePublish(
-        packetId,
-        getTopic(),
-        retained,
-        ByteBuffer.allocate(2 * Long.BYTES).putLong(processId).putLong(mark).array());
+  private Mark encodeMark(boolean retained, long mark) {
+    return new Mark(Buffer.buffer().appendLong(processId).appendLong(mark), retained);
   }
 }

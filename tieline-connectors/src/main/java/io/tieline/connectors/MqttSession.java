@@ -1,58 +1,115 @@
 package io.tieline.connectors;
 
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
+import io.netty.handler.codec.mqtt.MqttSubscriptionOption.RetainedHandlingPolicy;
+import io.netty.handler.codec.mqtt.MqttTopicSubscription;
+import io.netty.handler.codec.mqtt.MqttVersion;
 import io.tieline.runtime.ControlCharacters;
-import java.io.DataInputStream;
-import java.io.EOFException;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.mqtt.MqttClient;
+import io.vertx.mqtt.MqttClientOptions;
+import io.vertx.mqtt.MqttConnectionException;
+import io.vertx.mqtt.MqttException;
+import io.vertx.mqtt.messages.MqttConnAckMessage;
+import io.vertx.mqtt.messages.MqttDisconnectMessage;
+import io.vertx.mqtt.messages.MqttPubAckMessage;
+import io.vertx.mqtt.messages.MqttSubAckMessage;
+import io.vertx.mqtt.messages.codes.MqttDisconnectReasonCode;
+import io.vertx.mqtt.messages.codes.MqttPubAckReasonCode;
 import java.io.IOException;
-import java.net.ProtocolException;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads a persistent session into an inbox on a thread of its own, and reconnects until closed. */
+/**
+ * Reads a persistent session into an inbox with the Vert.x MQTT client, and reconnects until closed.
+ * It has an event loop of its own, which a full inbox blocks.
+ */
 final class MqttSession {
-  interface ConnectionListener {
-    void onConnected(MqttInbox.Connected connected, boolean first) throws IOException;
-  }
-
-  static final int SESSION_EXPIRY_SECONDS = (int) TimeUnit.DAYS.toSeconds(7);
-
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttSession.class);
-  private static final int KEEP_ALIVE_SECONDS = 10;
+  private static final long SESSION_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
+
+  /** Long, because a ping's response waits behind a large message, and a full inbox stops pings. */
+  private static final int KEEP_ALIVE_SECONDS = 900;
+
+  /** Applies to each read, not to a whole packet. */
+  private static final int SILENCE_TIMEOUT_SECONDS = 6;
+
+  /** The protocol's limit. A broker would silently discard messages above an announced one. */
+  private static final int MAX_PACKET_BYTES = 268_435_460;
+
+  private static final long PING_INTERVAL_MS = 1_000;
   private static final long RECONNECT_DELAY_MS = 250;
   private static final long CLOSE_TIMEOUT_MS = 1_000;
 
   private final MqttSource.Options options;
   private final MqttInbox inbox;
-  private final ConnectionListener listener;
-  private final @Nullable SSLContext tls;
-  private final Thread reader =
-      Thread.ofPlatform().daemon().name("mqtt-reader").unstarted(this::readConnections);
-  private volatile MqttConnection connection = new MqttConnection();
+  private final MqttMarks marks;
+  private final List<String> filters;
+  private final MqttClientOptions clientOptions = new MqttClientOptions();
+  private final Vertx vertx =
+      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true).setMaxEventLoopExecuteTime(Long.MAX_VALUE));
+  private final Context context = vertx.getOrCreateContext();
   private volatile @Nullable IOException failure;
   private volatile boolean closed;
 
-  // Used by the reader only.
+  // Used by the event loop only.
+  private @Nullable MqttConnection connection;
+  private @Nullable Throwable disconnectCause;
   private boolean started;
   private String loggedDisconnectCause = "";
 
-  MqttSession(MqttSource.Options options, MqttInbox inbox, ConnectionListener listener)
-      throws IOException {
-    this.listener = listener;
+  MqttSession(MqttSource.Options options, MqttInbox inbox, MqttMarks marks) {
     this.options = options;
     this.inbox = inbox;
-    tls = options.isSecure() ? options.tls().createContext() : null;
+    this.marks = marks;
+    filters = Stream.concat(options.topicFilters().stream(), Stream.of(marks.getTopic())).toList();
   }
 
-  void start() {
-    reader.setUncaughtExceptionHandler((thread, cause) ->
-        failure = SourceFailures.createFailure("read from " + options.broker(), cause));
-    reader.start();
+  void start() throws IOException {
+    clientOptions.setVersion(MqttVersion.MQTT_5.protocolLevel());
+    clientOptions.setSessionExpireInterval(SESSION_EXPIRY_SECONDS);
+    clientOptions.setReceiveMaximum(MqttSource.RECEIVE_MAXIMUM);
+    clientOptions
+        .setClientId(options.clientId())
+        .setCleanSession(false)
+        .setAutoAck(false)
+        .setAutoKeepAlive(false)
+        .setAutoServerRedirect(false)
+        .setKeepAliveInterval(KEEP_ALIVE_SECONDS)
+        .setMaxInflightQueue(MqttSource.RECEIVE_MAXIMUM)
+        .setMaxMessageSize(MAX_PACKET_BYTES)
+        .setReadIdleTimeout(SILENCE_TIMEOUT_SECONDS)
+        .setConnectTimeout((int) TimeUnit.SECONDS.toMillis(SILENCE_TIMEOUT_SECONDS));
+    if (!options.username().isEmpty()) {
+      clientOptions.setUsername(options.username()).setPassword(options.password());
+    }
+    if (options.isSecure()) {
+      options.tls().configureClient(vertx, clientOptions);
+    }
+    context.exceptionHandler(this::failReading);
+    context.runOnContext(ignored -> {
+      openConnection();
+      vertx.setPeriodic(PING_INTERVAL_MS, timerId -> {
+        if (connection != null) {
+          connection.runPeriodicTasks();
+        }
+      });
+    });
   }
 
-  /** Throws if the first connection has failed, or another process has taken the session. */
+  /** Throws if the first connection has failed, or the session cannot continue. */
   void checkFailure() throws IOException {
     IOException cause = failure;
     if (cause != null) {
@@ -60,75 +117,101 @@ final class MqttSession {
     }
   }
 
-  private void readConnections() {
-    try {
-      while (!closed && failure == null) {
-        try (MqttConnection current = connection) {
-          readPackets(current);
-        } catch (IOException exception) {
-          onDisconnected(
-              exception instanceof EOFException
-                  ? new IOException("the broker has closed the connection", exception)
-                  : exception);
-        }
-        if (!closed) {
-          connection = new MqttConnection();
-          Thread.sleep(RECONNECT_DELAY_MS);
-        }
-      }
-    } catch (InterruptedException exception) {
-      LOGGER.debug("the session is closed", exception);
+  private void openConnection() {
+    if (closed || failure != null) {
+      return;
     }
+    MqttClient client = MqttClient.create(vertx, clientOptions);
+    MqttConnection opened = new MqttConnection(context, client, inbox, marks.getTopic());
+    connection = opened;
+    disconnectCause = null;
+    client
+        .subscribeCompletionHandler(this::checkSubscription)
+        .publishAckMessageHandler(this::checkPublication)
+        .disconnectMessageHandler(this::handleDisconnectMessage)
+        .exceptionHandler(this::handleException)
+        .closeHandler(ignored -> onDisconnected(new IOException("the broker has closed the connection")))
+        .connect(options.getPort(), options.broker().getHost())
+        .onComplete(reply -> onConnected(client, opened, reply), this::onDisconnected);
   }
 
-  private void readPackets(MqttConnection current) throws IOException, InterruptedException {
-    current.sendPacket(
-        MqttCodec.encodeConnect(
-            options, KEEP_ALIVE_SECONDS, SESSION_EXPIRY_SECONDS, MqttSource.RECEIVE_MAXIMUM));
-    DataInputStream input = current.openSocket(options.broker().getHost(), options.getPort(), tls);
-    if (!(MqttCodec.readPacket(input) instanceof MqttCodec.ConnAck connAck)
-        || connAck.reasonCode() == 1) {
-      throw new ProtocolException("the broker does not speak MQTT 5");
+  /** Subscribes on every connection, because a session that is present may lack its subscriptions. */
+  private void onConnected(MqttClient client, MqttConnection opened, MqttConnAckMessage reply) {
+    Long expirySeconds = reply.sessionExpiryInterval();
+    if (expirySeconds != null && expirySeconds >= 0 && expirySeconds < SESSION_EXPIRY_SECONDS) {
+      LOGGER.warn(
+          "{} keeps the session for only {} s, so a longer outage of this source loses messages",
+          options.broker(),
+          expirySeconds);
     }
-    if (connAck.reasonCode() != 0) {
-      throw new IOException(
-          (started
-                  ? "the broker refuses the connection with "
-                  : "the broker refused the client id, user name or password: ")
-              + MqttCodec.describeReason(connAck.reasonCode()));
+    if (reply.isSessionPresent()) {
+      opened.sendMark(marks.createProbe());
     }
-    MqttInbox.Connected connected = new MqttInbox.Connected(current, connAck);
-    listener.onConnected(connected, !started);
+    client
+        .subscribe(filters.stream().map(this::createSubscription).toList(), MqttProperties.NO_PROPERTIES)
+        .onFailure(cause -> {
+          if (cause instanceof MqttException) {
+            failSubscription(cause);
+          }
+        });
     started = true;
     loggedDisconnectCause = "";
-    inbox.addEntry(connected);
-    while (failure == null) {
-      switch (MqttCodec.readPacket(input)) {
-        case MqttCodec.PublishHeader header when closed -> input.skipNBytes(header.payloadBytes());
-        case MqttCodec.PublishHeader header ->
-            inbox.readMessage(header, input, current.addMessage(header));
-        case MqttCodec.Reply reply -> handleReply(current, reply);
-        case MqttCodec.ConnAck repeated ->
-            throw new ProtocolException("the broker sent a second " + repeated);
-      }
+    inbox.addEntry(new MqttInbox.Connected(opened, reply.isSessionPresent(), !Boolean.FALSE.equals(reply.retainAvailable())));
+  }
+
+  private MqttTopicSubscription createSubscription(String filter) {
+    RetainedHandlingPolicy policy =
+        !started || filter.equals(marks.getTopic())
+            ? RetainedHandlingPolicy.SEND_AT_SUBSCRIBE
+            : RetainedHandlingPolicy.SEND_AT_SUBSCRIBE_IF_NOT_YET_EXISTS;
+    return new MqttTopicSubscription(filter, new MqttSubscriptionOption(MqttQoS.AT_LEAST_ONCE, false, false, policy));
+  }
+
+  private void checkSubscription(MqttSubAckMessage reply) {
+    if (reply.grantedQoSLevels().equals(Collections.nCopies(filters.size(), 1))) {
+      inbox.addEntry(new MqttInbox.Subscribed());
+    } else {
+      recordFailure(new IOException(
+          "cannot subscribe to %s at %s with QoS 1: %s"
+              .formatted(filters, options.broker(), reply.grantedQoSLevels().stream().map(MqttQoS::valueOf).toList())));
     }
   }
 
-  private void handleReply(MqttConnection current, MqttCodec.Reply reply)
-      throws IOException, InterruptedException {
-    switch (reply.type()) {
-      case MqttCodec.PUBACK, MqttCodec.SUBACK -> inbox.addEntry(new MqttInbox.Replied(reply));
-      case MqttCodec.PUBREL ->
-          current.sendPacket(MqttCodec.encodeAcknowledgement(MqttCodec.PUBCOMP, reply.packetId()));
-      case MqttCodec.DISCONNECT -> {
-        if (!reply.reasonCodes().contains(MqttCodec.SESSION_TAKEN_OVER)) {
-          throw new IOException(
-              "the broker has disconnected with "
-                  + reply.reasonCodes().stream().map(MqttCodec::describeReason).toList());
-        }
-        failure = createDisplacementFailure(options.clientId());
-      }
-      default -> {}
+  private void checkPublication(MqttPubAckMessage reply) {
+    if (reply.code() == MqttPubAckReasonCode.NOT_AUTHORIZED) {
+      recordFailure(new IOException(
+          options.broker() + " does not let this source publish to " + marks.getTopic() + ", which it needs to measure its lag"));
+    }
+  }
+
+  private void handleDisconnectMessage(MqttDisconnectMessage message) {
+    disconnectCause = new IOException("the broker has disconnected with " + message.code());
+    if (message.code() == MqttDisconnectReasonCode.SESSION_TAKEN_OVER) {
+      recordFailure(createDisplacementFailure(options.clientId()));
+    }
+  }
+
+  /** A packet that cannot be decoded or stored would come first on every new connection. */
+  private void handleException(Throwable cause) {
+    if ((cause instanceof DecoderException ? cause.getCause() : cause) instanceof IOException transportFailure) {
+      disconnectCause = transportFailure;
+    } else {
+      failReading(cause);
+    }
+  }
+
+  private void failReading(Throwable cause) {
+    recordFailure(SourceFailures.createFailure("read MQTT 5 from " + options.broker(), cause));
+  }
+
+  private void failSubscription(Throwable cause) {
+    recordFailure(SourceFailures.createFailure("subscribe at " + options.broker(), cause));
+  }
+
+  private void recordFailure(IOException cause) {
+    if (failure == null) {
+      failure = cause;
+      inbox.close();
     }
   }
 
@@ -140,27 +223,48 @@ final class MqttSession {
   }
 
   /** Logs each different cause of an outage once. */
-  private void onDisconnected(IOException cause) {
+  private void onDisconnected(Throwable reported) {
+    Throwable cause =
+        reported instanceof MqttConnectionException refusal
+            ? new IOException(describeRefusal(refusal.code()))
+            : disconnectCause == null ? reported : disconnectCause;
     String text = ControlCharacters.replaceAll(String.valueOf(cause.getMessage()));
     if (!started) {
-      failure = SourceFailures.createFailure("subscribe at " + options.broker(), cause);
-    } else if (!closed && !text.equals(loggedDisconnectCause)) {
-      loggedDisconnectCause = text;
-      LOGGER.warn("reconnecting to {}: {}", options.broker(), text);
+      failSubscription(cause);
+    } else if (!closed && failure == null) {
+      if (!text.equals(loggedDisconnectCause)) {
+        loggedDisconnectCause = text;
+        LOGGER.warn("reconnecting to {}: {}", options.broker(), text);
+      }
+      vertx.setTimer(RECONNECT_DELAY_MS, timerId -> openConnection());
     }
   }
 
-  /**
-   * Waits for the broker to close first, because a reset could discard the last acknowledgements.
-   */
-  void close() throws IOException, InterruptedException {
+  private String describeRefusal(MqttConnectReturnCode code) {
+    if (code == MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION) {
+      return "the broker does not speak MQTT 5";
+    }
+    return (started ? "the broker refuses the connection with " : "the broker refused the client id, user name or password: ")
+        + code.name().replace("CONNECTION_REFUSED_", "");
+  }
+
+  void close() throws InterruptedException {
     closed = true;
-    connection.sendPacket(MqttCodec.encodeEmptyPacket(MqttCodec.DISCONNECT));
+    inbox.close();
+    CountDownLatch disconnected = new CountDownLatch(1);
+    context.runOnContext(ignored -> {
+      if (connection == null) {
+        disconnected.countDown();
+      } else {
+        connection.disconnect().onComplete(result -> disconnected.countDown());
+      }
+    });
     try {
-      reader.join(CLOSE_TIMEOUT_MS);
+      if (!disconnected.await(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+        LOGGER.debug("{} has not confirmed the last acknowledgements", options.broker());
+      }
     } finally {
-      reader.interrupt();
-      connection.close();
+      vertx.close();
     }
   }
 }

@@ -104,11 +104,6 @@ public final class MqttSource implements Source {
   private static final long MARK_ACKNOWLEDGEMENT_DELAY_MS = 1_000;
   private static final long MAX_INBOX_BYTES = 64 << 20;
 
-  /** Marks have the packet ids below this one. */
-  private static final int PROBE_PACKET_ID = 65_534;
-
-  private static final int SUBSCRIBE_PACKET_ID = 65_535;
-
   /** Parsed events take several times the memory of their text. */
   private static final int HEAP_TO_INBOX_RATIO = 32;
 
@@ -117,7 +112,6 @@ public final class MqttSource implements Source {
   private final Options options;
   private final MessageSink sink;
   private final MqttMarks marks;
-  private final List<String> filters;
   private final MqttInbox inbox =
       new MqttInbox(
           (int) Math.min(MAX_INBOX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_INBOX_RATIO),
@@ -127,36 +121,30 @@ public final class MqttSource implements Source {
   private @Nullable MqttConnection connection;
 
   private boolean subscribed;
-
-  /** How many more marks the broker accepts before it acknowledges one. */
-  private long sendQuota;
-
-  private int nextPacketId = 1;
   private volatile boolean stopped;
 
   public MqttSource(Options options, MessageSink sink) {
     this.options = options;
     this.sink = sink;
     marks = new MqttMarks(sink, options.clientId());
-    filters = Stream.concat(options.topicFilters().stream(), Stream.of(marks.getTopic())).toList();
   }
 
   @Override
   public void run() throws IOException, InterruptedException {
-    MqttSession session = new MqttSession(options, inbox, this::subscribeTopics);
-    session.start();
+    MqttSession session = new MqttSession(options, inbox, marks);
     try {
+      session.start();
       while (!stopped || connection == null) {
         session.checkFailure();
         if (sink.resendRefusedEvents()) {
           switch (inbox.pollEntry(RECEIVE_TIMEOUT_MS)) {
             case MqttInbox.Connected connected -> handleConnection(connected);
-            case MqttInbox.Replied replied -> handleReply(replied.reply());
+            case MqttInbox.Subscribed ignored -> subscribed = true;
             case MqttInbox.Message message -> handleMessage(message);
             case null -> {}
           }
-          if (subscribed && sendQuota > 0) {
-            publishMark(marks.createMark(nextPacketId));
+          if (subscribed) {
+            publishDueMark();
           }
         } else {
           Thread.sleep(RECEIVE_TIMEOUT_MS);
@@ -173,66 +161,16 @@ public final class MqttSource implements Source {
     stopped = true;
   }
 
-  private void handleConnection(MqttInbox.Connected connected) throws IOException {
-    Map<Integer, Long> properties = connected.reply().properties();
+  private void handleConnection(MqttInbox.Connected connected) {
     connection = connected.connection();
     subscribed = false;
-    sendQuota = properties.getOrDefault(MqttCodec.RECEIVE_MAXIMUM_PROPERTY, (long) RECEIVE_MAXIMUM);
-    marks.onConnected(
-        connected.reply().sessionPresent(),
-        properties.getOrDefault(MqttCodec.RETAIN_AVAILABLE_PROPERTY, 1L) != 0);
-    long expirySeconds = properties.getOrDefault(MqttCodec.SESSION_EXPIRY_PROPERTY, Long.MAX_VALUE);
-    if (expirySeconds < MqttSession.SESSION_EXPIRY_SECONDS) {
-      LOGGER.warn(
-          "{} keeps the session for only {} s, so a longer outage of this source loses messages",
-          options.broker(),
-          expirySeconds);
-    }
-    // The probe takes one of the quota.
-    sendQuota -= connected.reply().sessionPresent() ? 1 : 0;
-  }
-
-  /**
-   * Runs on the session's thread, so that it also happens while this source is paused. A session
-   * that is present may lack the subscriptions.
-   */
-  private void subscribeTopics(MqttInbox.Connected connected, boolean first) throws IOException {
-    if (connected.reply().sessionPresent()) {
-      connected.connection().sendPacket(marks.createProbe(PROBE_PACKET_ID));
-    }
-    connected
-        .connection()
-        .sendPacket(
-            MqttCodec.encodeSubscribe(
-                SUBSCRIBE_PACKET_ID, filters, filter -> first || filter.equals(marks.getTopic())));
-  }
-
-  private void handleReply(MqttCodec.Reply reply) throws IOException {
-    if (reply.type() == MqttCodec.SUBACK) {
-      if (!reply.reasonCodes().equals(Collections.nCopies(filters.size(), 1))) {
-        throw new IOException(
-            "cannot subscribe to %s at %s with QoS 1: %s"
-                .formatted(
-                    filters,
-                    options.broker(),
-                    reply.reasonCodes().stream().map(MqttCodec::describeReason).toList()));
-      }
-      subscribed = true;
-    } else if (reply.reasonCodes().contains(MqttCodec.NOT_AUTHORIZED)) {
-      throw new IOException(
-          options.broker()
-              + " does not let this source publish to "
-              + marks.getTopic()
-              + ", which it needs to measure its lag");
-    } else {
-      sendQuota++;
-    }
+    marks.onConnected(connected.sessionPresent(), connected.retainAvailable());
   }
 
   private void handleMessage(MqttInbox.Message message) throws IOException, InterruptedException {
     // Pending events keep the delivery and the origin, so neither may refer to the payload.
     Delivery delivery = new Delivery(message.completionTask());
-    String topic = message.header().topic();
+    String topic = message.topic();
     Supplier<String> origin = () -> "topic " + topic;
     if (MqttMarks.isMarkTopic(topic)) {
       marks.receiveMark(message);
@@ -246,19 +184,18 @@ public final class MqttSource implements Source {
           message.discardedEventCount(),
           origin,
           "the message has %d bytes, and needs a heap of %d times that"
-              .formatted(message.header().payloadBytes(), HEAP_TO_PAYLOAD_RATIO));
+              .formatted(message.receivedBytes(), HEAP_TO_PAYLOAD_RATIO));
     } else {
       sink.writeMessage(
-          message.payload(), marks.recordMessage(message.header().retained()), delivery, origin);
+          message.payload(), marks.recordMessage(message.retained() || topic.equals(MqttConnection.COPY_TOPIC)), delivery, origin);
     }
     delivery.removeReference();
   }
 
-  private void publishMark(byte @Nullable [] packet) {
-    if (packet != null) {
-      Objects.requireNonNull(connection).sendPacket(packet);
-      sendQuota--;
-      nextPacketId = nextPacketId % (PROBE_PACKET_ID - 1) + 1;
+  private void publishDueMark() {
+    MqttMarks.Mark mark = marks.createMark();
+    if (mark != null) {
+      Objects.requireNonNull(connection).publishMark(mark);
     }
   }
 }

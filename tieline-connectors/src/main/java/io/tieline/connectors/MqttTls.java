@@ -1,5 +1,8 @@
 package io.tieline.connectors;
 
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.NetClientOptions;
+import java.nio.file.Files;
 import io.vertx.core.Vertx;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
@@ -29,36 +32,28 @@ public record MqttTls(
     }
   }
 
-  SSLContext createContext() throws IOException {
-    TrustManager[] trustManagers = null;
-    KeyManager[] keyManagers = null;
-    Vertx vertx = Vertx.vertx();
+  /** Enables TLS with host name verification. It reads the files now, to report an invalid one. */
+  void configureClient(Vertx vertx, NetClientOptions client) throws IOException {
+    client.setSsl(true).setHostnameVerificationAlgorithm("HTTPS");
     String description = caFile + " as a PEM certificate";
     try {
       if (caFile != null) {
-        trustManagers =
-            new PemTrustOptions()
-                .addCertPath(caFile.toString())
-                .getTrustManagerFactory(vertx)
-                .getTrustManagers();
+        PemTrustOptions trust = new PemTrustOptions().addCertValue(readFile(caFile));
+        trust.getTrustManagerFactory(vertx);
+        client.setTrustOptions(trust);
       }
       description = certificateFile + " and " + privateKeyFile + " as a PEM certificate and key";
       if (certificateFile != null && privateKeyFile != null) {
-        keyManagers =
-            new PemKeyCertOptions()
-                .setCertPath(certificateFile.toString())
-                .setKeyPath(privateKeyFile.toString())
-                .getKeyManagerFactory(vertx)
-                .getKeyManagers();
+        PemKeyCertOptions key = new PemKeyCertOptions().setCertValue(readFile(certificateFile)).setKeyValue(readFile(privateKeyFile));
+        key.getKeyManagerFactory(vertx);
+        client.setKeyCertOptions(key);
       }
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keyManagers, trustManagers, null);
-      return context;
     } catch (Exception exception) {
-      throw new IOException(
-          "cannot read " + description + ": " + exception.getMessage(), exception);
-    } finally {
-      vertx.close();
+      throw SourceFailures.createFailure("read " + description, exception);
     }
+  }
+
+  private static Buffer readFile(Path file) throws IOException {
+    return Buffer.buffer(Files.readAllBytes(file));
   }
 }

@@ -124,6 +124,10 @@ abstract class ClusterTestBase {
     }
   }
 
+  void signalNode(String name, String signal) throws Exception {
+    cluster.getNode(name).toProcess().sendSignal(signal);
+  }
+
   static void waitUntil(ThrowingRunnable assertion) {
     await().atMost(TIMEOUT).pollInSameThread().ignoreExceptions().untilAsserted(assertion);
   }

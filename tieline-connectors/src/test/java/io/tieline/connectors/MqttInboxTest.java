@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -18,12 +19,8 @@ import org.junit.jupiter.api.Timeout;
 class MqttInboxTest {
   private final MqttInbox inbox = new MqttInbox(2_500, 10_000);
 
-  private boolean addMessage(String text, int declaredBytes)
-      throws IOException, InterruptedException {
-    inbox.readMessage(
-        new MqttCodec.PublishHeader("m", 1, 1, false, declaredBytes),
-        new DataInputStream(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8))),
-        () -> {});
+  private boolean addMessage(String text) {
+    inbox.addMessage("m", false, Buffer.buffer(text), payload -> () -> {});
     return true;
   }
 
@@ -34,11 +31,11 @@ class MqttInboxTest {
   @Test
   void blocksAtItsByteLimitUntilAMessageHasItsResults() throws Exception {
     String text = " ".repeat(1_000);
-    addMessage(text, 1_000);
-    addMessage(text, 1_000);
+    addMessage(text);
+    addMessage(text);
     takeMessage();
     MqttInbox.Message second = takeMessage();
-    FutureTask<Boolean> third = new FutureTask<>(() -> addMessage(text, 1_000));
+    FutureTask<Boolean> third = new FutureTask<>(() -> addMessage(text));
     Thread reader = Thread.ofPlatform().start(third);
     await().until(() -> reader.getState() == Thread.State.WAITING);
     assertThat(inbox.pollEntry(0)).isNull();
@@ -49,15 +46,14 @@ class MqttInboxTest {
   }
 
   @Test
-  void aTruncatedMessageReleasesItsBytes() throws Exception {
-    assertThatThrownBy(() -> addMessage("{", 5_000)).isInstanceOf(EOFException.class);
-    addMessage(" ".repeat(5_000), 5_000);
+  void acceptsAMessageAboveItsByteLimit() throws Exception {
+    addMessage(" ".repeat(5_000));
     assertThat(takeMessage().payload()).hasSize(5_000);
   }
 
   @Test
   void countsTheEventsOfAMessageThatDoesNotFitIntoTheHeap() throws Exception {
-    addMessage("{},".repeat(4_000), 12_000);
+    addMessage("{},".repeat(4_000));
     assertThat(takeMessage().discardedEventCount()).isEqualTo(4_000);
   }
 }

@@ -48,6 +48,10 @@ class MqttSourceTest extends SourceTestBase {
 
   @Override
   void startBroker() throws Exception {
+    startBroker(true);
+  }
+
+  private void startBroker(boolean retainAvailable) throws Exception {
     PortAllocator ports = new PortAllocator();
     int port = ports.allocatePort();
     securePort = ports.allocatePort();
@@ -60,6 +64,7 @@ class MqttSourceTest extends SourceTestBase {
         """
         user %s
         per_listener_settings true
+        retain_available %5$b
         listener %d 127.0.0.1
         allow_anonymous true
         listener %d 127.0.0.1
@@ -69,7 +74,7 @@ class MqttSourceTest extends SourceTestBase {
         keyfile %4$s/broker.key
         require_certificate true
         """
-            .formatted(System.getProperty("user.name"), port, securePort, directory));
+            .formatted(System.getProperty("user.name"), port, securePort, directory, retainAvailable));
     broker =
         new ProcessBuilder(findMosquitto().orElseThrow().toString(), "-c", configuration.toString())
             .redirectErrorStream(true)
@@ -157,6 +162,17 @@ class MqttSourceTest extends SourceTestBase {
       assertThat(second.sink.getCounts().savedCount()).isPositive();
     });
     waitUntilFresh();
+    second.stop();
+  }
+
+  @Test
+  void aDisplacedSourceExitsWithoutRetainedMessages() throws Exception {
+    stopBroker();
+    startBroker(false);
+    RunningSource first = new RunningSource(this::createSource);
+    waitUntilFresh();
+    RunningSource second = new RunningSource("second", this::createSource);
+    assertThatThrownBy(first::waitForExit).hasMessageContaining("taken over the MQTT client id");
     second.stop();
   }
 

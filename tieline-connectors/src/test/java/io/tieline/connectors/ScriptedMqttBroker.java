@@ -1,5 +1,7 @@
 package io.tieline.connectors;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -47,6 +49,16 @@ final class ScriptedMqttBroker implements AutoCloseable {
 
   final AtomicInteger acknowledgedCount = new AtomicInteger();
   final AtomicInteger subscriptionCount = new AtomicInteger();
+
+  /** The readings that the client has published. They are acknowledged and dropped. */
+  final AtomicInteger copyCount = new AtomicInteger();
+
+  final AtomicInteger misorderedCount = new AtomicInteger();
+
+  /** The time that the payload of the first message takes to arrive, on every connection. */
+  volatile Duration firstTransferTime = Duration.ZERO;
+
+  volatile String firstMeterId = "M1";
 
   private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
   private final int messageCount;
@@ -109,11 +121,16 @@ final class ScriptedMqttBroker implements AutoCloseable {
           output.write(new byte[] {(byte) SUBACK, 5, body[0], body[1], 0, 1, 1});
         }
         case PUBLISH_QOS_1 -> {
+          copyCount.addAndGet(new String(body, StandardCharsets.ISO_8859_1).contains("meter_id") ? 1 : 0);
           int idOffset = Short.BYTES + body[1];
           output.write(new byte[] {PUBACK, 2, body[idOffset], body[idOffset + 1]});
         }
         case PINGREQ -> output.write(new byte[] {(byte) PINGRESP, 0});
-        case PUBACK -> acknowledgedCount.incrementAndGet();
+        case PUBACK -> {
+          int expectedId = acknowledgedCount.get() % MAX_PACKET_ID + 1;
+          misorderedCount.addAndGet(ByteBuffer.wrap(body).getChar() == expectedId ? 0 : 1);
+          acknowledgedCount.incrementAndGet();
+        }
         default -> throw new IllegalStateException("unexpected packet type " + type);
       }
       while (sentCount < Math.min(messageCount, acknowledgedCount.get() + windowSize)) {
@@ -141,14 +158,22 @@ final class ScriptedMqttBroker implements AutoCloseable {
   private void writeMessage(DataOutputStream output, int index) throws IOException {
     String topic = "meters/1";
     byte[] payload =
-        ("{\"meter_id\":\"M1\",\"power_w\":1,\"timestamp_ms\":" + (index + 1) + "}")
+        ("{\"meter_id\":\"" + (index == 0 ? firstMeterId : "M1") + "\",\"power_w\":1,\"timestamp_ms\":" + (index + 1) + "}")
             .getBytes(StandardCharsets.UTF_8);
     output.writeByte(PUBLISH_QOS_1 | (index < highestSentCount ? DUPLICATE_FLAG : 0));
     output.writeByte(2 * Short.BYTES + 1 + topic.length() + payload.length);
     output.writeUTF(topic);
     output.writeShort(index % MAX_PACKET_ID + 1);
     output.writeByte(0);
-    output.write(payload);
+    if (index == 0) {
+      for (byte next : payload) {
+        output.write(next);
+        output.flush();
+        LockSupport.parkNanos(firstTransferTime.toNanos() / payload.length);
+      }
+    } else {
+      output.write(payload);
+    }
     highestSentCount = Math.max(highestSentCount, index + 1);
   }
 

@@ -53,6 +53,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(appender);
     root.setLevel(Level.WARN);
+    // It logs an error for each failed attempt; the MQTT source logs each cause once.
+    loggerContext.getLogger("io.vertx.mqtt").setLevel(Level.OFF);
     setLevel(loggerContext, Level.WARN);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
