@@ -44,7 +44,7 @@ final class MqttConnection {
     client.pingResponseHandler(ignored -> pendingPings.remove().complete());
   }
 
-  private void receiveMessage(MqttPublishMessage message) {
+  void receiveMessage(MqttPublishMessage message) {
     String topic = message.topicName();
     if (topic.equals(markTopic)
         && message.properties().getProperty(MqttProperties.CORRELATION_DATA) instanceof MqttProperties.BinaryProperty property

@@ -13,13 +13,14 @@ class MqttBacklogTest extends ClusterTestBase {
   @Test
   void reconnectsOnlyOnceWithAFullWindow() throws Exception {
     try (ScriptedMqttBroker broker = new ScriptedMqttBroker(MESSAGE_COUNT, 0)) {
-      RunningSource source = startSourceWithFullWindow(broker);
+      RunningSource source = startSourceWithFullWindow(broker, WINDOW_SIZE);
 
       broker.closeConnection();
       waitUntil(
-          () -> assertThat(source.sink.getCounts().messageCount()).isGreaterThan(WINDOW_SIZE));
+          () -> assertThat(source.sink.getCounts().messageCount()).isEqualTo(2 * WINDOW_SIZE));
 
       drainBacklog(broker, source);
+      assertThat(source.sink.getCounts().messageCount()).isEqualTo(WINDOW_SIZE + MESSAGE_COUNT);
       assertThat(broker.announcedWindowSizes).containsExactly(WINDOW_SIZE, WINDOW_SIZE);
       assertThat(broker.subscriptionCount).as("a present session is subscribed too").hasValue(2);
     }
@@ -28,19 +29,21 @@ class MqttBacklogTest extends ClusterTestBase {
   @Test
   void keepsItsConnectionToABrokerThatExceedsTheWindow() throws Exception {
     try (ScriptedMqttBroker broker = new ScriptedMqttBroker(MESSAGE_COUNT, 1)) {
-      drainBacklog(broker, startSourceWithFullWindow(broker));
+      RunningSource source = startSourceWithFullWindow(broker, WINDOW_SIZE + 1);
+      drainBacklog(broker, source);
+      assertThat(source.sink.getCounts().messageCount()).isEqualTo(MESSAGE_COUNT);
       assertThat(broker.announcedWindowSizes).containsExactly(WINDOW_SIZE);
     }
   }
 
-  private RunningSource startSourceWithFullWindow(ScriptedMqttBroker broker) throws Exception {
+  private RunningSource startSourceWithFullWindow(ScriptedMqttBroker broker, int expectedCount) throws Exception {
     signalNodes("STOP");
     MqttSource.Options options =
         new MqttSource.Options(
             broker.getUri(), List.of("meters/#"), "test", "", "", MqttTls.DEFAULT);
     RunningSource source = new RunningSource(sink -> new MqttSource(options, sink));
     waitUntil(() ->
-        assertThat(source.sink.getCounts().messageCount()).isGreaterThanOrEqualTo(WINDOW_SIZE));
+        assertThat(source.sink.getCounts().messageCount()).isEqualTo(expectedCount));
     return source;
   }
 
