@@ -254,7 +254,21 @@ class KafkaSourceTest extends SourceTestBase {
     waitUntil(() ->
         assertThat(admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get())
             .containsKey(new TopicPartition(TOPIC, 3)));
+    checkExpiredOffset(admin);
     source.stop();
+  }
+
+  /** Once every offset names the feed, an idle source has nothing new to commit. */
+  private static void checkExpiredOffset(Admin admin) throws Exception {
+    waitUntil(() ->
+        assertThat(admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get().values())
+            .allMatch(offset -> offset.metadata().contains(" feed=")));
+    TopicPartition partition = new TopicPartition(TOPIC, 3);
+    admin.deleteConsumerGroupOffsets("test", Set.of(partition)).all().get();
+    waitUntil(() ->
+        assertThat(admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get())
+            .as("an unchanged offset is committed again")
+            .containsKey(partition));
   }
 
   /** The new log has grown past the source's position by the time that the source continues. */
