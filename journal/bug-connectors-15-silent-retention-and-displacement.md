@@ -10,4 +10,4 @@ so the broker sends it to the competitor.
 
 **Cost.** That second delays other acknowledgements.
 
-**Tests.** `checkEmptyPartition` of `KafkaSourceTest`. `connectors/kafka_retention_without_warning.py` and `connectors/mqtt_displaced_source_stays.py` pass.
+**Tests.** `checkEmptyPartition` of `KafkaSourceTest`, and `MqttSourceTest.aDisplacedSourceExitsWithoutRetainedMessages`. `connectors/kafka_retention_without_warning.py` and `connectors/mqtt_displaced_source_stays.py` pass.

@@ -6,11 +6,13 @@ A message that took over 6 s to arrive, or had an invalid property, came first o
 **Cause.** All three were in the client library, without a setting. It retained each message until all earlier ones were acknowledged, awaited a ping's answer
 behind an unfinished packet, and disconnected at an invalid property.
 
-**Fix.** The source speaks the subscriber's part of MQTT 5 itself (`MqttCodec`, `MqttConnection`, `MqttSession`). It keeps only the packet id of an answered
-message, times out per read, keeps pinging while it waits for memory, and skips properties. The workarounds for the library's window are gone.
-The library remains as the tests' publisher.
+**First attempt.** The source spoke MQTT 5 itself, against the project's rule to build on well-kept libraries.
 
-**Cost.** Own protocol code, tested only against mosquitto. A message above an eighth of the heap is counted and rejected. Readings that the cluster rejects,
-QoS 0, a full broker queue and Kafka's retention still lose readings, as documented.
+**Fix.** It uses the Vert.x MQTT client in place of HiveMQ's. That acknowledges by packet id, so an answered message keeps no payload. It times out per read,
+and does not validate a response topic. HiveMQ's client remains as the tests' publisher.
 
-**Tests.** `MqttInboxTest`, `MqttBacklogTest` and `MqttSourceTest`. `connectors/mqtt_unacknowledged_memory.py` and `connectors/mqtt_large_message_livelock.py` pass.
+**Cost.** The keep-alive is 15 minutes, because the library awaits a ping's response for 1.5 times that, and a full inbox blocks its thread. A message above an eighth of the heap is
+counted and rejected, but the library reads it whole first. Tested only against mosquitto and a scripted broker.
+
+**Tests.** `MqttAcknowledgementsTest.releasesThePayloadOfACompleteMessageBehindAStalledOne`, `MqttStallTest.readsAMessageWhoseTransferExceedsTheSilenceTimeout`, `MqttInboxTest` and
+`MqttSourceTest`. `connectors/mqtt_unacknowledged_memory.py` and `connectors/mqtt_large_message_livelock.py` pass.

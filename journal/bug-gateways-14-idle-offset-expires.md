@@ -8,4 +8,4 @@ Found by the gateways tester, a model. Another source then saw no reader for tha
 
 **Cost.** That request.
 
-**Test.** `connectors/gateways_14_kafka_idle_offset_expires.py` passes.
+**Tests.** `checkExpiredOffset` of `KafkaSourceTest`. `connectors/gateways_14_kafka_idle_offset_expires.py` passes.

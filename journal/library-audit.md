@@ -10,6 +10,7 @@ connectors, which the first had passed. The floods ran for at most 5 s each agai
 | Netty 4.2.21 | `WriteBufferWaterMark`, and `ByteToMessageDecoder` from Netty's repository. The source of this version's `SslHandler` was not available |
 | Vert.x 5.2.3 | `WebSocketImplBase`, `Http1ServerConnection`, `BufferImpl` |
 | kafka-clients 4.4.0 | The Javadoc of `KafkaConsumer` and `LogTruncationException`; `ConsumerConfig`, `FetchCollector`, `CompletedFetch` |
+| vertx-mqtt 5.2.3 | `MqttClientImpl`, `MqttClientOptions`, Netty's `MqttDecoder` |
 | hivemq-mqtt-client 1.4.2 | `MqttIncomingQosHandler`, `MqttIncomingPublishService`, `MqttSession`, `MqttSubscriptionHandler`, `MqttBlockingClient`, `MqttAsyncClient`, `MqttSslInitializer` |
 
 ## Mismatches that were fixed

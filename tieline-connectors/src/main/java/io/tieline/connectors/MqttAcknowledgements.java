@@ -97,15 +97,21 @@ final class MqttAcknowledgements {
     sendDuePackets();
   }
 
-  /** Copies the messages that have waited for {@link #MAX_BLOCKING_NS}, if they block enough others. */
+  /**
+   * Copies the messages that have waited for {@link #MAX_BLOCKING_NS}, if they block enough others.
+   */
   void copyStalledMessages(long nowNs) {
-    if (packets.isEmpty() || !pendingCopies.isEmpty() || !isStalled(packets.element().receipt(), nowNs)) {
+    if (packets.isEmpty()
+        || !pendingCopies.isEmpty()
+        || !isStalled(packets.element().receipt(), nowNs)) {
       return;
     }
     List<Receipt> stalled =
         packets.stream().map(Packet::receipt).filter(receipt -> isStalled(receipt, nowNs)).toList();
     long byteCount =
-        stalled.stream().mapToLong(receipt -> receipt.payload == null ? 0 : receipt.payload.length).sum();
+        stalled.stream()
+            .mapToLong(receipt -> receipt.payload == null ? 0 : receipt.payload.length)
+            .sum();
     if (packets.stream().filter(packet -> packet.receipt().complete).count()
         >= stalled.size() + byteCount / COPIED_BYTES_PER_ACKNOWLEDGEMENT) {
       dueCopies.addAll(stalled);

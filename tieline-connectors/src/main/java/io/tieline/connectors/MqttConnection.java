@@ -47,26 +47,35 @@ final class MqttConnection {
   void receiveMessage(MqttPublishMessage message) {
     String topic = message.topicName();
     if (topic.equals(markTopic)
-        && message.properties().getProperty(MqttProperties.CORRELATION_DATA) instanceof MqttProperties.BinaryProperty property
+        && message.properties().getProperty(MqttProperties.CORRELATION_DATA)
+            instanceof MqttProperties.BinaryProperty property
         && property.value().length == 2 * Long.BYTES) {
       Buffer copyId = Buffer.buffer(property.value());
       if (copyId.getLong(0) == connectionId) {
         if (message.qosLevel() != MqttQoS.AT_MOST_ONCE) {
-          acknowledgements.addCopy(copyId.getLong(Long.BYTES), createAcknowledgement(message), System.nanoTime());
+          acknowledgements.addCopy(
+              copyId.getLong(Long.BYTES), createAcknowledgement(message), System.nanoTime());
         }
         return;
       }
       topic = COPY_TOPIC;
     }
     boolean isMark = MqttMarks.isMarkTopic(topic);
-    inbox.addMessage(topic, message.isRetain(), message.payload(), payload -> {
-      if (message.qosLevel() == MqttQoS.AT_MOST_ONCE) {
-        return () -> {};
-      }
-      MqttAcknowledgements.Receipt receipt =
-          acknowledgements.addMessage(isMark || payload.length == 0 ? null : payload, createAcknowledgement(message), System.nanoTime());
-      return () -> runIfConnected(() -> acknowledgements.completeMessage(receipt));
-    });
+    inbox.addMessage(
+        topic,
+        message.isRetain(),
+        message.payload(),
+        payload -> {
+          if (message.qosLevel() == MqttQoS.AT_MOST_ONCE) {
+            return () -> {};
+          }
+          MqttAcknowledgements.Receipt receipt =
+              acknowledgements.addMessage(
+                  isMark || payload.length == 0 ? null : payload,
+                  createAcknowledgement(message),
+                  System.nanoTime());
+          return () -> runIfConnected(() -> acknowledgements.completeMessage(receipt));
+        });
   }
 
   /** For QoS 1 the task does not refer to {@code message}, whose payload it would retain. */
@@ -74,13 +83,17 @@ final class MqttConnection {
     int packetId = message.messageId();
     return message.qosLevel() == MqttQoS.EXACTLY_ONCE
         ? message::ack
-        : () -> client.publishAcknowledge(packetId, MqttPubAckReasonCode.SUCCESS, MqttProperties.NO_PROPERTIES);
+        : () ->
+            client.publishAcknowledge(
+                packetId, MqttPubAckReasonCode.SUCCESS, MqttProperties.NO_PROPERTIES);
   }
 
   private void publishCopy(long messageNumber, byte[] payload) {
     MqttProperties properties = new MqttProperties();
-    properties.add(new MqttProperties.BinaryProperty(
-        MqttProperties.CORRELATION_DATA, Buffer.buffer().appendLong(connectionId).appendLong(messageNumber).getBytes()));
+    properties.add(
+        new MqttProperties.BinaryProperty(
+            MqttProperties.CORRELATION_DATA,
+            Buffer.buffer().appendLong(connectionId).appendLong(messageNumber).getBytes()));
     client
         .publish(markTopic, Buffer.buffer(payload), MqttQoS.AT_LEAST_ONCE, false, false, properties)
         .onFailure(cause -> acknowledgements.cancelCopy(messageNumber));
@@ -111,7 +124,9 @@ final class MqttConnection {
 
   /** Waits for a ping's response first, because a reset could discard the last acknowledgements. */
   Future<Void> disconnect() {
-    return client.isConnected() ? sendPing().compose(ignored -> client.disconnect()) : Future.succeededFuture();
+    return client.isConnected()
+        ? sendPing().compose(ignored -> client.disconnect())
+        : Future.succeededFuture();
   }
 
   private void runIfConnected(Runnable task) {

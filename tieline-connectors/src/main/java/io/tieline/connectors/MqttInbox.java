@@ -20,7 +20,8 @@ final class MqttInbox {
   sealed interface Entry {}
 
   /** The start of a connection, which is not subscribed yet. */
-  record Connected(MqttConnection connection, boolean sessionPresent, boolean retainAvailable) implements Entry {}
+  record Connected(MqttConnection connection, boolean sessionPresent, boolean retainAvailable)
+      implements Entry {}
 
   record Subscribed() implements Entry {}
 
@@ -59,7 +60,11 @@ final class MqttInbox {
    *
    * @param acknowledgementFactory takes the payload, and returns the task that acknowledges it
    */
-  void addMessage(String topic, boolean retained, Buffer received, Function<byte[], Runnable> acknowledgementFactory) {
+  void addMessage(
+      String topic,
+      boolean retained,
+      Buffer received,
+      Function<byte[], Runnable> acknowledgementFactory) {
     boolean fits = received.length() <= maxPayloadBytes;
     byte[] payload = fits ? received.getBytes() : new byte[0];
     int byteCount = Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + topic.length() + payload.length);
@@ -67,7 +72,12 @@ final class MqttInbox {
     Runnable acknowledgement = acknowledgementFactory.apply(payload);
     if (acquireBytes(byteCount)) {
       entries.add(
-          new Message(topic, retained, payload, received.length(), fits ? 0 : countEvents(received),
+          new Message(
+              topic,
+              retained,
+              payload,
+              received.length(),
+              fits ? 0 : countEvents(received),
               () -> {
                 acknowledgement.run();
                 releaseBytes(byteCount);

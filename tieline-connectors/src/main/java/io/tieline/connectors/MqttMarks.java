@@ -1,7 +1,7 @@
 package io.tieline.connectors;
 
-import io.vertx.core.buffer.Buffer;
 import io.tieline.client.EventWriter;
+import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadLocalRandom;

@@ -33,8 +33,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a persistent session into an inbox with the Vert.x MQTT client, and reconnects until closed.
- * It has an event loop of its own, which a full inbox blocks.
+ * Reads a persistent session into an inbox with the Vert.x MQTT client, and reconnects until
+ * closed. It has an event loop of its own, which a full inbox blocks.
  */
 final class MqttSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttSession.class);
@@ -59,7 +59,11 @@ final class MqttSession {
   private final List<String> filters;
   private final MqttClientOptions clientOptions = new MqttClientOptions();
   private final Vertx vertx =
-      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true).setMaxEventLoopExecuteTime(Long.MAX_VALUE));
+      Vertx.vertx(
+          new VertxOptions()
+              .setEventLoopPoolSize(1)
+              .setUseDaemonThread(true)
+              .setMaxEventLoopExecuteTime(Long.MAX_VALUE));
   private final Context context = vertx.getOrCreateContext();
   private volatile @Nullable IOException failure;
   private volatile boolean closed;
@@ -101,11 +105,13 @@ final class MqttSession {
     context.exceptionHandler(this::failReading);
     context.runOnContext(ignored -> {
       openConnection();
-      vertx.setPeriodic(PING_INTERVAL_MS, timerId -> {
-        if (connection != null) {
-          connection.runPeriodicTasks();
-        }
-      });
+      vertx.setPeriodic(
+          PING_INTERVAL_MS,
+          timerId -> {
+            if (connection != null) {
+              connection.runPeriodicTasks();
+            }
+          });
     });
   }
 
@@ -130,12 +136,15 @@ final class MqttSession {
         .publishAckMessageHandler(this::checkPublication)
         .disconnectMessageHandler(this::handleDisconnectMessage)
         .exceptionHandler(this::handleException)
-        .closeHandler(ignored -> onDisconnected(new IOException("the broker has closed the connection")))
+        .closeHandler(
+            ignored -> onDisconnected(new IOException("the broker has closed the connection")))
         .connect(options.getPort(), options.broker().getHost())
         .onComplete(reply -> onConnected(client, opened, reply), this::onDisconnected);
   }
 
-  /** Subscribes on every connection, because a session that is present may lack its subscriptions. */
+  /**
+   * Subscribes on every connection, because a session that is present may lack its subscriptions.
+   */
   private void onConnected(MqttClient client, MqttConnection opened, MqttConnAckMessage reply) {
     Long expirySeconds = reply.sessionExpiryInterval();
     if (expirySeconds != null && expirySeconds >= 0 && expirySeconds < SESSION_EXPIRY_SECONDS) {
@@ -148,7 +157,8 @@ final class MqttSession {
       opened.sendMark(marks.createProbe());
     }
     client
-        .subscribe(filters.stream().map(this::createSubscription).toList(), MqttProperties.NO_PROPERTIES)
+        .subscribe(
+            filters.stream().map(this::createSubscription).toList(), MqttProperties.NO_PROPERTIES)
         .onFailure(cause -> {
           if (cause instanceof MqttException) {
             failSubscription(cause);
@@ -156,7 +166,9 @@ final class MqttSession {
         });
     started = true;
     loggedDisconnectCause = "";
-    inbox.addEntry(new MqttInbox.Connected(opened, reply.isSessionPresent(), !Boolean.FALSE.equals(reply.retainAvailable())));
+    inbox.addEntry(
+        new MqttInbox.Connected(
+            opened, reply.isSessionPresent(), !Boolean.FALSE.equals(reply.retainAvailable())));
   }
 
   private MqttTopicSubscription createSubscription(String filter) {
@@ -164,23 +176,32 @@ final class MqttSession {
         !started || filter.equals(marks.getTopic())
             ? RetainedHandlingPolicy.SEND_AT_SUBSCRIBE
             : RetainedHandlingPolicy.SEND_AT_SUBSCRIBE_IF_NOT_YET_EXISTS;
-    return new MqttTopicSubscription(filter, new MqttSubscriptionOption(MqttQoS.AT_LEAST_ONCE, false, false, policy));
+    return new MqttTopicSubscription(
+        filter, new MqttSubscriptionOption(MqttQoS.AT_LEAST_ONCE, false, false, policy));
   }
 
   private void checkSubscription(MqttSubAckMessage reply) {
     if (reply.grantedQoSLevels().equals(Collections.nCopies(filters.size(), 1))) {
       inbox.addEntry(new MqttInbox.Subscribed());
     } else {
-      recordFailure(new IOException(
-          "cannot subscribe to %s at %s with QoS 1: %s"
-              .formatted(filters, options.broker(), reply.grantedQoSLevels().stream().map(MqttQoS::valueOf).toList())));
+      recordFailure(
+          new IOException(
+              "cannot subscribe to %s at %s with QoS 1: %s"
+                  .formatted(
+                      filters,
+                      options.broker(),
+                      reply.grantedQoSLevels().stream().map(MqttQoS::valueOf).toList())));
     }
   }
 
   private void checkPublication(MqttPubAckMessage reply) {
     if (reply.code() == MqttPubAckReasonCode.NOT_AUTHORIZED) {
-      recordFailure(new IOException(
-          options.broker() + " does not let this source publish to " + marks.getTopic() + ", which it needs to measure its lag"));
+      recordFailure(
+          new IOException(
+              options.broker()
+                  + " does not let this source publish to "
+                  + marks.getTopic()
+                  + ", which it needs to measure its lag"));
     }
   }
 
@@ -193,7 +214,8 @@ final class MqttSession {
 
   /** A packet that cannot be decoded or stored would come first on every new connection. */
   private void handleException(Throwable cause) {
-    if ((cause instanceof DecoderException ? cause.getCause() : cause) instanceof IOException transportFailure) {
+    if ((cause instanceof DecoderException ? cause.getCause() : cause)
+        instanceof IOException transportFailure) {
       disconnectCause = transportFailure;
     } else {
       failReading(cause);
@@ -244,7 +266,9 @@ final class MqttSession {
     if (code == MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION) {
       return "the broker does not speak MQTT 5";
     }
-    return (started ? "the broker refuses the connection with " : "the broker refused the client id, user name or password: ")
+    return (started
+            ? "the broker refuses the connection with "
+            : "the broker refused the client id, user name or password: ")
         + code.name().replace("CONNECTION_REFUSED_", "");
   }
 

@@ -3,16 +3,13 @@ package io.tieline.connectors;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -187,7 +184,10 @@ public final class MqttSource implements Source {
               .formatted(message.receivedBytes(), HEAP_TO_PAYLOAD_RATIO));
     } else {
       sink.writeMessage(
-          message.payload(), marks.recordMessage(message.retained() || topic.equals(MqttConnection.COPY_TOPIC)), delivery, origin);
+          message.payload(),
+          marks.recordMessage(message.retained() || topic.equals(MqttConnection.COPY_TOPIC)),
+          delivery,
+          origin);
     }
     delivery.removeReference();
   }

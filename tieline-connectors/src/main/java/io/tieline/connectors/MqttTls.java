@@ -1,16 +1,13 @@
 package io.tieline.connectors;
 
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetClientOptions;
-import java.nio.file.Files;
-import io.vertx.core.Vertx;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +41,10 @@ public record MqttTls(
       }
       description = certificateFile + " and " + privateKeyFile + " as a PEM certificate and key";
       if (certificateFile != null && privateKeyFile != null) {
-        PemKeyCertOptions key = new PemKeyCertOptions().setCertValue(readFile(certificateFile)).setKeyValue(readFile(privateKeyFile));
+        PemKeyCertOptions key =
+            new PemKeyCertOptions()
+                .setCertValue(readFile(certificateFile))
+                .setKeyValue(readFile(privateKeyFile));
         key.getKeyManagerFactory(vertx);
         client.setKeyCertOptions(key);
       }

@@ -261,7 +261,12 @@ class KafkaSourceTest extends SourceTestBase {
   /** Once every offset names the feed, an idle source has nothing new to commit. */
   private static void checkExpiredOffset(Admin admin) throws Exception {
     waitUntil(() ->
-        assertThat(admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get().values())
+        assertThat(
+                admin
+                    .listConsumerGroupOffsets("test")
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .values())
             .allMatch(offset -> offset.metadata().contains(" feed=")));
     TopicPartition partition = new TopicPartition(TOPIC, 3);
     admin.deleteConsumerGroupOffsets("test", Set.of(partition)).all().get();

@@ -1,8 +1,8 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.awaitility.Awaitility.await;
+
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,8 @@ final class MqttAcknowledgementsTest {
 
   private final List<Integer> sentIds = new ArrayList<>();
   private final List<Long> copiedNumbers = new ArrayList<>();
-  private final MqttAcknowledgements acknowledgements = new MqttAcknowledgements((number, payload) -> copiedNumbers.add(number));
+  private final MqttAcknowledgements acknowledgements =
+      new MqttAcknowledgements((number, payload) -> copiedNumbers.add(number));
   private final MqttAcknowledgements.Receipt first = addMessage(1, new byte[1]);
 
   private MqttAcknowledgements.Receipt addMessage(int packetId, byte[] payload) {
@@ -53,10 +54,11 @@ final class MqttAcknowledgementsTest {
   @Test
   void releasesThePayloadOfACompleteMessageBehindAStalledOne() {
     WeakReference<byte[]> payload = completeLargeMessage();
-    await().until(() -> {
-      System.gc();
-      return payload.refersTo(null);
-    });
+    await()
+        .until(() -> {
+          System.gc();
+          return payload.refersTo(null);
+        });
     acknowledgements.completeMessage(first);
     assertThat(sentIds).containsExactly(1, 2);
   }

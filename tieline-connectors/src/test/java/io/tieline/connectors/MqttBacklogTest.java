@@ -36,14 +36,14 @@ class MqttBacklogTest extends ClusterTestBase {
     }
   }
 
-  private RunningSource startSourceWithFullWindow(ScriptedMqttBroker broker, int expectedCount) throws Exception {
+  private RunningSource startSourceWithFullWindow(ScriptedMqttBroker broker, int expectedCount)
+      throws Exception {
     signalNodes("STOP");
     MqttSource.Options options =
         new MqttSource.Options(
             broker.getUri(), List.of("meters/#"), "test", "", "", MqttTls.DEFAULT);
     RunningSource source = new RunningSource(sink -> new MqttSource(options, sink));
-    waitUntil(() ->
-        assertThat(source.sink.getCounts().messageCount()).isEqualTo(expectedCount));
+    waitUntil(() -> assertThat(source.sink.getCounts().messageCount()).isEqualTo(expectedCount));
     return source;
   }
 

@@ -1,21 +1,15 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.mqtt.MqttClient;
 import io.vertx.mqtt.messages.MqttPublishMessage;
 import java.util.ArrayList;
 import java.util.List;
-import io.vertx.core.buffer.Buffer;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
-import java.io.EOFException;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -73,10 +67,15 @@ class MqttInboxTest {
     MqttInbox largeInbox = new MqttInbox(64 << 20, 1);
     Vertx vertx = Vertx.vertx();
     try {
-      MqttConnection connection = new MqttConnection(vertx.getOrCreateContext(), MqttClient.create(vertx), largeInbox, "marks");
-      for (MqttQoS qos : List.of(MqttQoS.AT_MOST_ONCE, MqttQoS.AT_MOST_ONCE, MqttQoS.AT_LEAST_ONCE)) {
+      MqttConnection connection =
+          new MqttConnection(
+              vertx.getOrCreateContext(), MqttClient.create(vertx), largeInbox, "marks");
+      for (MqttQoS qos :
+          List.of(MqttQoS.AT_MOST_ONCE, MqttQoS.AT_MOST_ONCE, MqttQoS.AT_LEAST_ONCE)) {
         for (int packetId = 1; packetId <= windowSize; packetId++) {
-          connection.receiveMessage(MqttPublishMessage.create(packetId, qos, false, false, "meters/" + qos.value(), Buffer.buffer(0)));
+          connection.receiveMessage(
+              MqttPublishMessage.create(
+                  packetId, qos, false, false, "meters/" + qos.value(), Buffer.buffer(0)));
         }
       }
     } finally {

@@ -74,7 +74,8 @@ class MqttSourceTest extends SourceTestBase {
         keyfile %4$s/broker.key
         require_certificate true
         """
-            .formatted(System.getProperty("user.name"), port, securePort, directory, retainAvailable));
+            .formatted(
+                System.getProperty("user.name"), port, securePort, directory, retainAvailable));
     broker =
         new ProcessBuilder(findMosquitto().orElseThrow().toString(), "-c", configuration.toString())
             .redirectErrorStream(true)

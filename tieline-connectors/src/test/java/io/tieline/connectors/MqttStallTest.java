@@ -14,7 +14,9 @@ class MqttStallTest extends ClusterTestBase {
   }
 
   private RunningSource startSource(ScriptedMqttBroker broker) throws InterruptedException {
-    MqttSource.Options options = new MqttSource.Options(broker.getUri(), List.of("meters/#"), "test", "", "", MqttTls.DEFAULT);
+    MqttSource.Options options =
+        new MqttSource.Options(
+            broker.getUri(), List.of("meters/#"), "test", "", "", MqttTls.DEFAULT);
     return new RunningSource(sink -> new MqttSource(options, sink));
   }
 
@@ -36,7 +38,8 @@ class MqttStallTest extends ClusterTestBase {
       broker.firstMeterId = "unknown";
       signalNode("b-1", "STOP");
       RunningSource source = startSource(broker);
-      waitUntil(() -> assertThat(broker.copyCount.get() + broker.acknowledgedCount.get()).isPositive());
+      waitUntil(
+          () -> assertThat(broker.copyCount.get() + broker.acknowledgedCount.get()).isPositive());
       signalNode("b-1", "CONT");
       waitUntil(() -> assertThat(broker.acknowledgedCount).hasValue(10));
       source.stop();

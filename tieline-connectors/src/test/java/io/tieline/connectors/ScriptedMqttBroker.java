@@ -1,7 +1,5 @@
 package io.tieline.connectors;
 
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -13,9 +11,11 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +121,8 @@ final class ScriptedMqttBroker implements AutoCloseable {
           output.write(new byte[] {(byte) SUBACK, 5, body[0], body[1], 0, 1, 1});
         }
         case PUBLISH_QOS_1 -> {
-          copyCount.addAndGet(new String(body, StandardCharsets.ISO_8859_1).contains("meter_id") ? 1 : 0);
+          copyCount.addAndGet(
+              new String(body, StandardCharsets.ISO_8859_1).contains("meter_id") ? 1 : 0);
           int idOffset = Short.BYTES + body[1];
           output.write(new byte[] {PUBACK, 2, body[idOffset], body[idOffset + 1]});
         }
@@ -158,7 +159,11 @@ final class ScriptedMqttBroker implements AutoCloseable {
   private void writeMessage(DataOutputStream output, int index) throws IOException {
     String topic = "meters/1";
     byte[] payload =
-        ("{\"meter_id\":\"" + (index == 0 ? firstMeterId : "M1") + "\",\"power_w\":1,\"timestamp_ms\":" + (index + 1) + "}")
+        ("{\"meter_id\":\""
+                + (index == 0 ? firstMeterId : "M1")
+                + "\",\"power_w\":1,\"timestamp_ms\":"
+                + (index + 1)
+                + "}")
             .getBytes(StandardCharsets.UTF_8);
     output.writeByte(PUBLISH_QOS_1 | (index < highestSentCount ? DUPLICATE_FLAG : 0));
     output.writeByte(2 * Short.BYTES + 1 + topic.length() + payload.length);
