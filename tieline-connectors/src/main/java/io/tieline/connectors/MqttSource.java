@@ -11,8 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Copies the messages of MQTT 5 topics. It holds a persistent session with QoS 1 and acknowledges a
@@ -94,7 +92,6 @@ public final class MqttSource implements Source {
    */
   static final int RECEIVE_MAXIMUM = 65_534;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(MqttSource.class);
   private static final Pattern TOPIC_FILTER =
       Pattern.compile("(?=.)(?:(?:[^+#/]*|\\+)/)*(?:[^+#/]*|[+#])");
   private static final long RECEIVE_TIMEOUT_MS = 20;
