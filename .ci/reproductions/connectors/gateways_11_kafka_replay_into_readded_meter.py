@@ -4,7 +4,8 @@
 While site-a is down, site-b's meter B is removed and added again for a new device, whose counter starts at 0. site-a is
 then taken over. Expected: B has only the new device's ten readings, and shows the last. --control omits the takeover.
 --restart restarts the source before it. --uncommitted first sends a reading for site-a, so that a restarted source reads every later
-record again. --own-site puts B in site-a, which is killed after the new device's first readings.
+record again. --own-site puts B in site-a, which is killed after the new device's first readings. --paused pauses the source
+during both changes, so that it writes those readings while its map still lacks the removal.
 """
 import contextlib
 import signal
@@ -15,6 +16,7 @@ from harness import (IS_CONTROL, TIELINE, TOPOLOGY_HEADER, Kafka, create_reading
                      start_cluster, start_process, wait_until)
 
 OTHER_ROWS = ["A,Ta,Sa,Ra,site-a,250", "C,Tc,Sc,Rc,site-c,250", *(f"M{n},Tb,Sb,Rb,site-b,250" for n in range(30))]
+IS_PAUSED = "--paused" in sys.argv
 IS_OWN_SITE = "--own-site" in sys.argv
 ALL_ROWS = [*OTHER_ROWS, "B,Ta,Sa,Ra,site-a,250" if IS_OWN_SITE else "B,Tb,Sb,Rb,site-b,250"]
 
@@ -41,10 +43,16 @@ def main():
             kafka.send_records("readings", [(0, create_reading("A", 1000))])
         send_readings(range(500, 510), 90000)
         wait_until(lambda: get_field(url, "meter/B", "reading_count") == 10, 30, "the former device's readings are saved")
+        if IS_PAUSED:
+            source.send_signal(signal.SIGSTOP)
+            kafka.send_records("readings", [(0, create_reading("B", 1000, sequence=sequence)) for sequence in range(5)])
         for rows in (OTHER_ROWS, ALL_ROWS):
             topology_file.write_text(TOPOLOGY_HEADER + "".join(row + "\n" for row in rows))
             print(run_tieline("topology", "apply", topology_file, "--url", url).stdout)
-        send_readings(range(5), 1000)
+        if IS_PAUSED:
+            source.send_signal(signal.SIGCONT)
+        else:
+            send_readings(range(5), 1000)
         wait_until(lambda: get_field(url, "meter/B", "reading_count") == 5, 30, "the new device's first readings are saved")
         if IS_OWN_SITE:
             cluster.signal_site("site-a", signal.SIGKILL)

@@ -2,7 +2,7 @@ package io.tieline.client;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.EventSchema;
-import io.tieline.protocol.cluster.ActorRemoval;
+import io.tieline.client.internal.TopologyQueries;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -16,7 +16,6 @@ import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.transport.NettyLoop;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.NoSuchElementException;
@@ -33,13 +32,17 @@ import java.util.concurrent.TimeUnit;
  * and subscribe, but must not block. See docs/java-client.md.
  */
 public final class TielineClient implements AutoCloseable {
+  static {
+    TopologyQueries.setAccessor(client -> client.topologyQueries);
+  }
+
   private final ClientLoop loop;
   private final RemoteDirectory directory;
   private final IngestRouter router;
   private final LinkClient links;
   private final Role role;
   private final AccessMonitor access;
-  private final RemovalQuery removals;
+  private final TopologyQueries topologyQueries;
   private volatile ClusterMap map;
 
   private TielineClient(
@@ -59,7 +62,7 @@ public final class TielineClient implements AutoCloseable {
           NodeInfo node = map.findNode(name);
           return node == null ? null : node.endpoint();
         });
-    removals = new RemovalQuery(control, directory);
+    topologyQueries = new TopologyQueries(loop.getLoop(), control, directory);
     access = new AccessMonitor(loop.getLoop(), directory);
     router = new IngestRouter(loop.getLoop(), directory, options.routerOptions());
     links = new LinkClient(loop.getLoop(), directory, options.site());
@@ -97,20 +100,6 @@ public final class TielineClient implements AutoCloseable {
   /** Returns the newest known sites, nodes and actor types. */
   public ClusterMap getMap() {
     return map;
-  }
-
-  /**
-   * Lists the actors that were removed after {@code firstVersions} and up to {@code lastVersions},
-   * as far as the reachable sites have archived those changes. Both are topology versions by site
-   * index.
-   */
-  public CompletableFuture<List<ActorRemoval>> listRemovals(
-      List<Long> firstVersions, List<Long> lastVersions) {
-    checkRole(Role.INGEST);
-    CompletableFuture<List<ActorRemoval>> result = new CompletableFuture<>();
-    loop.getLoop()
-        .execute(() -> removals.readPages(firstVersions, lastVersions, new ArrayList<>(), result));
-    return result;
   }
 
   public EventWriter openWriter(WriterOptions options) throws InterruptedException {

@@ -84,6 +84,7 @@ public final class KafkaSource implements Source {
   private final Options options;
   private final MessageSink sink;
   private final LossReplayer replayer;
+  private final TopologyVersionPoller versionPoller;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
 
   /**
@@ -108,6 +109,7 @@ public final class KafkaSource implements Source {
     this.options = options;
     this.sink = sink;
     replayer = new LossReplayer(sink, () -> KafkaClients.createConsumer(options));
+    versionPoller = new TopologyVersionPoller(sink::readTopologyVersion);
     monitor = createMonitor(options, sink);
   }
 
@@ -276,6 +278,10 @@ public final class KafkaSource implements Source {
     for (TopicPartition partition : consumer.assignment()) {
       replayer.getReplay(partition).removals.recordVersions(getNextOffset(partition), versions);
     }
+    versionPoller.pollVersions(
+        versions.size(),
+        consumer.assignment().stream().map(partition -> replayer.getReplay(partition).removals).toList(),
+        System.nanoTime());
   }
 
   private long getNextOffset(TopicPartition partition) {

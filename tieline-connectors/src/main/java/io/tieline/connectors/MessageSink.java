@@ -5,6 +5,7 @@ import io.tieline.api.EventSchema;
 import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
+import io.tieline.client.internal.TopologyQueries;
 import io.tieline.csv.CsvException;
 import io.tieline.formats.EventFormat;
 import io.tieline.formats.EventLayout;
@@ -151,9 +152,13 @@ public final class MessageSink implements AutoCloseable {
     return client.getMap().getSites().stream().map(SiteMap::topologyVersion).toList();
   }
 
+  Future<Long> readTopologyVersion(int siteIndex) {
+    return TopologyQueries.forClient(client).readTopologyVersion(siteIndex);
+  }
+
   /** Lists the sources of this sink's type that were removed after {@code topologyVersions}. */
   Future<List<ActorRemoval>> listRemovals(List<Long> topologyVersions) {
-    return client
+    return TopologyQueries.forClient(client)
         .listRemovals(topologyVersions, listTopologyVersions())
         .thenApply(removals ->
             removals.stream()

@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Which records of one Kafka partition were first read before their source was removed from the
  * topology. They must not be written again, because a source that is added again starts empty.
+ *
+ * <p>The client's map may lag behind both changes, so it gives only an upper bound. A record is
+ * omitted only if the catalogs have proven that it was read before its source was added again.
  */
 final class RemovalHistory {
   interface RemovalReader {
@@ -30,15 +34,16 @@ final class RemovalHistory {
   private record Mark(long offset, List<Long> topologyVersions) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RemovalHistory.class);
-  private static final Pattern METADATA = Pattern.compile(" t=([0-9]{1,18}):([0-9,]+)");
+  private static final Pattern METADATA = Pattern.compile(" t=([0-9]{1,18}):([0-9,]+)(?::([-0-9,]+))?");
   private static final Pattern READ_METADATA = Pattern.compile(" read=([0-9]{1,18})");
-  private static final int MAX_MARK_COUNT = 4_096;
+  static final int MAX_MARK_COUNT = 4_096;
 
   /** Kafka's default limit for all of an offset's metadata is 4,096. */
   private static final int MAX_METADATA_LENGTH = 1_200;
 
   private final RemovalReader reader;
   private final List<Mark> marks = new ArrayList<>();
+  private final Map<Integer, SiteProofs> proofsBySite = new HashMap<>();
 
   /** An earlier process has read the records below this offset. */
   private final long inheritedEndOffset;
@@ -60,14 +65,44 @@ final class RemovalHistory {
   RemovalHistory(String metadata, RemovalReader reader) {
     this.reader = reader;
     for (Matcher matcher = METADATA.matcher(metadata); matcher.find(); ) {
-      marks.add(
-          new Mark(
-              Long.parseLong(matcher.group(1)),
-              Stream.of(matcher.group(2).split(",", -1)).map(Long::valueOf).toList()));
+      Mark mark = new Mark(Long.parseLong(matcher.group(1)), parseNumbers(matcher.group(2)));
+      marks.add(mark);
+      List<Long> distances = matcher.group(3) == null ? List.of() : parseNumbers(matcher.group(3));
+      for (int siteIndex = 0; siteIndex < distances.size(); siteIndex++) {
+        getProofs(siteIndex).addProof(mark.topologyVersions().get(siteIndex), mark.offset() + distances.get(siteIndex));
+      }
     }
     Matcher matcher = READ_METADATA.matcher(metadata);
     inheritedEndOffset = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
     readEndOffset = inheritedEndOffset;
+  }
+
+  private static List<Long> parseNumbers(String text) {
+    return Stream.of(text.split(",", -1)).map(Long::valueOf).toList();
+  }
+
+  private static String formatNumbers(Stream<Long> numbers) {
+    return numbers.map(String::valueOf).collect(Collectors.joining(","));
+  }
+
+  private SiteProofs getProofs(int siteIndex) {
+    return proofsBySite.computeIfAbsent(siteIndex, key -> new SiteProofs());
+  }
+
+  boolean needsProof(int siteIndex) {
+    return getProofs(siteIndex).getProvenOffset(Long.MAX_VALUE) < readEndOffset;
+  }
+
+  /** Must precede the request for the site's topology version. */
+  void startProof(int siteIndex) {
+    getProofs(siteIndex).startProof(readEndOffset);
+  }
+
+  /** Ignores a {@code topologyVersion} below the map's, because that site has lost a change. */
+  void finishProof(int siteIndex, long topologyVersion) {
+    if (topologyVersion >= ActorRemoval.getVersion(marks.getLast().topologyVersions(), siteIndex)) {
+      getProofs(siteIndex).finishProof(topologyVersion);
+    }
   }
 
   /** Records the map's versions before the source reads on from {@code position}. */
@@ -130,7 +165,7 @@ final class RemovalHistory {
           .filter(mark -> removal.isIncludedIn(mark.topologyVersions()))
           .findFirst()
           .ifPresent(
-              mark -> removalOffsets.merge(removal.address().id(), mark.offset(), Math::max));
+              mark -> removalOffsets.merge(removal.address().id(), findRemovalOffset(removal, mark), Math::max));
     }
     if (removalOffsets.size() > formerCount) {
       LOGGER.warn(
@@ -138,6 +173,20 @@ final class RemovalHistory {
           removalOffsets.size(),
           completed.resultNow().getLast().address());
     }
+  }
+
+  /**
+   * A record precedes the source's next addition if it precedes the removal in its site, or every
+   * later change in all sites. {@code mark} is the first whose versions include the removal.
+   */
+  private long findRemovalOffset(ActorRemoval removal, Mark mark) {
+    long siteOffset = getProofs(removal.siteIndex()).getProvenOffset(removal.topologyVersion() - 1);
+    long clusterOffset =
+        IntStream.range(0, mark.topologyVersions().size())
+            .mapToLong(siteIndex -> getProofs(siteIndex).getProvenOffset(removal.topologyVersion()))
+            .min()
+            .orElse(0);
+    return Math.min(mark.offset(), Math.max(siteOffset, clusterOffset));
   }
 
   boolean precedesRemoval(String id, long offset) {
@@ -148,6 +197,7 @@ final class RemovalHistory {
   void rewindTo(long offset) {
     marks.replaceAll(mark -> new Mark(Math.min(mark.offset(), offset), mark.topologyVersions()));
     readEndOffset = Math.min(readEndOffset, offset);
+    proofsBySite.values().forEach(proofs -> proofs.rewindTo(offset));
     removalOffsets.clear();
     loadedMarks = List.of();
     response = null;
@@ -157,10 +207,11 @@ final class RemovalHistory {
   String formatMetadata() {
     StringBuilder metadata = new StringBuilder();
     for (Mark mark : marks.reversed()) {
-      String text =
-          mark.topologyVersions().stream()
-              .map(String::valueOf)
-              .collect(Collectors.joining(",", " t=" + mark.offset() + ":", ""));
+      List<Long> versions = mark.topologyVersions();
+      Stream<Long> distances =
+          IntStream.range(0, versions.size())
+              .mapToObj(siteIndex -> getProofs(siteIndex).getProvenOffset(versions.get(siteIndex)) - mark.offset());
+      String text = " t=" + mark.offset() + ":" + formatNumbers(versions.stream()) + ":" + formatNumbers(distances);
       if (metadata.length() + text.length() > MAX_METADATA_LENGTH) {
         break;
       }

@@ -119,9 +119,60 @@ final class PartitionReplayTest {
         .complete(List.of(new ActorRemoval(ActorAddress.parse("meter/B"), 1, 2)));
   }
 
+  /** Reads up to {@code position}, and has one site confirm its entry of {@code versions}. */
+  private void proveVersion(long position, List<Long> versions, int siteIndex) {
+    replay.removals.recordVersions(position, versions);
+    replay.removals.startProof(siteIndex);
+    replay.removals.finishProof(siteIndex, versions.get(siteIndex));
+  }
+
+  /** Checks this process, and a successor that has only its metadata. */
+  private void assertOmitsBelow(long expectedOffset) {
+    PartitionReplay successor =
+        createReplay(new OffsetAndMetadata(550, replay.markOffset(55_000, 550)), List.of());
+    for (RemovalHistory history : List.of(replay.removals, successor.removals)) {
+      assertThat(history.loadRemovals(500)).isFalse();
+      completeRemovalRequest();
+      assertThat(history.loadRemovals(500)).isTrue();
+      assertThat(history.precedesRemoval("B", expectedOffset - 1)).isTrue();
+      assertThat(history.precedesRemoval("B", expectedOffset)).isFalse();
+    }
+  }
+
+  @Test
+  void keepsTheRecordsThatWereReadWhileTheMapMayHaveLagged() {
+    CompletableFuture<Long> version = new CompletableFuture<>();
+    TopologyVersionPoller poller = new TopologyVersionPoller(siteIndex -> version);
+    replay.removals.recordVersions(510, List.of(1L, 1L));
+    poller.pollVersions(2, List.of(replay.removals), 0);
+    // The reply is delayed until both changes have finished, and the new device has reported.
+    replay.removals.recordVersions(540, List.of(1L, 1L));
+    version.complete(1L);
+    poller.pollVersions(2, List.of(replay.removals), 1);
+    replay.removals.recordVersions(540, List.of(3L, 3L));
+    assertOmitsBelow(510);
+  }
+
+  @Test
+  void keepsTheRecordsAfterARemovalIfAnotherSiteMayHaveAddedTheMeter() {
+    proveVersion(510, List.of(1L, 1L), 1);
+    proveVersion(520, List.of(2L, 2L), 1);
+    assertOmitsBelow(510);
+  }
+
+  @Test
+  void omitsTheRecordsUpToARemovalThatEverySiteConfirmsAsItsLastChange() {
+    proveVersion(510, List.of(1L, 1L), 1);
+    proveVersion(520, List.of(2L, 2L), 1);
+    proveVersion(530, List.of(2L, 2L), 0);
+    proveVersion(530, List.of(2L, 2L), 1);
+    assertOmitsBelow(520);
+  }
+
   @Test
   void omitsTheRecordsBeforeAMetersRemovalAlsoAfterARestart() {
     replay.removals.recordVersions(0, List.of(1L, 1L));
+    proveVersion(520, List.of(1L, 1L), 1);
     replay.removals.recordVersions(520, List.of(1L, 2L));
     replay.removals.recordVersions(530, List.of(1L, 3L));
     PartitionReplay successor =
@@ -139,7 +190,7 @@ final class PartitionReplayTest {
 
   @Test
   void uncommittedRecordsWaitForTheRemovalsDuringARestart() {
-    replay.removals.recordVersions(540, List.of(1L, 1L));
+    proveVersion(540, List.of(1L, 1L), 1);
     RemovalHistory successor =
         createReplay(new OffsetAndMetadata(500, replay.markOffset(55_000, 500)), List.of())
             .removals;

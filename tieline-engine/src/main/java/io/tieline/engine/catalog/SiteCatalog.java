@@ -79,6 +79,12 @@ final class SiteCatalog implements SiteController.Catalog {
         (request, reply) -> proposeUpdate(SiteMapDelta.read(request), reply));
     server.register(AdminMethods.CHANGE_SETTINGS, Role.ADMIN, this::handleChangeSettings);
     server.register(AdminMethods.CHECK_TOPOLOGY, Role.NODE, this::handleCheckTopology);
+    server.register(
+        AdminMethods.READ_TOPOLOGY_VERSION,
+        Role.INGEST,
+        (request, reply) ->
+            readCurrentSite(
+                reply, site -> reply.onSuccess(new WireWriter().writeVarLong(site.topologyVersion()))));
     registerArchiveMethods(server);
   }
 

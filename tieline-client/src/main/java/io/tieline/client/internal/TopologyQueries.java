@@ -1,0 +1,136 @@
+package io.tieline.client.internal;
+
+import io.tieline.client.TielineClient;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.cluster.ActorRemoval;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.transport.NettyLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.RemoteDirectory;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.wire.WireWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks a cluster about its topology changes, with the role {@code ingest}. Thread-safe. */
+public final class TopologyQueries {
+  private static final long TIMEOUT_NS = 20_000_000_000L;
+  private static final long VERSION_TIMEOUT_NS = 2_000_000_000L;
+
+  private static volatile @Nullable Function<TielineClient, TopologyQueries> accessor;
+
+  private final NettyLoop loop;
+
+  // Used by the loop only.
+  private final ControlClient control;
+  private final RemoteDirectory directory;
+  private final Map<Integer, Integer> replicaIndexesBySite = new HashMap<>();
+  private int failureCount;
+
+  public TopologyQueries(NettyLoop loop, ControlClient control, RemoteDirectory directory) {
+    this.loop = loop;
+    this.control = control;
+    this.directory = directory;
+  }
+
+  /** {@link TielineClient} calls this when it is initialized, and so needs no public getter. */
+  public static void setAccessor(Function<TielineClient, TopologyQueries> clientAccessor) {
+    accessor = clientAccessor;
+  }
+
+  public static TopologyQueries forClient(TielineClient client) {
+    return Objects.requireNonNull(accessor).apply(client);
+  }
+
+  /**
+   * Reads a topology version that the site's catalog has at some time after this call. After a
+   * failure, the next call asks another replica.
+   */
+  public CompletableFuture<Long> readTopologyVersion(int siteIndex) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    loop.execute(() -> {
+      ClusterMap map = Objects.requireNonNull(directory.getMap());
+      SiteMap site = map.getSites().get(siteIndex);
+      List<String> replicas = site.catalog().replicas();
+      int replicaIndex = replicaIndexesBySite.getOrDefault(siteIndex, 0) % replicas.size();
+      ControlCallback callback = ControlCallback.of(
+              reply -> result.complete(reply.readVarLong()),
+              failure -> {
+                replicaIndexesBySite.put(siteIndex, replicaIndex + 1);
+                result.completeExceptionally(new IOException(failure));
+              });
+      NodeInfo node = map.findNode(replicas.get(replicaIndex));
+      if (node == null) {
+        callback.onFailure("the map lacks the node " + replicas.get(replicaIndex));
+      } else {
+        control.call(node.endpoint(), site.qualifyMethod(AdminMethods.READ_TOPOLOGY_VERSION), new WireWriter(0), VERSION_TIMEOUT_NS, callback);
+      }
+    });
+    return result;
+  }
+
+  /**
+   * Lists the actors that were removed after {@code firstVersions} and up to {@code lastVersions},
+   * as far as the reachable sites have archived those changes. Both are topology versions by site
+   * index.
+   */
+  public CompletableFuture<List<ActorRemoval>> listRemovals(
+      List<Long> firstVersions, List<Long> lastVersions) {
+    CompletableFuture<List<ActorRemoval>> result = new CompletableFuture<>();
+    loop.execute(() -> readPages(firstVersions, lastVersions, new ArrayList<>(), result));
+    return result;
+  }
+
+  /** Appends the remaining pages to {@code removals}, and completes {@code result} with it. */
+  private void readPages(
+      List<Long> firstVersions,
+      List<Long> lastVersions,
+      List<ActorRemoval> removals,
+      CompletableFuture<List<ActorRemoval>> result) {
+    control.call(
+        selectEndpoint(),
+        ActorRemoval.LIST_METHOD,
+        new WireWriter()
+            .writeList(firstVersions, WireWriter::writeVarLong)
+            .writeList(lastVersions, WireWriter::writeVarLong)
+            .writeVarLong(removals.size()),
+        TIMEOUT_NS,
+        ControlCallback.of(
+            reply -> {
+              long totalCount = removals.size() + reply.readVarLong();
+              while (reply.hasRemaining()) {
+                removals.add(ActorRemoval.read(reply));
+              }
+              if (removals.size() < totalCount) {
+                readPages(firstVersions, lastVersions, removals, result);
+              } else {
+                result.complete(removals);
+              }
+            },
+            failure -> {
+              failureCount++;
+              result.completeExceptionally(new IOException(failure));
+            }));
+  }
+
+  /** After failures it alternates between the polled node and each node of the map. */
+  private Endpoint selectEndpoint() {
+    List<NodeInfo> nodes =
+        Objects.requireNonNull(directory.getMap()).getSites().stream()
+            .flatMap(site -> site.nodes().stream())
+            .toList();
+    return failureCount % 2 == 0
+        ? directory.getPolledEndpoint()
+        : nodes.get(failureCount / 2 % nodes.size()).endpoint();
+  }
+}
