@@ -5,6 +5,7 @@ import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
 import io.tieline.client.transport.Credentials;
 import io.tieline.transport.HttpFailures;
+import io.tieline.protocol.ingest.RouterOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -40,6 +41,11 @@ public final class JsonClient {
    */
   public static TielineClient connectClient(ConnectionOptions connection, String role)
       throws IOException, InterruptedException {
+    return connectClient(connection, role, RouterOptions.DEFAULT);
+  }
+
+  public static TielineClient connectClient(ConnectionOptions connection, String role, RouterOptions routerOptions)
+      throws IOException, InterruptedException {
     JsonNode cluster =
         sendRequest(
             connection,
@@ -57,6 +63,7 @@ public final class JsonClient {
 
     return TielineClient.connect(
         ClientOptions.forUrls(connection.getUrls())
+            .withRouterOptions(routerOptions)
             .withCredentials(connection.getCredentials())
             .withSite(cluster.path("node").path("site").asString("")));
   }

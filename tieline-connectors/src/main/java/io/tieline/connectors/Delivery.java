@@ -17,14 +17,18 @@ final class Delivery {
   /** Collects the ids that the topology lacks; null unless the messages are replayed. */
   final @Nullable IdFilter unknownIds;
 
+  /** Null unless the message is from an MQTT broker. */
+  final @Nullable DeferrableMessage message;
+
   Delivery(Runnable completionTask) {
-    this(completionTask, null, null);
+    this(completionTask, null, null, null);
   }
 
   private Delivery(
       Runnable completionTask,
       @Nullable Consumer<String> deferralListener,
-      @Nullable IdFilter unknownIds) {
+      @Nullable IdFilter unknownIds, @Nullable DeferrableMessage message) {
+    this.message = message;
     this.completionTask = completionTask;
     this.deferralListener = deferralListener;
     this.unknownIds = unknownIds;
@@ -32,11 +36,20 @@ final class Delivery {
 
   static Delivery forReplayableMessages(
       Runnable completionTask, Consumer<String> deferralListener) {
-    return new Delivery(completionTask, deferralListener, null);
+    return new Delivery(completionTask, deferralListener, null, null);
   }
 
   static Delivery forReplay(Runnable completionTask, IdFilter unknownIds) {
-    return new Delivery(completionTask, null, unknownIds);
+    return new Delivery(completionTask, null, unknownIds, null);
+  }
+
+  static Delivery forDeferrableMessage(DeferrableMessage message) {
+    return new Delivery(message::markComplete, id -> message.requireReplay(), null, message);
+  }
+
+  /** Returns whether the source can read the events again, and so may drop them from memory. */
+  boolean isReplayable() {
+    return deferralListener != null && (message == null || message.isAcknowledged());
   }
 
   boolean isReplay() {

@@ -20,6 +20,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.protocol.ingest.ResultListener;
+import io.tieline.runtime.wire.MalformedDataException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class MessageSink implements AutoCloseable {
   private static final int HEAP_BYTES_PER_REFUSED_EVENT = 2_048;
 
   final SourceStatistics statistics;
+  final DeferredBatchCodec batchCodec;
   private final String feed;
   private final String typeName;
   private final EventSchema schema;
@@ -94,6 +96,7 @@ public final class MessageSink implements AutoCloseable {
     typeName = sourceType.name();
     schema = Objects.requireNonNull(sourceType.events());
     statistics = new SourceStatistics(schema);
+    batchCodec = new DeferredBatchCodec(typeName, schema.fields().size());
     layout = new EventLayout(schema);
     this.format = format;
     knownZeros = new KnownZeroDetector(settings, sourceType);
@@ -195,6 +198,19 @@ public final class MessageSink implements AutoCloseable {
     writeEvents(payload, MessageAge.UNKNOWN, delivery, origin, ids);
   }
 
+  /** Writes a deferred batch as backfill, and runs {@code completionTask} after its last result. */
+  void replayBatch(byte[] payload, Runnable completionTask) throws InterruptedException {
+    Delivery delivery = Delivery.forReplay(completionTask, new IdFilter());
+    try {
+      for (PendingEvent event : batchCodec.decodeBatch(payload, delivery)) {
+        addEvent(event);
+      }
+    } catch (MalformedDataException exception) {
+      statistics.recordRejection(() -> "a deferred batch of " + payload.length + " bytes", String.valueOf(exception.getMessage()));
+    }
+    delivery.removeReference();
+  }
+
   private void writeEvents(
       byte[] payload,
       MessageAge age,
@@ -263,8 +279,9 @@ public final class MessageSink implements AutoCloseable {
   private void addEvent(PendingEvent event) throws InterruptedException {
     Delivery delivery = event.delivery();
     delivery.addReference();
-    // Kafka reports deleted records itself, and has no order among partitions.
-    if (!delivery.isReplay() && delivery.deferralListener == null) {
+    if (delivery.message != null) {
+      delivery.message.addEvent(event);
+      // Kafka reports deleted records itself, and has no order among partitions.
       statistics.reportGap(event);
     }
     writeEvent(event);
@@ -376,6 +393,10 @@ public final class MessageSink implements AutoCloseable {
               + CsvException.quoteText(event.id())
               + ": "
               + result.name().toLowerCase(Locale.ROOT));
+    }
+    DeferrableMessage message = event.delivery().message;
+    if (message != null) {
+      message.recordResult(event);
     }
     event.delivery().removeReference();
   }

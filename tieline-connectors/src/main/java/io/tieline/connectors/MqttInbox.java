@@ -4,12 +4,12 @@ import io.vertx.core.buffer.Buffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes what a session receives to the source's thread, in order. It limits the bytes of the
- * messages whose events lack a result, by blocking the session's thread.
+ * messages that are neither answered nor deferred, by blocking the session's thread.
  */
 final class MqttInbox {
   /** The objects of a message, so that empty ones are limited too. */
@@ -58,18 +58,18 @@ final class MqttInbox {
   /**
    * Waits until the message fits. One above the limit takes all of it, and so is processed alone.
    *
-   * @param acknowledgementFactory takes the payload, and returns the task that acknowledges it
+   * @param acknowledgementFactory returns the task that acknowledges the message
    */
   void addMessage(
       String topic,
       boolean retained,
       Buffer received,
-      Function<byte[], Runnable> acknowledgementFactory) {
+      Supplier<Runnable> acknowledgementFactory) {
     boolean fits = received.length() <= maxPayloadBytes;
     byte[] payload = fits ? received.getBytes() : new byte[0];
     int byteCount = Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + topic.length() + payload.length);
     // A message that a closed inbox drops must still hold back later acknowledgements.
-    Runnable acknowledgement = acknowledgementFactory.apply(payload);
+    Runnable acknowledgement = acknowledgementFactory.get();
     if (acquireBytes(byteCount)) {
       entries.add(
           new Message(
@@ -104,6 +104,11 @@ final class MqttInbox {
       releaseBytes(OTHER_ENTRY_BYTES);
     }
     return entry;
+  }
+
+  /** Returns the used share of the byte limit, from 0 to 1. */
+  synchronized double getUsage() {
+    return (double) usedBytes / maxBytes;
   }
 
   /** Releases a blocked thread, and drops its entry and all later ones. */

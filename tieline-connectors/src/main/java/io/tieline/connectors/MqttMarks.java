@@ -51,8 +51,10 @@ final class MqttMarks {
   private boolean probePending;
   private boolean contested;
   private boolean receivedOwnMark;
+  private boolean inheritedEventsPossible = true;
   private long knownZeroCount;
   private long publishedMark = EventWriter.createFeedMark();
+  private final long startMark = publishedMark;
   private long receivedMark = publishedMark;
 
   /** An earlier process may have written current events until this one started. */
@@ -87,6 +89,11 @@ final class MqttMarks {
     }
   }
 
+  /** Events that an earlier process has deferred hold the feed back as a backlog does. */
+  void setInheritedEventsPossible(boolean possible) {
+    inheritedEventsPossible = possible;
+  }
+
   private void onMessagesLost(String cause) {
     LOGGER.warn(
         "the broker {} '{}', so messages from before this connection are not delivered",
@@ -97,7 +104,7 @@ final class MqttMarks {
     }
   }
 
-  /** Records a message that is not a mark. A retained or requeued one is {@code outOfOrder}. */
+  /** Records a message that is not a mark. A retained one is {@code outOfOrder}. */
   MessageAge recordMessage(boolean outOfOrder) {
     if (outOfOrder) {
       return MessageAge.UNKNOWN;
@@ -151,7 +158,7 @@ final class MqttMarks {
       lastCurrentMark = EventWriter.createFeedMark();
       minFeedMark = lastCurrentMark + silentAfterNs;
     }
-    if (receivedMark >= minFeedMark) {
+    if (receivedMark >= minFeedMark && (!inheritedEventsPossible || receivedMark >= startMark + silentAfterNs)) {
       sink.advanceFeed(receivedMark);
     }
   }

@@ -7,11 +7,9 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption.RetainedHandlingPolicy;
 import io.netty.handler.codec.mqtt.MqttTopicSubscription;
-import io.netty.handler.codec.mqtt.MqttVersion;
 import io.tieline.runtime.ControlCharacters;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.mqtt.MqttClient;
 import io.vertx.mqtt.MqttClientOptions;
 import io.vertx.mqtt.MqttConnectionException;
@@ -25,6 +23,8 @@ import io.vertx.mqtt.messages.codes.MqttPubAckReasonCode;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -38,18 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MqttSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttSession.class);
-  private static final long SESSION_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
-
-  /** Long, because a ping's response waits behind a large message, and a full inbox stops pings. */
-  private static final int KEEP_ALIVE_SECONDS = 900;
-
-  /** Applies to each read, not to a whole packet. */
-  private static final int SILENCE_TIMEOUT_SECONDS = 6;
-
-  /** The protocol's limit. A broker would silently discard messages above an announced one. */
-  private static final int MAX_PACKET_BYTES = 268_435_460;
-
-  private static final long PING_INTERVAL_MS = 1_000;
   private static final long RECONNECT_DELAY_MS = 250;
   private static final long CLOSE_TIMEOUT_MS = 1_000;
 
@@ -57,24 +45,22 @@ final class MqttSession {
   private final MqttInbox inbox;
   private final MqttMarks marks;
   private final List<String> filters;
-  private final MqttClientOptions clientOptions = new MqttClientOptions();
-  private final Vertx vertx =
-      Vertx.vertx(
-          new VertxOptions()
-              .setEventLoopPoolSize(1)
-              .setUseDaemonThread(true)
-              .setMaxEventLoopExecuteTime(Long.MAX_VALUE));
+  private final BooleanSupplier ownTakeoverCheck;
+  private final Vertx vertx = MqttClients.createVertx();
   private final Context context = vertx.getOrCreateContext();
   private volatile @Nullable IOException failure;
   private volatile boolean closed;
 
   // Used by the event loop only.
+  private @Nullable MqttClientOptions clientOptions;
   private @Nullable MqttConnection connection;
   private @Nullable Throwable disconnectCause;
   private boolean started;
   private String loggedDisconnectCause = "";
 
-  MqttSession(MqttSource.Options options, MqttInbox inbox, MqttMarks marks) {
+  /** {@code ownTakeoverCheck} returns whether this process may itself have taken the session over. */
+  MqttSession(MqttSource.Options options, MqttInbox inbox, MqttMarks marks, BooleanSupplier ownTakeoverCheck) {
+    this.ownTakeoverCheck = ownTakeoverCheck;
     this.options = options;
     this.inbox = inbox;
     this.marks = marks;
@@ -82,34 +68,15 @@ final class MqttSession {
   }
 
   void start() throws IOException {
-    clientOptions.setVersion(MqttVersion.MQTT_5.protocolLevel());
-    clientOptions.setSessionExpireInterval(SESSION_EXPIRY_SECONDS);
-    clientOptions.setReceiveMaximum(MqttSource.RECEIVE_MAXIMUM);
-    clientOptions
-        .setClientId(options.clientId())
-        .setCleanSession(false)
-        .setAutoAck(false)
-        .setAutoKeepAlive(false)
-        .setAutoServerRedirect(false)
-        .setKeepAliveInterval(KEEP_ALIVE_SECONDS)
-        .setMaxInflightQueue(MqttSource.RECEIVE_MAXIMUM)
-        .setMaxMessageSize(MAX_PACKET_BYTES)
-        .setReadIdleTimeout(SILENCE_TIMEOUT_SECONDS)
-        .setConnectTimeout((int) TimeUnit.SECONDS.toMillis(SILENCE_TIMEOUT_SECONDS));
-    if (!options.username().isEmpty()) {
-      clientOptions.setUsername(options.username()).setPassword(options.password());
-    }
-    if (options.isSecure()) {
-      options.tls().configureClient(vertx, clientOptions);
-    }
+    clientOptions = MqttClients.createOptions(vertx, options, options.clientId());
     context.exceptionHandler(this::failReading);
     context.runOnContext(ignored -> {
       openConnection();
       vertx.setPeriodic(
-          PING_INTERVAL_MS,
+          MqttClients.PING_INTERVAL_MS,
           timerId -> {
             if (connection != null) {
-              connection.runPeriodicTasks();
+              connection.pingIfConnected();
             }
           });
     });
@@ -127,7 +94,7 @@ final class MqttSession {
     if (closed || failure != null) {
       return;
     }
-    MqttClient client = MqttClient.create(vertx, clientOptions);
+    MqttClient client = MqttClient.create(vertx, Objects.requireNonNull(clientOptions));
     MqttConnection opened = new MqttConnection(context, client, inbox, marks.getTopic());
     connection = opened;
     disconnectCause = null;
@@ -147,7 +114,7 @@ final class MqttSession {
    */
   private void onConnected(MqttClient client, MqttConnection opened, MqttConnAckMessage reply) {
     Long expirySeconds = reply.sessionExpiryInterval();
-    if (expirySeconds != null && expirySeconds >= 0 && expirySeconds < SESSION_EXPIRY_SECONDS) {
+    if (expirySeconds != null && expirySeconds >= 0 && expirySeconds < MqttClients.SESSION_EXPIRY_SECONDS) {
       LOGGER.warn(
           "{} keeps the session for only {} s, so a longer outage of this source loses messages",
           options.broker(),
@@ -207,7 +174,7 @@ final class MqttSession {
 
   private void handleDisconnectMessage(MqttDisconnectMessage message) {
     disconnectCause = new IOException("the broker has disconnected with " + message.code());
-    if (message.code() == MqttDisconnectReasonCode.SESSION_TAKEN_OVER) {
+    if (message.code() == MqttDisconnectReasonCode.SESSION_TAKEN_OVER && !ownTakeoverCheck.getAsBoolean()) {
       recordFailure(createDisplacementFailure(options.clientId()));
     }
   }

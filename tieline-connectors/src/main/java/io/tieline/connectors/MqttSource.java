@@ -8,13 +8,14 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the messages of MQTT 5 topics. It holds a persistent session with QoS 1 and acknowledges a
- * message only when each of its events has a result, so the broker sends the others again. {@link
+ * message only when each of its events has a result or {@link MqttDeferrer} has stored it, so the broker sends the others again. {@link
  * MqttMarks} makes it a feed.
  */
 public final class MqttSource implements Source {
@@ -103,9 +104,13 @@ public final class MqttSource implements Source {
 
   private static final int HEAP_TO_PAYLOAD_RATIO = 8;
 
+  /** Limits the deferred batches whose events lack a result, so that the writer does not block. */
+  private static final int MAX_REPLAYED_BYTES = 512 << 10;
+
   private final Options options;
   private final MessageSink sink;
   private final MqttMarks marks;
+  private final AtomicInteger replayedBytes = new AtomicInteger();
   private final MqttInbox inbox =
       new MqttInbox(
           (int) Math.min(MAX_INBOX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_INBOX_RATIO),
@@ -125,16 +130,27 @@ public final class MqttSource implements Source {
 
   @Override
   public void run() throws IOException, InterruptedException {
-    MqttSession session = new MqttSession(options, inbox, marks);
+    MqttDeferralSession deferralSession = new MqttDeferralSession(options, marks.getTopic());
+    MqttDeferrer deferrer = new MqttDeferrer(sink.batchCodec, deferralSession::reportFailure, System.nanoTime());
+    MqttSession session = new MqttSession(options, inbox, marks, deferralSession::mayHaveDisplacedMainSession);
     try {
       session.start();
       while (!stopped || connection == null) {
         session.checkFailure();
+        marks.setInheritedEventsPossible(!deferralSession.isKnownEmpty());
+        MqttDeferralSession.Connection deferralConnection = deferralSession.getConnection();
+        deferrer.deferStalledMessages(deferralConnection, inbox.getUsage(), System.nanoTime());
+        if (deferralConnection != null) {
+          replayBatches(deferrer, deferralConnection.batches());
+        }
         if (sink.resendRefusedEvents()) {
           switch (inbox.pollEntry(RECEIVE_TIMEOUT_MS)) {
             case MqttInbox.Connected connected -> handleConnection(connected);
-            case MqttInbox.Subscribed ignored -> subscribed = true;
-            case MqttInbox.Message message -> handleMessage(message);
+            case MqttInbox.Subscribed ignored -> {
+ subscribed = true;
+ deferralSession.start();
+ }
+            case MqttInbox.Message message -> deferrer.addMessage(writeMessage(message), System.nanoTime());
             case null -> {}
           }
           if (subscribed) {
@@ -146,6 +162,7 @@ public final class MqttSource implements Source {
       }
     } finally {
       sink.flushEvents();
+      deferralSession.close();
       session.close();
     }
   }
@@ -161,9 +178,28 @@ public final class MqttSource implements Source {
     marks.onConnected(connected.sessionPresent(), connected.retainAvailable());
   }
 
-  private void handleMessage(MqttInbox.Message message) throws IOException, InterruptedException {
+  private void replayBatches(MqttDeferrer deferrer, DeferredBatches batches) throws InterruptedException {
+    for (int freeBytes = MAX_REPLAYED_BYTES - replayedBytes.get(); freeBytes > 0; ) {
+      DeferredBatches.Batch batch = deferrer.pollReplayBatch(batches);
+      if (batch == null) {
+        return;
+      }
+      int byteCount = batch.payload().length;
+      freeBytes -= byteCount;
+      replayedBytes.addAndGet(byteCount);
+      sink.replayBatch(
+          batch.payload(),
+          () -> {
+            batch.acknowledgement().run();
+            replayedBytes.addAndGet(-byteCount);
+          });
+    }
+  }
+
+  private DeferrableMessage writeMessage(MqttInbox.Message message) throws IOException, InterruptedException {
     // Pending events keep the delivery and the origin, so neither may refer to the payload.
-    Delivery delivery = new Delivery(message.completionTask());
+    DeferrableMessage deferrable = new DeferrableMessage(message.completionTask());
+    Delivery delivery = Delivery.forDeferrableMessage(deferrable);
     String topic = message.topic();
     Supplier<String> origin = () -> "topic " + topic;
     if (MqttMarks.isMarkTopic(topic)) {
@@ -182,11 +218,12 @@ public final class MqttSource implements Source {
     } else {
       sink.writeMessage(
           message.payload(),
-          marks.recordMessage(message.retained() || topic.equals(MqttConnection.COPY_TOPIC)),
+          marks.recordMessage(message.retained()),
           delivery,
           origin);
     }
     delivery.removeReference();
+    return deferrable;
   }
 
   private void publishDueMark() {

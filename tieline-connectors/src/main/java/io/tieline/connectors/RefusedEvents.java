@@ -56,10 +56,10 @@ final class RefusedEvents {
 
   private void sortAddedEvents() {
     for (PendingEvent event; (event = addedEvents.poll()) != null; ) {
-      if (event.delivery().deferralListener == null) {
+      if (!event.delivery().isReplayable()) {
         otherEvents.add(event);
-        // A replay limits its own unanswered events.
-        full |= !event.delivery().isReplay();
+        // A replay and the MQTT inbox limit their own unanswered events.
+        full |= !event.delivery().isReplay() && event.delivery().message == null;
       } else if (event.current()) {
         newestEvents.merge(
             new Key(event.id(), event.isInvalid()), event, RefusedEvents::deferOlderEvent);

@@ -33,7 +33,7 @@ class MqttSourceTest extends SourceTestBase {
   private @Nullable Process broker;
   private @Nullable Mqtt5BlockingClient publisher;
 
-  private static Optional<Path> findMosquitto() {
+  static Optional<Path> findMosquitto() {
     return Stream.of(
             (System.getenv("PATH") + File.pathSeparator + "/usr/sbin").split(File.pathSeparator))
         .map(searchDirectory -> Path.of(searchDirectory, "mosquitto"))

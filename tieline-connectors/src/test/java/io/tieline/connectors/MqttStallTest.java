@@ -1,6 +1,7 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
@@ -38,13 +39,15 @@ class MqttStallTest extends ClusterTestBase {
       broker.firstMeterId = "unknown";
       signalNode("b-1", "STOP");
       RunningSource source = startSource(broker);
-      waitUntil(
-          () -> assertThat(broker.copyCount.get() + broker.acknowledgedCount.get()).isPositive());
+      waitUntil(() -> assertThat(source.sink.getCounts().savedCount()).isEqualTo(9));
+      // This broker serves one connection, so nothing can be deferred.
+      await()
+          .during(Duration.ofNanos(2 * MqttDeferrer.STALL_TIMEOUT_NS))
+          .until(() -> broker.acknowledgedCount.get() == 0);
       signalNode("b-1", "CONT");
       waitUntil(() -> assertThat(broker.acknowledgedCount).hasValue(10));
       source.stop();
       assertThat(broker.misorderedCount).hasValue(0);
-      assertThat(broker.copyCount).hasPositiveValue();
     }
   }
 }

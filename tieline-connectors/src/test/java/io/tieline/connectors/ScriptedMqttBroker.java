@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An MQTT 5 broker with one session, whose backlog is the readings 1 to {@code messageCount} of
- * meter M1. Like mosquitto, it uses its own small window unless the client announces one.
+ * meter M1. Like mosquitto, it uses its own small window unless the client announces one. It refuses the
+ * session for deferred events.
  */
 final class ScriptedMqttBroker implements AutoCloseable {
   static final int NOT_ANNOUNCED = 0;
@@ -49,9 +50,6 @@ final class ScriptedMqttBroker implements AutoCloseable {
 
   final AtomicInteger acknowledgedCount = new AtomicInteger();
   final AtomicInteger subscriptionCount = new AtomicInteger();
-
-  /** The readings that the client has published. They are acknowledged and dropped. */
-  final AtomicInteger copyCount = new AtomicInteger();
 
   final AtomicInteger misorderedCount = new AtomicInteger();
 
@@ -105,6 +103,9 @@ final class ScriptedMqttBroker implements AutoCloseable {
       byte[] body = input.readNBytes(input.readUnsignedByte());
       switch (type & ~(DUPLICATE_FLAG | RETAIN_FLAG)) {
         case CONNECT -> {
+          if (new String(body, StandardCharsets.ISO_8859_1).endsWith("-deferred")) {
+            return;
+          }
           int announcedSize = findReceiveMaximum(ByteBuffer.wrap(body));
           announcedWindowSizes.add(announcedSize);
           windowSize =
@@ -121,8 +122,6 @@ final class ScriptedMqttBroker implements AutoCloseable {
           output.write(new byte[] {(byte) SUBACK, 5, body[0], body[1], 0, 1, 1});
         }
         case PUBLISH_QOS_1 -> {
-          copyCount.addAndGet(
-              new String(body, StandardCharsets.ISO_8859_1).contains("meter_id") ? 1 : 0);
           int idOffset = Short.BYTES + body[1];
           output.write(new byte[] {PUBACK, 2, body[idOffset], body[idOffset + 1]});
         }

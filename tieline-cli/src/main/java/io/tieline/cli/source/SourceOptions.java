@@ -10,6 +10,7 @@ import io.tieline.connectors.SourceCounts;
 import io.tieline.connectors.SourceNames;
 import io.tieline.formats.EventFormat;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.ingest.RouterOptions;
 import java.io.IOException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,9 @@ final class SourceOptions {
   }
 
   private static final long STOP_TIMEOUT_SECONDS = 20;
+
+  /** The sink keeps each buffered event as objects, which take up to a quarter of this. */
+  private static final int HEAP_BYTES_PER_BUFFERED_EVENT = 2_048;
 
   @Mixin private ConnectionOptions connection;
 
@@ -50,7 +54,7 @@ final class SourceOptions {
   int runSource(FeedNameFactory feed, OutputOptions output, Function<MessageSink, Source> factory)
       throws IOException, InterruptedException {
     CountDownLatch finished = new CountDownLatch(1);
-    try (TielineClient client = JsonClient.connectClient(connection, "ingest");
+    try (TielineClient client = JsonClient.connectClient(connection, "ingest", createRouterOptions());
         MessageSink sink =
             new MessageSink(
                 client, type, format, feed.createFeedName(client.getMap().getSettings()))) {
@@ -71,6 +75,12 @@ final class SourceOptions {
     } finally {
       finished.countDown();
     }
+  }
+
+  private static RouterOptions createRouterOptions() {
+    RouterOptions defaults = RouterOptions.DEFAULT;
+    long eventCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFERED_EVENT;
+    return new RouterOptions((int) Math.min(eventCount, defaults.maxBufferedEvents()), defaults.minLingerNs(), defaults.framesPerSecond());
   }
 
   private static void stopSource(Source source, CountDownLatch finished) {

@@ -1,0 +1,85 @@
+package io.tieline.connectors;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+
+/** The messages of an {@link MqttDeferralSession}. See docs/formats/ingest.md. */
+final class DeferredBatchCodec {
+  private static final int VERSION = 1;
+
+  private final String typeName;
+  private final int fieldCount;
+
+  DeferredBatchCodec(String typeName, int fieldCount) {
+    this.typeName = typeName;
+    this.fieldCount = fieldCount;
+  }
+
+  /** Returns 0 for a payload without an id. */
+  static long readBatchId(byte[] payload) {
+    return payload.length < Long.BYTES ? 0 : new WireReader(payload).readLong();
+  }
+
+  /** Removes and encodes as many {@code events} as fit into {@code maxBytes}, and at least one. */
+  byte[] encodeBatch(long batchId, Queue<PendingEvent> events, int maxBytes) {
+    WireWriter output =
+        new WireWriter().writeLong(batchId).writeByte(VERSION).writeString(typeName).writeVarLong(fieldCount);
+    int headerLength = output.getLength();
+    while (!events.isEmpty()) {
+      PendingEvent event = events.element();
+      int formerLength = output.getLength();
+      output.writeString(event.id());
+      writeValues(output, event.generation(), event.sequence(), event.timestampMs());
+      writeValues(output, event.fields());
+      if (output.getLength() > maxBytes && formerLength > headerLength) {
+        output.truncate(formerLength);
+        break;
+      }
+      events.remove();
+    }
+    return output.toByteArray();
+  }
+
+  private static void writeValues(WireWriter output, long... values) {
+    for (long value : values) {
+      output.writeBoolean(value != ActorSchema.NULL);
+      if (value != ActorSchema.NULL) {
+        output.writeSignedVarLong(value);
+      }
+    }
+  }
+
+  private static long readValue(WireReader input) {
+    return input.readBoolean() ? input.readSignedVarLong() : ActorSchema.NULL;
+  }
+
+  /** Returns backfill events. Fields that only one of the two schemas has are absent. */
+  List<PendingEvent> decodeBatch(byte[] payload, Delivery delivery) {
+    WireReader input = new WireReader(payload);
+    input.skipBytes(Long.BYTES);
+    if (input.readByte() != VERSION || !input.readString().equals(typeName)) {
+      throw new MalformedDataException("expected version " + VERSION + " and the type " + typeName);
+    }
+    int storedFieldCount = input.readVarInt();
+    List<PendingEvent> events = new ArrayList<>();
+    while (input.hasRemaining()) {
+      long[] fields = new long[fieldCount];
+      Arrays.fill(fields, ActorSchema.NULL);
+      events.add(
+          new PendingEvent(0, input.readString(), readValue(input), readValue(input), readValue(input), fields, false, delivery, () -> "a deferred batch"));
+      for (int index = 0; index < storedFieldCount; index++) {
+        long value = readValue(input);
+        if (index < fieldCount) {
+          fields[index] = value;
+        }
+      }
+    }
+    return events;
+  }
+}

@@ -1,0 +1,203 @@
+package io.tieline.connectors;
+
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.tieline.runtime.ControlCharacters;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.mqtt.MqttClient;
+import io.vertx.mqtt.MqttClientOptions;
+import io.vertx.mqtt.messages.MqttConnAckMessage;
+import io.vertx.mqtt.messages.MqttPublishMessage;
+import io.vertx.mqtt.messages.MqttSubAckMessage;
+import io.vertx.mqtt.messages.codes.MqttPubAckReasonCode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A second persistent session, whose unacknowledged messages store the events that wait for an
+ * unreachable owner. It publishes them to a topic of its own. None of its failures stops the source.
+ */
+final class MqttDeferralSession {
+  /** One connection. Any thread may use it. */
+  record Connection(DeferredBatches batches, Consumer<byte[]> publisher, int maxBatchBytes, int maxUnconfirmedCount) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MqttDeferralSession.class);
+  private static final long RECONNECT_DELAY_MS = 1_000;
+  private static final long MAX_PACKET_BYTES = 65_536;
+  private static final int PACKET_HEADER_BYTES = 32;
+  private static final int MAX_UNCONFIRMED_COUNT = 16;
+  private static final int MAX_RECEIVED_BYTES = 2 << 20;
+
+  /** The time in which the main session learns that a connection has displaced it. */
+  private static final long TAKEOVER_DELAY_NS = 2_000_000_000L;
+
+  private final MqttSource.Options options;
+  private final String clientId;
+  private final String markTopic;
+  private final String topic;
+  private final Vertx vertx = MqttClients.createVertx();
+  private final Context context = vertx.getOrCreateContext();
+  private volatile @Nullable Connection connection;
+  private volatile long connectNs = System.nanoTime() - TAKEOVER_DELAY_NS;
+  private volatile boolean subscribed;
+  private volatile boolean receivedBatch;
+  private volatile boolean sharesMainSession;
+  private volatile boolean closed;
+  private volatile String loggedFailure = "";
+  private boolean started;
+
+  MqttDeferralSession(MqttSource.Options options, String markTopic) {
+    this.options = options;
+    this.markTopic = markTopic;
+    clientId = options.clientId() + "-deferred";
+    topic = markTopic + "/deferred";
+  }
+
+  /** Only the first call has an effect. */
+  void start() throws IOException {
+    if (!started) {
+      started = true;
+      MqttClientOptions clientOptions = MqttClients.createOptions(vertx, options, clientId);
+      context.runOnContext(ignored -> openConnection(clientOptions));
+    }
+  }
+
+  @Nullable Connection getConnection() {
+    return connection;
+  }
+
+  boolean isKnownEmpty() {
+    return subscribed && !receivedBatch;
+  }
+
+  /** A broker that derives the client id from the user gives both connections one session. */
+  boolean mayHaveDisplacedMainSession() {
+    return sharesMainSession || System.nanoTime() - connectNs < TAKEOVER_DELAY_NS;
+  }
+
+  private void openConnection(MqttClientOptions clientOptions) {
+    if (closed || sharesMainSession) {
+      return;
+    }
+    connectNs = System.nanoTime();
+    MqttClient client = MqttClient.create(vertx, clientOptions);
+    DeferredBatches batches = new DeferredBatches(MAX_RECEIVED_BYTES);
+    MqttAcknowledgements acknowledgements = new MqttAcknowledgements();
+    long pingTimerId =
+        vertx.setPeriodic(MqttClients.PING_INTERVAL_MS, timerId -> MqttClients.runIfConnected(context, client, client::ping));
+    Runnable closeTask =
+        () -> {
+          if (vertx.cancelTimer(pingTimerId) && !closed) {
+            connection = null;
+            batches.close();
+            vertx.setTimer(RECONNECT_DELAY_MS, timerId -> openConnection(clientOptions));
+          }
+        };
+    client
+        .publishHandler(message -> receiveMessage(client, batches, acknowledgements, message))
+        .pingResponseHandler(ignored -> {
+          if (batches.isSkipping() && acknowledgements.isEmpty() && client.isConnected()) {
+            client.disconnect();
+          }
+        })
+        .subscribeCompletionHandler(this::checkSubscription)
+        .publishAckMessageHandler(reply -> {
+          if (reply.code() != MqttPubAckReasonCode.SUCCESS) {
+            reportFailure("the broker answers a publication with " + reply.code());
+          }
+        })
+        .exceptionHandler(cause -> LOGGER.debug("the connection '{}' has failed", clientId, cause))
+        .closeHandler(ignored -> closeTask.run())
+        .connect(options.getPort(), options.broker().getHost())
+        .onComplete(
+            reply -> onConnected(client, batches, reply),
+            cause -> {
+              reportFailure(String.valueOf(cause.getMessage()));
+              closeTask.run();
+            });
+  }
+
+  private void onConnected(MqttClient client, DeferredBatches batches, MqttConnAckMessage reply) {
+    // This message arrives here only if the session is the main one.
+    client.publish(markTopic, Buffer.buffer(), MqttQoS.AT_MOST_ONCE, false, false);
+    client.subscribe(topic, MqttQoS.AT_LEAST_ONCE.value());
+    long packetBytes =
+        Math.min(MAX_PACKET_BYTES, Objects.requireNonNullElse(reply.maximumPacketSize(), MAX_PACKET_BYTES));
+    // A batch can arrive before its PUBACK has restored the send quota.
+    int quota = Objects.requireNonNullElse(reply.receiveMaximum(), MqttSource.RECEIVE_MAXIMUM) / 2;
+    connection =
+        new Connection(
+            batches,
+            payload -> MqttClients.runIfConnected(context, client, () -> publishBatch(client, payload)),
+            (int) packetBytes - PACKET_HEADER_BYTES - topic.getBytes(StandardCharsets.UTF_8).length,
+            Math.clamp(quota, 1, MAX_UNCONFIRMED_COUNT));
+    if (closed) {
+      batches.close();
+    }
+  }
+
+  private void publishBatch(MqttClient client, byte[] payload) {
+    client
+        .publish(topic, Buffer.buffer(payload), MqttQoS.AT_LEAST_ONCE, false, false)
+        .onFailure(cause -> {
+          reportFailure(String.valueOf(cause.getMessage()));
+          MqttClients.runIfConnected(context, client, client::disconnect);
+        });
+  }
+
+  private void checkSubscription(MqttSubAckMessage reply) {
+    subscribed = true;
+    if (!reply.grantedQoSLevels().equals(List.of(1))) {
+      reportFailure("the broker answers the subscription with " + reply.grantedQoSLevels());
+    }
+  }
+
+  private void receiveMessage(
+      MqttClient client, DeferredBatches batches, MqttAcknowledgements acknowledgements, MqttPublishMessage message) {
+    if (!message.topicName().equals(topic) && !sharesMainSession) {
+      sharesMainSession = true;
+      reportFailure("the broker gives this client id the session of another");
+      client.disconnect();
+    }
+    // The broker does not keep a message that it delivers with QoS 0.
+    if (sharesMainSession || message.qosLevel() == MqttQoS.AT_MOST_ONCE) {
+      return;
+    }
+    receivedBatch = true;
+    batches.addBatch(
+        message.payload().getBytes(),
+        () -> {
+          MqttAcknowledgements.Receipt receipt =
+              acknowledgements.addMessage(MqttClients.createAcknowledgement(client, message));
+          return () -> MqttClients.runIfConnected(context, client, () -> acknowledgements.completeMessage(receipt));
+        });
+  }
+
+  /** Logs a cause unless it repeats the last one. */
+  void reportFailure(String cause) {
+    if (!closed && !cause.equals(loggedFailure)) {
+      loggedFailure = cause;
+      LOGGER.warn(
+          "an unreachable site can pause this source while the client id '{}' cannot use the topic {}: {}",
+          clientId,
+          topic,
+          ControlCharacters.replaceAll(cause));
+    }
+  }
+
+  void close() {
+    closed = true;
+    Connection last = connection;
+    if (last != null) {
+      last.batches().close();
+    }
+    context.runOnContext(ignored -> vertx.close());
+  }
+}
