@@ -9,8 +9,8 @@ Found by the gateways tester, a model. A meter was removed and added again for a
 **Fix.** `RemovalHistory` records the offset at which the source first saw each topology version, also in the committed metadata. Before it reads across such an offset again,
 it asks a node for the committed removals (`topology.removals`, from the change archive), and omits those meters below that offset, with a warning. No clock takes part.
 
-**Limits**, from reading. An evicted offset or edit omits nothing. A backlog that is first read after the meter was added again counts for the new device. If the source's map
-lags behind both changes while it writes to the new meter, a replay omits those readings too.
+**Limits**, from reading. An evicted offset or edit omits nothing. A backlog that is first read after the meter was added again counts for the new device.
+This fix [omitted too much](bug-replay-omits-new-device.md) while the source's map lagged.
 
 **Cost.** Up to 1,200 bytes of metadata. After a topology change, such a read waits for one query: about 4 s while a site is unreachable.
 

@@ -6,11 +6,8 @@ Found by the gateways tester, a model. The source stopped after about 65,400 fur
 
 **First attempt.** Acknowledgements passed a message that had waited for 2 s, which section 4.6 of MQTT 5 forbids.
 
-**Fix.** `MqttAcknowledgements` keeps the order. It publishes a copy of such a message to the end of the session's queue, and acknowledges the original when the copy has arrived.
-The copy's PUBACK would not do, because a broker with a full queue drops messages that it has acknowledged.
+**Second attempt.** A copy of the message went to the end of the same session's queue. It could not arrive once a backlog had filled the window.
 
-**Limit**, from reading. If a backlog fills the window before the copy arrives, the source pauses as in [known-86](bug-known-86-unreachable-site-pauses-source.md).
+**Fix.** `MqttAcknowledgements` keeps the order, and the stalled events go to a second session, as in [known-86](bug-known-86-unreachable-site-pauses-source.md), which has the cost.
 
-**Cost.** At most one copy per released acknowledgement. A copy that outlives its connection is saved as backfill.
-
-**Tests.** `MqttAcknowledgementsTest` and `MqttStallTest`. `connectors/gateways_12_mqtt_unknown_meter_stalls_site.py` passes.
+**Tests.** `MqttDeferralTest.savesABacklogThatFillsTheWindowBehindAStalledMessage`, `MqttAcknowledgementsTest` and `MqttStallTest`. `connectors/gateways_12_mqtt_unknown_meter_stalls_site.py` passes.

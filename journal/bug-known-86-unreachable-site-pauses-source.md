@@ -6,9 +6,12 @@ Documented earlier by a developer, a model. Once the client's buffer refused tha
 
 **Fix.** For Kafka, `RefusedEvents` keeps each meter's newest current event, and `PartitionReplay` reads the others again as backfill. The committed offset waits for them.
 
-**Open.** An MQTT broker cannot deliver a message again once it is acknowledged, and stops at 65,534 that are not. That source would need a queue on disk, so it still pauses.
+An MQTT broker cannot deliver a message again once it is acknowledged, and stops at 65,534 that are not. So `MqttDeferrer` publishes the unanswered events to a second
+persistent session, and acknowledges their messages once the batches have arrived there. A batch is written only if an event of it was dropped from memory, or its process has ended.
+A queue on the source's disk was rejected: a source that is restarted on another machine would lose acknowledged readings.
 
-**Cost.** The second read also sends some of the other sites' readings, as duplicates.
+**Cost.** Kafka's second read also sends some of the other sites' readings, as duplicates. The MQTT source needs a second connection, client id and topic; without them it warns, and pauses
+as before. A source that finds deferred batches, or cannot connect that session, confirms its feed from 6 s after its start. Below a heap of 4 GiB, a source's buffer is smaller.
 
-**Tests.** `RefusedEventsTest` and `PartitionReplayTest`. `connectors/known_86_unreachable_site_pauses_source.py` has 20 of 20 fresh reads, against none before, and exact
-counts, also with `--restart`. With `--mqtt` it is expected to fail.
+**Tests.** `RefusedEventsTest`, `PartitionReplayTest`, `MqttDeferrerTest` and `MqttDeferralTest`. `connectors/known_86_unreachable_site_pauses_source.py` has 20 of 20 fresh reads,
+against none before, and exact counts, also with `--restart` and `--mqtt`.

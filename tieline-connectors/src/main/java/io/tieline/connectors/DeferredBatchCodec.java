@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 
-/** The messages of an {@link MqttDeferralSession}. See docs/formats/ingest.md. */
+/** The messages of an {@link MqttDeferralSession}. See docs/formats/mqtt.md. */
 final class DeferredBatchCodec {
   private static final int VERSION = 1;
 
