@@ -4,8 +4,8 @@ import io.tieline.api.ActorAddress;
 import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
 import io.tieline.client.transport.Credentials;
-import io.tieline.transport.HttpFailures;
 import io.tieline.protocol.ingest.RouterOptions;
+import io.tieline.transport.HttpFailures;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -44,7 +44,8 @@ public final class JsonClient {
     return connectClient(connection, role, RouterOptions.DEFAULT);
   }
 
-  public static TielineClient connectClient(ConnectionOptions connection, String role, RouterOptions routerOptions)
+  public static TielineClient connectClient(
+      ConnectionOptions connection, String role, RouterOptions routerOptions)
       throws IOException, InterruptedException {
     JsonNode cluster =
         sendRequest(

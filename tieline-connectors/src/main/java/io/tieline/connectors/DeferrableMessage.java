@@ -44,7 +44,11 @@ final class DeferrableMessage {
 
   /** Omits invalid events, which are already counted as rejected. */
   synchronized List<PendingEvent> listUnansweredEvents() {
-    return events.stream().filter(Objects::nonNull).map(Objects::requireNonNull).filter(event -> !event.isInvalid()).toList();
+    return events.stream()
+        .filter(Objects::nonNull)
+        .map(Objects::requireNonNull)
+        .filter(event -> !event.isInvalid())
+        .toList();
   }
 
   synchronized boolean isAcknowledged() {

@@ -29,7 +29,11 @@ final class DeferredBatchCodec {
   /** Removes and encodes as many {@code events} as fit into {@code maxBytes}, and at least one. */
   byte[] encodeBatch(long batchId, Queue<PendingEvent> events, int maxBytes) {
     WireWriter output =
-        new WireWriter().writeLong(batchId).writeByte(VERSION).writeString(typeName).writeVarLong(fieldCount);
+        new WireWriter()
+            .writeLong(batchId)
+            .writeByte(VERSION)
+            .writeString(typeName)
+            .writeVarLong(fieldCount);
     int headerLength = output.getLength();
     while (!events.isEmpty()) {
       PendingEvent event = events.element();
@@ -72,7 +76,16 @@ final class DeferredBatchCodec {
       long[] fields = new long[fieldCount];
       Arrays.fill(fields, ActorSchema.NULL);
       events.add(
-          new PendingEvent(0, input.readString(), readValue(input), readValue(input), readValue(input), fields, false, delivery, () -> "a deferred batch"));
+          new PendingEvent(
+              0,
+              input.readString(),
+              readValue(input),
+              readValue(input),
+              readValue(input),
+              fields,
+              false,
+              delivery,
+              () -> "a deferred batch"));
       for (int index = 0; index < storedFieldCount; index++) {
         long value = readValue(input);
         if (index < fieldCount) {

@@ -27,7 +27,8 @@ final class Delivery {
   private Delivery(
       Runnable completionTask,
       @Nullable Consumer<String> deferralListener,
-      @Nullable IdFilter unknownIds, @Nullable DeferrableMessage message) {
+      @Nullable IdFilter unknownIds,
+      @Nullable DeferrableMessage message) {
     this.message = message;
     this.completionTask = completionTask;
     this.deferralListener = deferralListener;

@@ -280,7 +280,9 @@ public final class KafkaSource implements Source {
     }
     versionPoller.pollVersions(
         versions.size(),
-        consumer.assignment().stream().map(partition -> replayer.getReplay(partition).removals).toList(),
+        consumer.assignment().stream()
+            .map(partition -> replayer.getReplay(partition).removals)
+            .toList(),
         System.nanoTime());
   }
 

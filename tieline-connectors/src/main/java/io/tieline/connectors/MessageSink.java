@@ -206,7 +206,9 @@ public final class MessageSink implements AutoCloseable {
         addEvent(event);
       }
     } catch (MalformedDataException exception) {
-      statistics.recordRejection(() -> "a deferred batch of " + payload.length + " bytes", String.valueOf(exception.getMessage()));
+      statistics.recordRejection(
+          () -> "a deferred batch of " + payload.length + " bytes",
+          String.valueOf(exception.getMessage()));
     }
     delivery.removeReference();
   }

@@ -22,11 +22,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A second persistent session, whose unacknowledged messages store the events that wait for an
- * unreachable owner. It publishes them to a topic of its own. None of its failures stops the source.
+ * unreachable owner. It publishes them to a topic of its own. None of its failures stops the
+ * source.
  */
 final class MqttDeferralSession {
   /** One connection. Any thread may use it. */
-  record Connection(DeferredBatches batches, Consumer<byte[]> publisher, int maxBatchBytes, int maxUnconfirmedCount) {}
+  record Connection(
+      DeferredBatches batches,
+      Consumer<byte[]> publisher,
+      int maxBatchBytes,
+      int maxUnconfirmedCount) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttDeferralSession.class);
   private static final long RECONNECT_DELAY_MS = 1_000;
@@ -91,7 +96,9 @@ final class MqttDeferralSession {
     DeferredBatches batches = new DeferredBatches(MAX_RECEIVED_BYTES);
     MqttAcknowledgements acknowledgements = new MqttAcknowledgements();
     long pingTimerId =
-        vertx.setPeriodic(MqttClients.PING_INTERVAL_MS, timerId -> MqttClients.runIfConnected(context, client, client::ping));
+        vertx.setPeriodic(
+            MqttClients.PING_INTERVAL_MS,
+            timerId -> MqttClients.runIfConnected(context, client, client::ping));
     Runnable closeTask =
         () -> {
           if (vertx.cancelTimer(pingTimerId) && !closed) {
@@ -129,13 +136,16 @@ final class MqttDeferralSession {
     client.publish(markTopic, Buffer.buffer(), MqttQoS.AT_MOST_ONCE, false, false);
     client.subscribe(topic, MqttQoS.AT_LEAST_ONCE.value());
     long packetBytes =
-        Math.min(MAX_PACKET_BYTES, Objects.requireNonNullElse(reply.maximumPacketSize(), MAX_PACKET_BYTES));
+        Math.min(
+            MAX_PACKET_BYTES,
+            Objects.requireNonNullElse(reply.maximumPacketSize(), MAX_PACKET_BYTES));
     // A batch can arrive before its PUBACK has restored the send quota.
     int quota = Objects.requireNonNullElse(reply.receiveMaximum(), MqttSource.RECEIVE_MAXIMUM) / 2;
     connection =
         new Connection(
             batches,
-            payload -> MqttClients.runIfConnected(context, client, () -> publishBatch(client, payload)),
+            payload ->
+                MqttClients.runIfConnected(context, client, () -> publishBatch(client, payload)),
             (int) packetBytes - PACKET_HEADER_BYTES - topic.getBytes(StandardCharsets.UTF_8).length,
             Math.clamp(quota, 1, MAX_UNCONFIRMED_COUNT));
     if (closed) {
@@ -160,7 +170,10 @@ final class MqttDeferralSession {
   }
 
   private void receiveMessage(
-      MqttClient client, DeferredBatches batches, MqttAcknowledgements acknowledgements, MqttPublishMessage message) {
+      MqttClient client,
+      DeferredBatches batches,
+      MqttAcknowledgements acknowledgements,
+      MqttPublishMessage message) {
     if (!message.topicName().equals(topic) && !sharesMainSession) {
       sharesMainSession = true;
       reportFailure("the broker gives this client id the session of another");
@@ -176,7 +189,9 @@ final class MqttDeferralSession {
         () -> {
           MqttAcknowledgements.Receipt receipt =
               acknowledgements.addMessage(MqttClients.createAcknowledgement(client, message));
-          return () -> MqttClients.runIfConnected(context, client, () -> acknowledgements.completeMessage(receipt));
+          return () ->
+              MqttClients.runIfConnected(
+                  context, client, () -> acknowledgements.completeMessage(receipt));
         });
   }
 

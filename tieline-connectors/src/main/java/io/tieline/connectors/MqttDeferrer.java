@@ -58,7 +58,8 @@ final class MqttDeferrer {
     entries.add(new Entry(nextMessageNumber++, nowNs, message));
   }
 
-  void deferStalledMessages(MqttDeferralSession.@Nullable Connection connection, double inboxUsage, long nowNs) {
+  void deferStalledMessages(
+      MqttDeferralSession.@Nullable Connection connection, double inboxUsage, long nowNs) {
     if (nowNs - checkNs >= CHECK_INTERVAL_NS) {
       checkNs = nowNs;
       if (transfer == null && !entries.isEmpty() && entries.element().message().isAcknowledged()) {
@@ -81,16 +82,22 @@ final class MqttDeferrer {
   }
 
   /** Owners that are merely slow keep answering the oldest message, and cause no transfer. */
-  private void startDueTransfer(MqttDeferralSession.Connection connection, double inboxUsage, long nowNs) {
+  private void startDueTransfer(
+      MqttDeferralSession.Connection connection, double inboxUsage, long nowNs) {
     double windowUsage =
         (double) (nextMessageNumber - entries.element().number()) / MqttSource.RECEIVE_MAXIMUM;
-    long timeoutNs = Math.max(inboxUsage, windowUsage) < 0.25 ? STALL_TIMEOUT_NS : SHORT_STALL_TIMEOUT_NS;
+    long timeoutNs =
+        Math.max(inboxUsage, windowUsage) < 0.25 ? STALL_TIMEOUT_NS : SHORT_STALL_TIMEOUT_NS;
     if (nowNs - progressNs < timeoutNs || nowNs - entries.element().writtenNs() < timeoutNs) {
       return;
     }
     // Younger messages are mostly those of reachable owners.
     long minAgeNs = Math.max(timeoutNs / 2, SHORT_STALL_TIMEOUT_NS);
-    List<DeferrableMessage> messages = entries.stream().takeWhile(entry -> nowNs - entry.writtenNs() >= minAgeNs).map(Entry::message).toList();
+    List<DeferrableMessage> messages =
+        entries.stream()
+            .takeWhile(entry -> nowNs - entry.writtenNs() >= minAgeNs)
+            .map(Entry::message)
+            .toList();
     Queue<PendingEvent> events = new ArrayDeque<>();
     messages.forEach(message -> events.addAll(message.listUnansweredEvents()));
     transfer = new Transfer(connection, messages, events, new DeferrableMessage.Group(), nowNs);
@@ -105,7 +112,9 @@ final class MqttDeferrer {
       long batchId = nextBatchId++;
       groupsByBatchId.put(batchId, running.group());
       batches.expectBatch(batchId);
-      connection.publisher().accept(codec.encodeBatch(batchId, running.unsentEvents(), connection.maxBatchBytes()));
+      connection
+          .publisher()
+          .accept(codec.encodeBatch(batchId, running.unsentEvents(), connection.maxBatchBytes()));
     }
     if (running.unsentEvents().isEmpty() && batches.countUnconfirmedBatches() == 0) {
       running.messages().forEach(message -> message.markDeferred(running.group()));
@@ -118,7 +127,8 @@ final class MqttDeferrer {
   /** Cancels a transfer that cannot finish, or is no longer needed. It has acknowledged nothing. */
   private void checkTransfer(Transfer running, long nowNs) {
     DeferredBatches batches = running.connection().batches();
-    if (batches.isClosed() || running.messages().stream().allMatch(DeferrableMessage::isAcknowledged)) {
+    if (batches.isClosed()
+        || running.messages().stream().allMatch(DeferrableMessage::isAcknowledged)) {
       batches.removeUnconfirmedIds().forEach(groupsByBatchId::remove);
       running.group().referenceCount.decrementAndGet();
       transfer = null;
@@ -129,11 +139,12 @@ final class MqttDeferrer {
 
   /**
    * Returns the next batch whose events must be written. It waits for the results of a group's
-   * events in memory, so that backfill overtakes no current event, and acknowledges the batches that
-   * those make unnecessary.
+   * events in memory, so that backfill overtakes no current event, and acknowledges the batches
+   * that those make unnecessary.
    */
   DeferredBatches.@Nullable Batch pollReplayBatch(DeferredBatches batches) {
-    for (DeferredBatches.Batch batch; (batch = batches.pollBatch(this::isGroupComplete)) != null; ) {
+    for (DeferredBatches.Batch batch;
+        (batch = batches.pollBatch(this::isGroupComplete)) != null; ) {
       DeferrableMessage.Group group = groupsByBatchId.remove(batch.id());
       if (group == null || group.needsReplay) {
         return batch;

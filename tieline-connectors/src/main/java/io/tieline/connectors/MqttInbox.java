@@ -61,10 +61,7 @@ final class MqttInbox {
    * @param acknowledgementFactory returns the task that acknowledges the message
    */
   void addMessage(
-      String topic,
-      boolean retained,
-      Buffer received,
-      Supplier<Runnable> acknowledgementFactory) {
+      String topic, boolean retained, Buffer received, Supplier<Runnable> acknowledgementFactory) {
     boolean fits = received.length() <= maxPayloadBytes;
     byte[] payload = fits ? received.getBytes() : new byte[0];
     int byteCount = Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + topic.length() + payload.length);

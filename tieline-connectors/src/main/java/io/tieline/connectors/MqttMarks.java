@@ -158,7 +158,8 @@ final class MqttMarks {
       lastCurrentMark = EventWriter.createFeedMark();
       minFeedMark = lastCurrentMark + silentAfterNs;
     }
-    if (receivedMark >= minFeedMark && (!inheritedEventsPossible || receivedMark >= startMark + silentAfterNs)) {
+    if (receivedMark >= minFeedMark
+        && (!inheritedEventsPossible || receivedMark >= startMark + silentAfterNs)) {
       sink.advanceFeed(receivedMark);
     }
   }

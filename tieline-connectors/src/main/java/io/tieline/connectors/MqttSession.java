@@ -24,9 +24,9 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,8 +58,14 @@ final class MqttSession {
   private boolean started;
   private String loggedDisconnectCause = "";
 
-  /** {@code ownTakeoverCheck} returns whether this process may itself have taken the session over. */
-  MqttSession(MqttSource.Options options, MqttInbox inbox, MqttMarks marks, BooleanSupplier ownTakeoverCheck) {
+  /**
+   * {@code ownTakeoverCheck} returns whether this process may itself have taken the session over.
+   */
+  MqttSession(
+      MqttSource.Options options,
+      MqttInbox inbox,
+      MqttMarks marks,
+      BooleanSupplier ownTakeoverCheck) {
     this.ownTakeoverCheck = ownTakeoverCheck;
     this.options = options;
     this.inbox = inbox;
@@ -114,7 +120,9 @@ final class MqttSession {
    */
   private void onConnected(MqttClient client, MqttConnection opened, MqttConnAckMessage reply) {
     Long expirySeconds = reply.sessionExpiryInterval();
-    if (expirySeconds != null && expirySeconds >= 0 && expirySeconds < MqttClients.SESSION_EXPIRY_SECONDS) {
+    if (expirySeconds != null
+        && expirySeconds >= 0
+        && expirySeconds < MqttClients.SESSION_EXPIRY_SECONDS) {
       LOGGER.warn(
           "{} keeps the session for only {} s, so a longer outage of this source loses messages",
           options.broker(),
@@ -174,7 +182,8 @@ final class MqttSession {
 
   private void handleDisconnectMessage(MqttDisconnectMessage message) {
     disconnectCause = new IOException("the broker has disconnected with " + message.code());
-    if (message.code() == MqttDisconnectReasonCode.SESSION_TAKEN_OVER && !ownTakeoverCheck.getAsBoolean()) {
+    if (message.code() == MqttDisconnectReasonCode.SESSION_TAKEN_OVER
+        && !ownTakeoverCheck.getAsBoolean()) {
       recordFailure(createDisplacementFailure(options.clientId()));
     }
   }

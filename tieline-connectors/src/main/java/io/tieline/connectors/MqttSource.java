@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the messages of MQTT 5 topics. It holds a persistent session with QoS 1 and acknowledges a
- * message only when each of its events has a result or {@link MqttDeferrer} has stored it, so the broker sends the others again. {@link
- * MqttMarks} makes it a feed.
+ * message only when each of its events has a result or {@link MqttDeferrer} has stored it, so the
+ * broker sends the others again. {@link MqttMarks} makes it a feed.
  */
 public final class MqttSource implements Source {
   /**
@@ -131,8 +131,10 @@ public final class MqttSource implements Source {
   @Override
   public void run() throws IOException, InterruptedException {
     MqttDeferralSession deferralSession = new MqttDeferralSession(options, marks.getTopic());
-    MqttDeferrer deferrer = new MqttDeferrer(sink.batchCodec, deferralSession::reportFailure, System.nanoTime());
-    MqttSession session = new MqttSession(options, inbox, marks, deferralSession::mayHaveDisplacedMainSession);
+    MqttDeferrer deferrer =
+        new MqttDeferrer(sink.batchCodec, deferralSession::reportFailure, System.nanoTime());
+    MqttSession session =
+        new MqttSession(options, inbox, marks, deferralSession::mayHaveDisplacedMainSession);
     try {
       session.start();
       while (!stopped || connection == null) {
@@ -147,10 +149,11 @@ public final class MqttSource implements Source {
           switch (inbox.pollEntry(RECEIVE_TIMEOUT_MS)) {
             case MqttInbox.Connected connected -> handleConnection(connected);
             case MqttInbox.Subscribed ignored -> {
- subscribed = true;
- deferralSession.start();
- }
-            case MqttInbox.Message message -> deferrer.addMessage(writeMessage(message), System.nanoTime());
+              subscribed = true;
+              deferralSession.start();
+            }
+            case MqttInbox.Message message ->
+                deferrer.addMessage(writeMessage(message), System.nanoTime());
             case null -> {}
           }
           if (subscribed) {
@@ -178,7 +181,8 @@ public final class MqttSource implements Source {
     marks.onConnected(connected.sessionPresent(), connected.retainAvailable());
   }
 
-  private void replayBatches(MqttDeferrer deferrer, DeferredBatches batches) throws InterruptedException {
+  private void replayBatches(MqttDeferrer deferrer, DeferredBatches batches)
+      throws InterruptedException {
     for (int freeBytes = MAX_REPLAYED_BYTES - replayedBytes.get(); freeBytes > 0; ) {
       DeferredBatches.Batch batch = deferrer.pollReplayBatch(batches);
       if (batch == null) {
@@ -196,7 +200,8 @@ public final class MqttSource implements Source {
     }
   }
 
-  private DeferrableMessage writeMessage(MqttInbox.Message message) throws IOException, InterruptedException {
+  private DeferrableMessage writeMessage(MqttInbox.Message message)
+      throws IOException, InterruptedException {
     // Pending events keep the delivery and the origin, so neither may refer to the payload.
     DeferrableMessage deferrable = new DeferrableMessage(message.completionTask());
     Delivery delivery = Delivery.forDeferrableMessage(deferrable);
@@ -217,10 +222,7 @@ public final class MqttSource implements Source {
               .formatted(message.receivedBytes(), HEAP_TO_PAYLOAD_RATIO));
     } else {
       sink.writeMessage(
-          message.payload(),
-          marks.recordMessage(message.retained()),
-          delivery,
-          origin);
+          message.payload(), marks.recordMessage(message.retained()), delivery, origin);
     }
     delivery.removeReference();
     return deferrable;

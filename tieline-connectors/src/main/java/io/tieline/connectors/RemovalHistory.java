@@ -34,7 +34,8 @@ final class RemovalHistory {
   private record Mark(long offset, List<Long> topologyVersions) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RemovalHistory.class);
-  private static final Pattern METADATA = Pattern.compile(" t=([0-9]{1,18}):([0-9,]+)(?::([-0-9,]+))?");
+  private static final Pattern METADATA =
+      Pattern.compile(" t=([0-9]{1,18}):([0-9,]+)(?::([-0-9,]+))?");
   private static final Pattern READ_METADATA = Pattern.compile(" read=([0-9]{1,18})");
   static final int MAX_MARK_COUNT = 4_096;
 
@@ -69,7 +70,9 @@ final class RemovalHistory {
       marks.add(mark);
       List<Long> distances = matcher.group(3) == null ? List.of() : parseNumbers(matcher.group(3));
       for (int siteIndex = 0; siteIndex < distances.size(); siteIndex++) {
-        getProofs(siteIndex).addProof(mark.topologyVersions().get(siteIndex), mark.offset() + distances.get(siteIndex));
+        getProofs(siteIndex)
+            .addProof(
+                mark.topologyVersions().get(siteIndex), mark.offset() + distances.get(siteIndex));
       }
     }
     Matcher matcher = READ_METADATA.matcher(metadata);
@@ -164,8 +167,9 @@ final class RemovalHistory {
       loadedMarks.stream()
           .filter(mark -> removal.isIncludedIn(mark.topologyVersions()))
           .findFirst()
-          .ifPresent(
-              mark -> removalOffsets.merge(removal.address().id(), findRemovalOffset(removal, mark), Math::max));
+          .ifPresent(mark ->
+              removalOffsets.merge(
+                  removal.address().id(), findRemovalOffset(removal, mark), Math::max));
     }
     if (removalOffsets.size() > formerCount) {
       LOGGER.warn(
@@ -210,8 +214,15 @@ final class RemovalHistory {
       List<Long> versions = mark.topologyVersions();
       Stream<Long> distances =
           IntStream.range(0, versions.size())
-              .mapToObj(siteIndex -> getProofs(siteIndex).getProvenOffset(versions.get(siteIndex)) - mark.offset());
-      String text = " t=" + mark.offset() + ":" + formatNumbers(versions.stream()) + ":" + formatNumbers(distances);
+              .mapToObj(siteIndex ->
+                  getProofs(siteIndex).getProvenOffset(versions.get(siteIndex)) - mark.offset());
+      String text =
+          " t="
+              + mark.offset()
+              + ":"
+              + formatNumbers(versions.stream())
+              + ":"
+              + formatNumbers(distances);
       if (metadata.length() + text.length() > MAX_METADATA_LENGTH) {
         break;
       }

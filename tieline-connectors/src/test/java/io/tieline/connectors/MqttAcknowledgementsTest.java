@@ -33,7 +33,8 @@ final class MqttAcknowledgementsTest {
     MqttInbox inbox = new MqttInbox(8 << 20, 8 << 20);
     Vertx vertx = Vertx.vertx();
     try {
-      MqttConnection connection = new MqttConnection(vertx.getOrCreateContext(), MqttClient.create(vertx), inbox, "marks");
+      MqttConnection connection =
+          new MqttConnection(vertx.getOrCreateContext(), MqttClient.create(vertx), inbox, "marks");
       connection.receiveMessage(createMessage(1));
       assertThat(inbox.pollEntry(0)).isNotNull();
       List<WeakReference<Object>> references = completeSecondMessage(connection, inbox);
@@ -49,10 +50,17 @@ final class MqttAcknowledgementsTest {
   }
 
   private static MqttPublishMessage createMessage(int packetId) {
-    return MqttPublishMessage.create(packetId, MqttQoS.AT_LEAST_ONCE, false, false, "meters/1", Buffer.buffer(new byte[1 << 20]));
+    return MqttPublishMessage.create(
+        packetId,
+        MqttQoS.AT_LEAST_ONCE,
+        false,
+        false,
+        "meters/1",
+        Buffer.buffer(new byte[1 << 20]));
   }
 
-  private static List<WeakReference<Object>> completeSecondMessage(MqttConnection connection, MqttInbox inbox) throws InterruptedException {
+  private static List<WeakReference<Object>> completeSecondMessage(
+      MqttConnection connection, MqttInbox inbox) throws InterruptedException {
     MqttPublishMessage packet = createMessage(2);
     connection.receiveMessage(packet);
     MqttInbox.Message message = (MqttInbox.Message) Objects.requireNonNull(inbox.pollEntry(0));

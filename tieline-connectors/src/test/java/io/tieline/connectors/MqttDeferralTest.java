@@ -54,12 +54,21 @@ class MqttDeferralTest extends ClusterTestBase {
             """
                 .formatted(System.getProperty("user.name"), port, settings));
     broker =
-        new ProcessBuilder(MqttSourceTest.findMosquitto().orElseThrow().toString(), "-c", configuration.toString())
+        new ProcessBuilder(
+                MqttSourceTest.findMosquitto().orElseThrow().toString(),
+                "-c",
+                configuration.toString())
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("mosquitto.log").toFile())
             .start();
     publisher =
-        Mqtt5Client.builder().serverHost("127.0.0.1").serverPort(port).simpleAuth().username("publisher").applySimpleAuth().buildBlocking();
+        Mqtt5Client.builder()
+            .serverHost("127.0.0.1")
+            .serverPort(port)
+            .simpleAuth()
+            .username("publisher")
+            .applySimpleAuth()
+            .buildBlocking();
     waitUntil(publisher::connect);
   }
 
@@ -76,7 +85,13 @@ class MqttDeferralTest extends ClusterTestBase {
 
   private RunningSource startSource() throws InterruptedException {
     MqttSource.Options options =
-        new MqttSource.Options(URI.create("mqtt://127.0.0.1:" + port), List.of("meters/#"), "test", "source", "secret", MqttTls.DEFAULT);
+        new MqttSource.Options(
+            URI.create("mqtt://127.0.0.1:" + port),
+            List.of("meters/#"),
+            "test",
+            "source",
+            "secret",
+            MqttTls.DEFAULT);
     return new RunningSource(sink -> new MqttSource(options, sink));
   }
 
@@ -85,7 +100,12 @@ class MqttDeferralTest extends ClusterTestBase {
         "{\"meter_id\":\"%s\",\"timestamp_ms\":%d,\"sequence\":%d,\"power_w\":1}"
             .formatted(meterId, System.currentTimeMillis(), readingSequence);
     Objects.requireNonNull(publisher)
-        .publish(Mqtt5Publish.builder().topic("meters/1").qos(MqttQos.AT_LEAST_ONCE).payload(text.getBytes(StandardCharsets.UTF_8)).build());
+        .publish(
+            Mqtt5Publish.builder()
+                .topic("meters/1")
+                .qos(MqttQos.AT_LEAST_ONCE)
+                .payload(text.getBytes(StandardCharsets.UTF_8))
+                .build());
   }
 
   private void waitUntilFresh() {
@@ -105,7 +125,8 @@ class MqttDeferralTest extends ClusterTestBase {
   }
 
   private void waitForReadingCount(long expectedCount) {
-    waitUntil(() -> assertThat(getTransformer().getField("reading_count")).isEqualTo(expectedCount));
+    waitUntil(
+        () -> assertThat(getTransformer().getField("reading_count")).isEqualTo(expectedCount));
   }
 
   @Test
@@ -165,7 +186,8 @@ class MqttDeferralTest extends ClusterTestBase {
     // The publisher, the main session, the deferral session, and the main session again.
     await()
         .during(Duration.ofSeconds(3))
-        .until(() -> readBrokerLog().lines().filter(line -> line.contains("New client")).count() == 4);
+        .until(
+            () -> readBrokerLog().lines().filter(line -> line.contains("New client")).count() == 4);
     waitForReadingCount(2 * sequence);
     source.stop();
   }

@@ -31,7 +31,17 @@ final class MqttDeferrerTest {
     Delivery delivery = Delivery.forDeferrableMessage(message);
     List<PendingEvent> events = new ArrayList<>();
     for (int number = 0; number < eventCount; number++) {
-      events.add(new PendingEvent(number, "M", ActorSchema.NULL, number, 7, new long[] {-5, ActorSchema.NULL}, true, delivery, () -> ""));
+      events.add(
+          new PendingEvent(
+              number,
+              "M",
+              ActorSchema.NULL,
+              number,
+              7,
+              new long[] {-5, ActorSchema.NULL},
+              true,
+              delivery,
+              () -> ""));
       delivery.addReference();
       message.addEvent(events.getLast());
     }
@@ -88,12 +98,16 @@ final class MqttDeferrerTest {
     assertThat(refused.removeEvents()).containsExactly(events.getLast());
     assertThat(deferrer.pollReplayBatch(connection.batches())).isNull();
     answerEvent(events.getLast());
-    byte[] payload = Objects.requireNonNull(deferrer.pollReplayBatch(connection.batches())).payload();
+    byte[] payload =
+        Objects.requireNonNull(deferrer.pollReplayBatch(connection.batches())).payload();
     assertThat(acknowledged).containsExactly("message");
 
     Delivery delivery = new Delivery(() -> {});
-    PendingEvent replayed = new DeferredBatchCodec("meter", 3).decodeBatch(payload, delivery).getFirst();
-    assertThat(replayed).extracting("id", "generation", "sequence", "timestampMs", "current").containsExactly("M", ActorSchema.NULL, 0L, 7L, false);
+    PendingEvent replayed =
+        new DeferredBatchCodec("meter", 3).decodeBatch(payload, delivery).getFirst();
+    assertThat(replayed)
+        .extracting("id", "generation", "sequence", "timestampMs", "current")
+        .containsExactly("M", ActorSchema.NULL, 0L, 7L, false);
     assertThat(replayed.fields()).containsExactly(-5, ActorSchema.NULL, ActorSchema.NULL);
     assertThatThrownBy(() -> new DeferredBatchCodec("sensor", 2).decodeBatch(payload, delivery))
         .isInstanceOf(MalformedDataException.class);
@@ -126,7 +140,8 @@ final class MqttDeferrerTest {
     DeferredBatches batches = connection.batches();
     payloads.add(new byte[1_000]);
     deliverBatch(0);
-    Thread reader = Thread.ofPlatform().daemon().start(() -> batches.addBatch(new byte[1], () -> () -> {}));
+    Thread reader =
+        Thread.ofPlatform().daemon().start(() -> batches.addBatch(new byte[1], () -> () -> {}));
     await().until(() -> reader.getState() == Thread.State.WAITING);
     addMessage(1);
     advanceTime();

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An MQTT 5 broker with one session, whose backlog is the readings 1 to {@code messageCount} of
- * meter M1. Like mosquitto, it uses its own small window unless the client announces one. It refuses the
- * session for deferred events.
+ * meter M1. Like mosquitto, it uses its own small window unless the client announces one. It
+ * refuses the session for deferred events.
  */
 final class ScriptedMqttBroker implements AutoCloseable {
   static final int NOT_ANNOUNCED = 0;

@@ -54,7 +54,8 @@ final class SourceOptions {
   int runSource(FeedNameFactory feed, OutputOptions output, Function<MessageSink, Source> factory)
       throws IOException, InterruptedException {
     CountDownLatch finished = new CountDownLatch(1);
-    try (TielineClient client = JsonClient.connectClient(connection, "ingest", createRouterOptions());
+    try (TielineClient client =
+            JsonClient.connectClient(connection, "ingest", createRouterOptions());
         MessageSink sink =
             new MessageSink(
                 client, type, format, feed.createFeedName(client.getMap().getSettings()))) {
@@ -80,7 +81,10 @@ final class SourceOptions {
   private static RouterOptions createRouterOptions() {
     RouterOptions defaults = RouterOptions.DEFAULT;
     long eventCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFERED_EVENT;
-    return new RouterOptions((int) Math.min(eventCount, defaults.maxBufferedEvents()), defaults.minLingerNs(), defaults.framesPerSecond());
+    return new RouterOptions(
+        (int) Math.min(eventCount, defaults.maxBufferedEvents()),
+        defaults.minLingerNs(),
+        defaults.framesPerSecond());
   }
 
   private static void stopSource(Source source, CountDownLatch finished) {

@@ -96,9 +96,15 @@ class IngestCommandsTest {
             .write(new byte[] {(byte) 0x90, 5, subscribe[0], subscribe[1], 0, 1, 1});
         readPacketBody(connection);
       }
-      try (Socket connection = broker.accept()) {
-        answerConnect(connection, CONNACK_NOT_AUTHORIZED);
-        waitForLogLine(source, "refuses the connection with NOT_AUTHORIZED");
+      for (boolean mainSession = false; !mainSession; ) {
+        try (Socket connection = broker.accept()) {
+          mainSession = !answerConnect(connection, CONNACK_NOT_AUTHORIZED).endsWith("-deferred");
+          waitForLogLine(
+              source,
+              mainSession
+                  ? "refuses the connection with NOT_AUTHORIZED"
+                  : "-deferred' cannot use the topic");
+        }
       }
     }
   }
@@ -175,9 +181,11 @@ class IngestCommandsTest {
     return broker;
   }
 
-  private static void answerConnect(Socket connection, String replyHex) throws IOException {
-    readPacketBody(connection);
+  /** Returns the body of CONNECT, which ends with the client id. */
+  private static String answerConnect(Socket connection, String replyHex) throws IOException {
+    byte[] body = readPacketBody(connection);
     connection.getOutputStream().write(HexFormat.of().parseHex(replyHex));
+    return new String(body, ISO_8859_1);
   }
 
   /** Reads an MQTT packet of under 128 bytes, whose length takes one byte. */

@@ -4,23 +4,23 @@ import io.tieline.client.TielineClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.transport.NettyLoop;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.RemoteDirectory;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.transport.NettyLoop;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a cluster about its topology changes, with the role {@code ingest}. Thread-safe. */
 public final class TopologyQueries {
@@ -63,7 +63,8 @@ public final class TopologyQueries {
       SiteMap site = map.getSites().get(siteIndex);
       List<String> replicas = site.catalog().replicas();
       int replicaIndex = replicaIndexesBySite.getOrDefault(siteIndex, 0) % replicas.size();
-      ControlCallback callback = ControlCallback.of(
+      ControlCallback callback =
+          ControlCallback.of(
               reply -> result.complete(reply.readVarLong()),
               failure -> {
                 replicaIndexesBySite.put(siteIndex, replicaIndex + 1);
@@ -73,7 +74,12 @@ public final class TopologyQueries {
       if (node == null) {
         callback.onFailure("the map lacks the node " + replicas.get(replicaIndex));
       } else {
-        control.call(node.endpoint(), site.qualifyMethod(AdminMethods.READ_TOPOLOGY_VERSION), new WireWriter(0), VERSION_TIMEOUT_NS, callback);
+        control.call(
+            node.endpoint(),
+            site.qualifyMethod(AdminMethods.READ_TOPOLOGY_VERSION),
+            new WireWriter(0),
+            VERSION_TIMEOUT_NS,
+            callback);
       }
     });
     return result;

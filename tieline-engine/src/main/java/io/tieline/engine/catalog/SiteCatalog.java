@@ -84,7 +84,8 @@ final class SiteCatalog implements SiteController.Catalog {
         Role.INGEST,
         (request, reply) ->
             readCurrentSite(
-                reply, site -> reply.onSuccess(new WireWriter().writeVarLong(site.topologyVersion()))));
+                reply,
+                site -> reply.onSuccess(new WireWriter().writeVarLong(site.topologyVersion()))));
     registerArchiveMethods(server);
   }
 

@@ -20,7 +20,9 @@ public final class AdminMethods {
   /** Succeeds if the given topology version is the catalog's current one and is stable. */
   public static final String CHECK_TOPOLOGY = "catalog.check-topology";
 
-  /** Reply: the topology version, from a leader that has proven its leadership since the request. */
+  /**
+   * Reply: the topology version, from a leader that has proven its leadership since the request.
+   */
   public static final String READ_TOPOLOGY_VERSION = "catalog.topology-version";
 
   /**
