@@ -19,7 +19,11 @@ A recovery that leads still replaces the other logs, as the operator ordered. Po
 `force-recover` announced is now also reported, and must be acknowledged. Each message grows by 1 byte, and by about 20 for each of the last 8 recoveries.
 
 **Limits.** A restarted replica cannot tell which entries of its last 2 s were committed. If the recovery lacks only those, the command's announcement is the only report.
-Clocks still order two independent recoveries, and two histories after a rollback of all disks. The discarded one is reported.
+[Independent recoveries and rollbacks](bug-followups-lead-clocks-choose-history.md) have their own page.
 
-**Tests.** In `ForcedRecoveryTest`: `operatorChoosesBetweenARecoveryWithAFastClockAndTheLogsThatItLacks` and `repeatedRecoveryReportsALossOnlyIfItLacksCommittedEntries`.
-`recovery/followups_2_abandoned_recovery_with_fast_clock.py` passes. Its `--elapsed` case was replaced: it expects the wait, stops the recovered node, and finds every reading.
+**Regression.** In the script of peers-2, the catalog waited although the other logs had only a new leader's configuration, and the recovered node reported
+"no response" about running peers. Configurations no longer count as missing entries. A voter now sends its refusal, so both sides name both choices.
+With missing commands the wait remains: they were acknowledged either before the recovery, or after it by nodes that were cut off from a node with a fast clock, and the disks are the same.
+
+**Tests.** In `ForcedRecoveryTest`: `operatorChoosesBetweenARecoveryWithAFastClockAndTheLogsThatItLacks`, `restartedRecoveryGetsTheVotesOfLogsThatAddOnlyConfigurations` and `repeatedRecoveryReportsALossOnlyIfItLacksCommittedEntries`.
+`recovery/followups_2_abandoned_recovery_with_fast_clock.py` passes. Its `--elapsed` case was replaced: it expects the wait, empties and restarts the recovered node, and finds every reading on a healthy site.

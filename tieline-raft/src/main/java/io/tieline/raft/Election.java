@@ -40,9 +40,6 @@ final class Election {
   /** The time in which a running member reaches a process that has started. */
   private static final long FIRST_CONTACT_NS = 1_000_000_000;
 
-  /** How long one vote request of a conflicting recovery keeps this replica from campaigning. */
-  private static final long RECOVERY_CONFLICT_TIMEOUT_NS = 2_000_000_000;
-
   private static final int MIN_PREPARATION_UPTIME_S = 30;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
@@ -66,8 +63,6 @@ final class Election {
   private long nextAttemptNs;
   private int failedTermCount;
   private int pendingVoteSyncCount;
-  private @Nullable String conflictingNodeName;
-  private long conflictExpiryNs;
 
   /** A later configuration than the log's, which a tombstone named. */
   private Configuration successor = Configuration.NONE;
@@ -145,19 +140,6 @@ final class Election {
     if (leader == peer) {
       startPreVote();
     }
-  }
-
-  /**
-   * Records that {@code peer} campaigns for a forced recovery that lacks entries of this log. Each
-   * log may have acknowledged writes that the other lacks, so the operator must choose.
-   */
-  void onConflictingRecovery(PeerChannel peer) {
-    conflictingNodeName = peer.getName();
-    conflictExpiryNs = context.clock.getTimeNs() + RECOVERY_CONFLICT_TIMEOUT_NS;
-  }
-
-  @Nullable String findConflictingNodeName() {
-    return context.clock.getTimeNs() < conflictExpiryNs ? conflictingNodeName : null;
   }
 
   void onPeerConnected(PeerChannel peer) {
@@ -341,7 +323,7 @@ final class Election {
     return group.log.getConfiguration().hasVoter(context.nodeName)
         && (group.log.getLastIndex() > 0 || getRank(context.nodeName) == 0)
         && pendingVoteSyncCount == 0
-        && findConflictingNodeName() == null
+        && group.conflicts.listPeerNames(RecoveryConflicts.Kind.LATER_CANDIDATE).isEmpty()
         && !group.snapshots.isInstalling()
         && !context.network.isSuspended()
         && !context.isDiskStalled();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * elections. Replicas with different ids exchange no votes or entries, and the one with the lower
  * id is discarded once the other is in use. Until then, a replica votes for the recovery only if
  * the {@link RecoveryLineage} includes its log. Clocks can withhold that vote, but never grant it.
+ * A group that has restarted since its recovery replaces no other recovery's log on a starting node.
  */
 final class ForcedRecovery {
   /** An ordinary election ends well within this time. */
@@ -66,10 +67,30 @@ final class ForcedRecovery {
 
   /** Returns whether the sender's recovery lacks an entry that {@code group} knows as committed. */
   static boolean omitsCommits(RaftGroup group, Message.Header header) {
+    return omitsEntries(group, header, group.getMetadata().committedEntry())
+        || omitsEntries(group, header, group.log.getPosition(group.log.getCommitIndex()));
+  }
+
+  /**
+   * Returns whether the sender's recovery lacks entries of {@code group} up to {@code position}.
+   * Configurations do not count, because a recovery replaces them anyway.
+   */
+  static boolean omitsEntries(RaftGroup group, Message.Header header, LogPosition position) {
     GroupMetadata metadata = group.getMetadata();
-    return metadata.isOmittedFromRecovery(header, metadata.committedEntry())
-        || metadata.isOmittedFromRecovery(
-            header, group.log.getPosition(group.log.getCommitIndex()));
+    return metadata.isOmittedFromRecovery(header, position)
+        && header.lineage().findLastEntry(metadata.recoveryId()).filter(group.log::hasOnlyConfigurationsAfter).isEmpty();
+  }
+
+  /**
+   * Returns whether {@code group} continues a recovery that the sender's does not know, and that may
+   * have been made later, while the sender's replicas were stopped.
+   */
+  static boolean mayFollowRecovery(RaftGroup group, Message.Header header) {
+    GroupMetadata metadata = group.getMetadata();
+    return header.lineage().restarted()
+        && metadata.lineage().hasRecovery()
+        && header.lineage().findLastEntry(metadata.recoveryId()).isEmpty()
+        && omitsCommits(group, header);
   }
 
   private static void recoverGroup(RaftGroup group, ControlCallback reply) {

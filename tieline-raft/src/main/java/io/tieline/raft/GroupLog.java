@@ -1,5 +1,6 @@
 package io.tieline.raft;
 
+import java.util.stream.LongStream;
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.LogStore;
 import io.tieline.runtime.wire.WireWriter;
@@ -184,6 +185,13 @@ final class GroupLog {
     return index < base.index()
         ? term <= base.term()
         : index <= lastIndex && getTerm(index) == term;
+  }
+
+  /** Returns whether this log is known to have {@code position}, and only configurations after it. */
+  boolean hasOnlyConfigurationsAfter(LogPosition position) {
+    return position.index() >= base.index()
+        && containsEntry(position.index(), position.term())
+        && LongStream.rangeClosed(position.index() + 1, lastIndex).allMatch(index -> getEntry(index).kind() == CONFIGURATION);
   }
 
   /**

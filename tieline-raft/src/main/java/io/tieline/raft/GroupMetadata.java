@@ -93,6 +93,10 @@ record GroupMetadata(
         LogPosition.START);
   }
 
+  GroupMetadata withRestartedLineage() {
+    return withRecoveryId(recoveryId, new RecoveryLineage(lineage.ancestors(), true)).withCommit(committedEntry, ledWallClockMs);
+  }
+
   GroupMetadata withCommit(LogPosition entry, long wallClockMs) {
     return new GroupMetadata(
         term,

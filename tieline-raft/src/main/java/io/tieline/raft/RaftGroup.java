@@ -26,8 +26,6 @@ final class RaftGroup implements Replica {
   /** A replica that never got a configuration is dropped after this long without a message. */
   private static final long ABANDON_TIMEOUT_NS = 10_000_000_000L;
 
-  private static final long EARLIER_RECOVERY_REPORT_NS = 1_000_000_000;
-
   /** A leader with more to apply takes turns with the others; see {@link HostContext}. */
   private static final int MAX_IMMEDIATE_APPLY_BYTES = 256 << 10;
 
@@ -39,6 +37,7 @@ final class RaftGroup implements Replica {
   final Election election;
   final Follower follower;
   final LatencyMonitor latency;
+  final RecoveryConflicts conflicts;
   final TakeoverPreparation takeover = new TakeoverPreparation(this);
   final QuorumRound round = new QuorumRound();
 
@@ -52,7 +51,6 @@ final class RaftGroup implements Replica {
   private long previousLeaderContactNs = NO_TIME;
   private List<String> votersBeforeRecovery = List.of();
   private long lastMessageNs;
-  private long earlierRecoveryReportEndNs;
   private boolean cycleRequested;
   private boolean stopped;
   private boolean recovering;
@@ -83,6 +81,7 @@ final class RaftGroup implements Replica {
     election = new Election(this, recovered != null);
     follower = new Follower(this);
     latency = new LatencyMonitor(this);
+    conflicts = new RecoveryConflicts(context.clock);
     lastMessageNs = context.clock.getTimeNs();
   }
 
@@ -96,15 +95,6 @@ final class RaftGroup implements Replica {
     stopped = true;
     applier.getStateMachine().onRemoved();
     log.releaseEntries(log.getBaseIndex());
-  }
-
-  /** Records an append from a leader that precedes this replica's forced recovery. */
-  void onEarlierRecoveryLeader() {
-    earlierRecoveryReportEndNs = context.clock.getTimeNs() + EARLIER_RECOVERY_REPORT_NS;
-  }
-
-  boolean isLedInEarlierRecovery() {
-    return context.clock.getTimeNs() < earlierRecoveryReportEndNs;
   }
 
   boolean isStopped() {
@@ -295,10 +285,19 @@ final class RaftGroup implements Replica {
     context.store.saveMetadata(groupId, metadata.encode());
   }
 
+  /** See {@link RecoveryLineage#restarted}. */
+  void recordGroupRestart() {
+    if (metadata.lineage().hasRecovery() && !metadata.lineage().restarted()) {
+      saveMetadata(metadata.withRestartedLineage());
+    }
+  }
+
   void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
     if (log.getLastIndex() == 0) {
       // A catalog that was set back may create a group whose former replicas return later.
       saveMetadata(metadata.withNextRecoveryId(getMedianWallClockMs(), RecoveryLineage.NONE));
+    } else if (!electedByJoinedMajority && !isNewlyRecovered()) {
+      recordGroupRestart();
     }
     previousLeaderContactNs = follower.getLeaderContactNs();
     applier.onElected();

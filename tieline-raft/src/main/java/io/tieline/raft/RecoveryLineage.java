@@ -1,5 +1,6 @@
 package io.tieline.raft;
 
+import java.util.Optional;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
@@ -8,9 +9,12 @@ import java.util.stream.Stream;
 /**
  * The logs from which a group's latest forced recoveries started, newest first. It shows without a
  * clock whether a recovery contains another replica's entries.
+ *
+ * @param restarted whether the group has elected a leader without a joined majority since the
+ *     latest recovery. It may have been stopped before that, and recovered on another node
  */
-record RecoveryLineage(List<Ancestor> ancestors) {
-  static final RecoveryLineage NONE = new RecoveryLineage(List.of());
+record RecoveryLineage(List<Ancestor> ancestors, boolean restarted) {
+  static final RecoveryLineage NONE = new RecoveryLineage(List.of(), false);
 
   /** Every message carries the lineage. The entries of an older ancestor count as missing. */
   private static final int MAX_ANCESTOR_COUNT = 8;
@@ -21,7 +25,16 @@ record RecoveryLineage(List<Ancestor> ancestors) {
     return new RecoveryLineage(
         Stream.concat(Stream.of(new Ancestor(recoveryId, lastEntry)), ancestors.stream())
             .limit(MAX_ANCESTOR_COUNT)
-            .toList());
+            .toList(), false);
+  }
+
+  boolean hasRecovery() {
+    return !ancestors.isEmpty();
+  }
+
+  /** Returns the last entry of the log of {@code recoveryId} that this lineage continues. */
+  Optional<LogPosition> findLastEntry(long recoveryId) {
+    return ancestors.stream().filter(ancestor -> ancestor.recoveryId() == recoveryId).map(Ancestor::lastEntry).findFirst();
   }
 
   /**
@@ -30,9 +43,7 @@ record RecoveryLineage(List<Ancestor> ancestors) {
    */
   boolean includesLog(long recoveryId, LogPosition position) {
     return position.index() == 0
-        || ancestors.stream()
-            .anyMatch(ancestor ->
-                ancestor.recoveryId() == recoveryId && !position.isAfter(ancestor.lastEntry()));
+        || findLastEntry(recoveryId).filter(entry -> !position.isAfter(entry)).isPresent();
   }
 
   void write(WireWriter output) {
@@ -40,11 +51,14 @@ record RecoveryLineage(List<Ancestor> ancestors) {
         ancestors,
         (writer, ancestor) ->
             ancestor.lastEntry().write(writer.writeVarLong(ancestor.recoveryId())));
+    if (hasRecovery()) {
+      output.writeBoolean(restarted);
+    }
   }
 
   static RecoveryLineage read(WireReader input) {
     List<Ancestor> ancestors =
         input.readList(reader -> new Ancestor(reader.readVarLong(), LogPosition.read(reader)));
-    return ancestors.isEmpty() ? NONE : new RecoveryLineage(ancestors);
+    return ancestors.isEmpty() ? NONE : new RecoveryLineage(ancestors, input.readBoolean());
   }
 }

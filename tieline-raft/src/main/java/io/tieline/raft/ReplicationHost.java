@@ -1,5 +1,6 @@
 package io.tieline.raft;
 
+import io.tieline.raft.RecoveryConflicts.Kind;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.storage.LogStore;
@@ -383,6 +384,9 @@ public final class ReplicationHost {
       boolean joined = group.getBarrierState() == JoinBarrier.State.JOINED;
       long recoveryId = group.getMetadata().recoveryId();
       if (header.recoveryId() == recoveryId) {
+        if (header.lineage().restarted()) {
+          group.recordGroupRestart();
+        }
         if (group.follower.isContradictedBy(header, message)) {
           discardHistory(group, peer, header, true);
         }
@@ -396,32 +400,46 @@ public final class ReplicationHost {
       }
       if (header.recoveryId() < recoveryId) {
         if (joined && !(message instanceof Message.Response)) {
-          group.respond(
-              peer, QuorumRound.NONE, new Message.VoteResponse(header.incarnation(), true, false));
+          sendRefusal(group, peer, header);
         } else if (message instanceof Message.Append) {
-          group.onEarlierRecoveryLeader();
+          group.conflicts.recordConflict(peer, Kind.UNAWARE_LEADER);
+        } else if (message instanceof Message.VoteResponse && !joined && !group.isNewlyRecovered()) {
+          group.conflicts.recordConflict(peer, Kind.REFUSING_VOTER);
         }
         return false;
       }
-      // A sender that neither leads nor has joined may be the disk of an abandoned recovery.
       if (header.barrierState() != JoinBarrier.State.JOINED
           && !(message instanceof Message.Append)) {
-        if (!ForcedRecovery.hasStoppedBefore(group, header)
-            || !(message instanceof Message.VoteRequest request)) {
+        // A sender that neither leads nor has joined may be the disk of an abandoned recovery.
+        if (!(message instanceof Message.VoteRequest request) || !admitCandidate(group, peer, header, request)) {
           return false;
         }
-        if (group.getMetadata().isOmittedFromRecovery(header, group.log.getLastPosition())) {
-          group.election.onConflictingRecovery(peer);
-          return false;
-        }
-        if (request.preVote()) {
-          sendWithoutReplica(
-              peer, header, new Message.VoteResponse(header.incarnation(), true, true));
-          return false;
-        }
+      } else if (!joined && ForcedRecovery.mayFollowRecovery(group, header)) {
+        group.conflicts.recordConflict(peer, Kind.UNAWARE_LEADER);
+        return false;
       }
       discardHistory(group, peer, header, ForcedRecovery.omitsCommits(group, header));
       return true;
+    }
+
+    /** Returns whether {@code request} of a recovery with a higher id ends the replica; otherwise answers it. */
+    private boolean admitCandidate(RaftGroup group, PeerChannel peer, Header header, Message.VoteRequest request) {
+      boolean stoppedBefore = ForcedRecovery.hasStoppedBefore(group, header);
+      if (ForcedRecovery.omitsEntries(group, header, group.log.getLastPosition())) {
+        group.conflicts.recordConflict(peer, stoppedBefore ? Kind.LATER_CANDIDATE : Kind.ABANDONED_CANDIDATE);
+        sendRefusal(group, peer, header);
+      } else if (!stoppedBefore) {
+        sendRefusal(group, peer, header);
+      } else if (request.preVote()) {
+        sendWithoutReplica(peer, header, new Message.VoteResponse(header.incarnation(), true, true));
+      } else {
+        return true;
+      }
+      return false;
+    }
+
+    private static void sendRefusal(RaftGroup group, PeerChannel peer, Header request) {
+      group.respond(peer, QuorumRound.NONE, new Message.VoteResponse(request.incarnation(), true, false));
     }
 
     private void discardHistory(

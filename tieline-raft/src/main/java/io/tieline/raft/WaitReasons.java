@@ -1,11 +1,14 @@
 package io.tieline.raft;
 
+import io.tieline.raft.RecoveryConflicts.Kind;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Tells an operator why a replica does not serve. */
 final class WaitReasons {
   private static final long REPORTED_STALL_NS = 2_000_000_000L;
+  private static final String CONFLICT_ADVICE = " and empty its data directory, or run 'tieline cluster force-recover' to keep its writes instead";
 
   private WaitReasons() {}
 
@@ -24,7 +27,7 @@ final class WaitReasons {
     if (group.context.network.isSuspended()) {
       return "takes no part in the group, because the cluster knows this node at another address";
     }
-    if (group.isLedInEarlierRecovery()) {
+    if (!group.conflicts.listPeerNames(Kind.UNAWARE_LEADER).isEmpty()) {
       return "this replica continues a forced recovery that the group's leader does not know; empty this node's data directory, or stop the other members and run 'tieline cluster force-recover'";
     }
     String leaderName = group.getLeaderName();
@@ -57,12 +60,17 @@ final class WaitReasons {
     if (configuration.isEmpty()) {
       return "this replica is empty, and waits for the other members to elect one";
     }
-    String conflictingNodeName = group.election.findConflictingNodeName();
+    String conflictingNodeName = Stream.of(Kind.LATER_CANDIDATE, Kind.ABANDONED_CANDIDATE).flatMap(kind -> group.conflicts.listPeerNames(kind).stream()).findFirst().orElse(null);
     if (conflictingNodeName != null) {
       return conflictingNodeName
           + " has a forced recovery that lacks entries of this replica; to keep them, stop "
           + conflictingNodeName
-          + " and empty its data directory, or run 'tieline cluster force-recover' to keep its writes instead";
+          + CONFLICT_ADVICE;
+    }
+    List<String> refusingNames = group.conflicts.listPeerNames(Kind.REFUSING_VOTER);
+    if (!refusingNames.isEmpty()) {
+      return refusingNames + " refuse this replica's forced recovery, which may lack their entries; to keep them, stop " + nodeName
+          + CONFLICT_ADVICE;
     }
     List<String> voters = configuration.getVoters();
     if (!voters.contains(nodeName)) {

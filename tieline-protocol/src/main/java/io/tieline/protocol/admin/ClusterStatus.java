@@ -254,7 +254,7 @@ public record ClusterStatus(
       problems.add(
           "lost acknowledged writes, detected at Unix time "
               + lossWallClockMs / 1000
-              + ": its disks were old copies, or its reconciliation discarded or could not restore some state. Apply the topology file and send the missing events again, then run 'tieline cluster acknowledge-loss'");
+              + ": its disks were old copies, a forced recovery lacked them, or its reconciliation discarded or could not restore some state. Apply the topology file and send the missing events again, then run 'tieline cluster acknowledge-loss'");
     }
     SiteEpoch.Loss lateLoss =
         PartitionInfo.isCatalog(group.id()) ? site.epoch().unacknowledgedLoss() : null;

@@ -1,5 +1,6 @@
 package io.tieline.testkit.replication;
 
+import io.tieline.raft.GroupStatus;
 import static io.tieline.testkit.replication.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -147,6 +148,56 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     cluster.waitForReplication(GROUP, VOTERS);
     assertThat(history.getLeaderCount()).isEqualTo(leaderCount);
     assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
+  }
+
+  @Test
+  void restartedRecoveryWithAFastClockDoesNotReplaceALaterOne() {
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    GroupHistory laterHistory = history.createCopy();
+    List.of(b, c, d, e).forEach(TestNode::kill);
+    a.restart();
+    a.getLoop().stepWallClock(30_000);
+    recoverGroup();
+    a.kill();
+    b.lostHistory = laterHistory;
+    b.start();
+    recoverGroup();
+    GroupStatus laterStatus = b.getStatus(GROUP);
+    b.kill();
+    cluster.world.runFor(30 * SECOND);
+    List.of(a, c, d, e).forEach(TestNode::start);
+    cluster.commitCommands(GROUP, 1);
+    changeVoters(List.of("a", "c", "d", "e"));
+    a.kill();
+    cluster.waitForLeader(GROUP).getMachine(GROUP).replica.changeVoters(FIVE_VOTERS);
+
+    b.lostHistory = laterHistory;
+    b.start();
+    cluster.world.runFor(5 * SECOND);
+    assertThat(b.getStatus(GROUP).recoveryId()).isEqualTo(laterStatus.recoveryId());
+    assertThat(b.getStatus(GROUP).lastIndex()).isEqualTo(laterStatus.lastIndex());
+    assertThat(b.getStatus(GROUP).waitReason()).contains("stop the other members");
+    cluster.commitCommands(GROUP, 1);
+
+    List.of(c, d, e).forEach(TestNode::kill);
+    recoverGroup();
+    assertThat(cluster.waitForLeader(GROUP)).isSameAs(b);
+  }
+
+  @Test
+  void restartedRecoveryGetsTheVotesOfLogsThatAddOnlyConfigurations() {
+    a.kill();
+    cluster.waitForLeader(GROUP);
+    cluster.world.runFor(3 * SECOND);
+    List.of(b, c).forEach(TestNode::kill);
+    a.start();
+    recoverGroup();
+    a.restart();
+    List.of(b, c).forEach(TestNode::start);
+
+    cluster.waitForReplication(GROUP, VOTERS);
+    assertThat(a.getMachine(GROUP).lossCount).isZero();
   }
 
   @Test
@@ -306,6 +357,7 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     others.forEach(TestNode::start);
     assertStaysLeaderless();
     assertThat(a.getStatus(GROUP).waitReason()).contains("to keep them, stop e");
+    assertThat(e.getStatus(GROUP).waitReason()).contains("[a, b, c, d] refuse", "to keep them, stop e");
     if (keepsRecovery) {
       assertThat(createPlans().getFirst().risk()).contains("only [a, b, c, d] stored will be lost");
       recoverGroup();
