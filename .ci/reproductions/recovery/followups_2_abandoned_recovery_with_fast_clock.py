@@ -3,8 +3,9 @@
 
 As peers-1, but a1's clock is 10 minutes ahead during its recovery, and correct afterwards. --control keeps it correct.
 With --elapsed it is 30 s ahead, and the power loss lasts until the recovery id is in the past.
-The site must then wait for the operator, and have every reading once a1 is stopped.
+The site must then wait for the operator, and have every reading once a1 is stopped, and after it has restarted empty.
 """
+import shutil
 import sys
 import time
 
@@ -35,6 +36,12 @@ def run_test(cluster, is_control):
         if cluster.run_command("cluster", "status", "--check", via=["a2"], check=False)[0] == 0:
             return ["the status is healthy during the conflict"]
         cluster.kill_nodes("a1")
+        if mismatches := gateway.wait_for_match(10, via="a2"):
+            return mismatches[:3]
+        shutil.rmtree(cluster.nodes["a1"].data_directory)
+        cluster.start_nodes("a1")
+        if not cluster.wait_until_healthy(via=["a2"]):
+            return ["the site is not healthy after a1 restarted empty: " + cluster.get_status(via=["a2"])]
     violations = gateway.wait_for_match(10, via="a2")
     log(cluster.get_status(via=["a2"]))
     return violations[:3]
