@@ -4,6 +4,9 @@
 data.zip has a backup, and the data directories of nine nodes that got SIGKILL. Site c is hosted by site b, every site has a standby
 copy, and the armed rule on transformer/Ta0 has shed. Ma30 moved to site b before the backup, and Mb30 to site a after it.
 answers.json has the rows at the backup and at the end, and every reading.
+
+With --recovered it writes recovered-data.zip and recovered-answers.json: one site that was force-recovered on a-1, which lacked five
+rounds of readings. Those were replayed, a-2 has returned, and a-3 still has its log from before the recovery.
 """
 import http.server
 import json
@@ -34,7 +37,7 @@ class SimulatorNamedNode(harness.Node):
 
 def read_rows(cluster, gateway):
     harness.require(not gateway.wait_for_match(), "the views do not match the readings")
-    addresses = [f"meter/{meter}" for meter in cluster.topology] + ["transformer/Ta0", "substation/Sc0", "region/R1"]
+    addresses = [f"meter/{meter}" for meter in cluster.topology] + ["transformer/Ta0", f"substation/S{max(cluster.nodes)[0]}0", "region/R1"]
     rows = {address: cluster.nodes["a1"].get_view(address)["value"] for address in addresses}
     return {address: {field: row[field] for field in ("reading_count", "power_w")} for address, row in rows.items()}
 
@@ -60,16 +63,36 @@ def write_data(cluster, is_control):
     cluster.apply_topology()
     gateway.send_rounds(5)
     time.sleep(STANDBY_DELAY_S)
+    return write_files(cluster, gateway, directories, answers, "")
+
+
+def write_recovered_data(cluster, is_control):
+    cluster.create("a")
+    gateway = harness.Gateway(cluster)
+    gateway.send_rounds(5)
+    cluster.kill_nodes("a1")
+    gateway.send_rounds(5)
+    cluster.kill_nodes("a2", "a3")
+    cluster.start_nodes("a1")
+    time.sleep(4)
+    cluster.run_command("cluster", "force-recover", "--site", "a", "--confirm")
+    cluster.start_nodes("a2")
+    harness.require(not gateway.replay_readings(0), "the replay was not acknowledged")
+    gateway.send_rounds(20)
+    return write_files(cluster, gateway, {node.name: node.data_directory for node in cluster.nodes.values()}, {}, "recovered-")
+
+
+def write_files(cluster, gateway, directories, answers, name_prefix):
     answers["rows"] = read_rows(cluster, gateway)
     answers["readings"] = [list(reading.values()) for _, reading in gateway.acknowledgements]
     cluster.kill_nodes(*cluster.nodes)
-    with zipfile.ZipFile(OUTPUT_DIRECTORY / "data.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
+    with zipfile.ZipFile(OUTPUT_DIRECTORY / f"{name_prefix}data.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
         for name, directory in directories.items():
             for file in sorted(pathlib.Path(directory).iterdir()):
                 archive.write(file, f"{name}/{file.name}")
-    (OUTPUT_DIRECTORY / "answers.json").write_text(json.dumps(answers) + "\n")
+    (OUTPUT_DIRECTORY / f"{name_prefix}answers.json").write_text(json.dumps(answers) + "\n")
     return []
 
 
 harness.Node = SimulatorNamedNode
-harness.run_scenario(write_data)
+harness.run_scenario(write_recovered_data if "--recovered" in sys.argv else write_data)

@@ -36,13 +36,14 @@ import tools.jackson.databind.json.JsonMapper;
  * create-data.py}.
  */
 final class Format2DataTest {
-  private final JsonNode answers = JsonMapper.shared().readTree(openResource("answers.json"));
+  private JsonNode answers = JsonMapper.shared().readTree(openResource("answers.json"));
   private final ReleaseArchive archive = new ReleaseArchive(openResource("data.zip"));
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, new GridApplication(), 64 << 10, ReplicationLimits.DEFAULT);
 
   private final List<Action> sentActions = new ArrayList<>();
+  private String clientSite = "b";
 
   Format2DataTest() throws IOException {
     cluster.addNodeStartListener(node ->
@@ -70,7 +71,7 @@ final class Format2DataTest {
     assertThat(replayReadings()).containsOnly(EventResult.DUPLICATE);
     checkRows("rows");
 
-    BlockingClient client = new BlockingClient(cluster, "b");
+    BlockingClient client = new BlockingClient(cluster, clientSite);
     for (int index = 0; index < 20; index++) {
       assertThat(
               client.writeEvent(
@@ -109,6 +110,20 @@ final class Format2DataTest {
   }
 
   @Test
+  void keepsAForcedRecoveryBesideALogThatPrecedesIt() throws IOException {
+    answers = JsonMapper.shared().readTree(openResource("recovered-answers.json"));
+    clientSite = "a";
+    new ReleaseArchive(openResource("recovered-data.zip")).startNodes(cluster, "a");
+    checkHealthy();
+    checkRows("rows");
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    checkHealthy();
+    assertThat(replayReadings()).containsOnly(EventResult.DUPLICATE);
+    checkRows("rows");
+  }
+
+  @Test
   void restoresTheBackup() {
     List.of("a", "b", "c").forEach(site -> cluster.addNodes(site, 3));
     world.runFor(SECOND_NS);
@@ -137,13 +152,13 @@ final class Format2DataTest {
     world.runFor(15 * SECOND_NS);
     ClusterStatus status =
         cluster.waitForResult(
-            ClusterStatus.collect(cluster.createAdminClient("b"), cluster.getNewestMap("b")));
+            ClusterStatus.collect(cluster.createAdminClient(clientSite), cluster.getNewestMap(clientSite)));
     assertThat(status.healthy()).as("%s", status).isTrue();
   }
 
   private void checkRows(String member) {
     world.runFor(SECOND_NS);
-    BlockingClient client = new BlockingClient(cluster, "b");
+    BlockingClient client = new BlockingClient(cluster, clientSite);
     answers
         .get(member)
         .forEachEntry((address, row) -> {
@@ -158,7 +173,7 @@ final class Format2DataTest {
 
   /** Each reading is a meter id, a timestamp, a sequence and a power. */
   private List<EventResult> replayReadings() {
-    BlockingClient client = new BlockingClient(cluster, "b");
+    BlockingClient client = new BlockingClient(cluster, clientSite);
     return answers
         .get("readings")
         .valueStream()
