@@ -10,7 +10,6 @@ contradicts the leader's discards its log. The leader logs that, and `cluster st
 
 **Cost.** Terms take 6 bytes after a site's restart. A new entry kind, and group metadata of version 2.
 
-**Limit.** Nothing but a clock can order two histories that do not know of each other. If the clocks were behind at the rollback, and the whole site restarts again with
-a disk of the lost history, that disk can win. The other replicas then report the loss.
+**Limit.** Wrong clocks could let that disk win, which has [its own page](bug-followups-lead-clocks-choose-history.md).
 
 **Tests.** `RollbackTest`. `storage/disk_from_lost_history.py` passes, also with `--intact-disk`.

@@ -3,6 +3,7 @@ package io.tieline.raft;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the entry that holds it; {@link LogPosition#START} for the initial voters
  */
-record Configuration(LogPosition position, List<Member> members) {
+record Configuration(LogPosition position, List<Member> members, LogGaps gaps) {
   /** The configuration of a replica that has not yet received one. */
   static final Configuration NONE = new Configuration(LogPosition.START, List.of());
 
@@ -35,10 +36,17 @@ record Configuration(LogPosition position, List<Member> members) {
           MemberRole.FORMER_VOTER,
           MemberRole.LEARNER);
 
+  /** Added to the stored member count if gaps follow, which earlier formats lack. */
+  private static final int GAPS_FLAG = 1 << 13;
+
   record Member(String name, MemberRole role, long incarnation) {
     boolean isVoter() {
       return role == MemberRole.VOTER || role == MemberRole.LEAVING_VOTER;
     }
+  }
+
+  Configuration(LogPosition position, List<Member> members) {
+    this(position, members, LogGaps.NONE);
   }
 
   static Configuration ofVoters(LogPosition position, List<String> voters) {
@@ -101,17 +109,23 @@ record Configuration(LogPosition position, List<Member> members) {
 
   void write(WireWriter output) {
     position.write(output);
-    output.writeList(
-        members,
-        (writer, member) ->
-            writer
-                .writeString(member.name())
-                .writeByte(ROLES_BY_CODE.lastIndexOf(member.role()))
-                .writeLong(member.incarnation()));
+    output.writeVarLong(GAPS_FLAG + members.size());
+    for (Member member : members) {
+      output
+          .writeString(member.name())
+          .writeByte(ROLES_BY_CODE.lastIndexOf(member.role()))
+          .writeLong(member.incarnation());
+    }
+    gaps.write(output);
   }
 
   static Configuration read(WireReader input) {
-    return new Configuration(LogPosition.read(input), input.readList(Configuration::readMember));
+    LogPosition position = LogPosition.read(input);
+    int flaggedCount = input.readIndex(2 * GAPS_FLAG);
+    List<Member> members =
+        IntStream.range(0, flaggedCount % GAPS_FLAG).mapToObj(_ -> readMember(input)).toList();
+    return new Configuration(
+        position, members, flaggedCount < GAPS_FLAG ? LogGaps.NONE : LogGaps.read(input));
   }
 
   private static Member readMember(WireReader input) {

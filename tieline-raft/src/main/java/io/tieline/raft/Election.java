@@ -397,7 +397,12 @@ final class Election {
 
   private void requestVote(PeerChannel peer) {
     group.send(
-        peer, new VoteRequest(phase == Phase.PRE_VOTE, group.log.getLastPosition(), getUptimeS()));
+        peer,
+        new VoteRequest(
+            phase == Phase.PRE_VOTE,
+            group.log.getLastPosition(),
+            getUptimeS(),
+            group.log.getConfiguration().gaps()));
   }
 
   private long getUptimeS() {

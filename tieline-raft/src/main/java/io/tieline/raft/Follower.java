@@ -209,6 +209,9 @@ final class Follower {
           lastCommandTerm = entry.kind() == GroupLog.COMMAND ? entry.term() : 0;
         }
         log.append(entry);
+        if (entry.kind() == GroupLog.LOSS) {
+          group.onLossLogged();
+        }
       }
     }
     verifiedIndex = Math.max(verifiedIndex, append.previous().index() + append.entries().size());

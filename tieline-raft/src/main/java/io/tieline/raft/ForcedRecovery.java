@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * elections. Replicas with different ids exchange no votes or entries, and the one with the lower
  * id is discarded once the other is in use. Until then, a replica votes for the recovery only if
  * the {@link RecoveryLineage} includes its log. Clocks can withhold that vote, but never grant it.
- * A group that has restarted since its recovery replaces no other recovery's log on a starting node.
+ * A group that has restarted since its recovery replaces no other recovery's log on a starting
+ * node.
  */
 final class ForcedRecovery {
   /** An ordinary election ends well within this time. */
@@ -78,12 +79,16 @@ final class ForcedRecovery {
   static boolean omitsEntries(RaftGroup group, Message.Header header, LogPosition position) {
     GroupMetadata metadata = group.getMetadata();
     return metadata.isOmittedFromRecovery(header, position)
-        && header.lineage().findLastEntry(metadata.recoveryId()).filter(group.log::hasOnlyConfigurationsAfter).isEmpty();
+        && header
+            .lineage()
+            .findLastEntry(metadata.recoveryId())
+            .filter(group.log::hasOnlyConfigurationsAfter)
+            .isEmpty();
   }
 
   /**
-   * Returns whether {@code group} continues a recovery that the sender's does not know, and that may
-   * have been made later, while the sender's replicas were stopped.
+   * Returns whether {@code group} continues a recovery that the sender's does not know, and that
+   * may have been made later, while the sender's replicas were stopped.
    */
   static boolean mayFollowRecovery(RaftGroup group, Message.Header header) {
     GroupMetadata metadata = group.getMetadata();

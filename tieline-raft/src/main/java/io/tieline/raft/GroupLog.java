@@ -1,11 +1,11 @@
 package io.tieline.raft;
 
-import java.util.stream.LongStream;
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.LogStore;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,11 +187,14 @@ final class GroupLog {
         : index <= lastIndex && getTerm(index) == term;
   }
 
-  /** Returns whether this log is known to have {@code position}, and only configurations after it. */
+  /**
+   * Returns whether this log is known to have {@code position}, and only configurations after it.
+   */
   boolean hasOnlyConfigurationsAfter(LogPosition position) {
     return position.index() >= base.index()
         && containsEntry(position.index(), position.term())
-        && LongStream.rangeClosed(position.index() + 1, lastIndex).allMatch(index -> getEntry(index).kind() == CONFIGURATION);
+        && LongStream.rangeClosed(position.index() + 1, lastIndex)
+            .allMatch(index -> getEntry(index).kind() == CONFIGURATION);
   }
 
   /**

@@ -94,7 +94,8 @@ record GroupMetadata(
   }
 
   GroupMetadata withRestartedLineage() {
-    return withRecoveryId(recoveryId, new RecoveryLineage(lineage.ancestors(), true)).withCommit(committedEntry, ledWallClockMs);
+    return withRecoveryId(recoveryId, new RecoveryLineage(lineage.ancestors(), true))
+        .withCommit(committedEntry, ledWallClockMs);
   }
 
   GroupMetadata withCommit(LogPosition entry, long wallClockMs) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * itself like any other voter, by its durable index.
  */
 final class Leader {
+  /** A larger step comes from the term of a replica that has another history. */
+  private static final int MAX_FAILOVER_TERM_COUNT = 64;
+
   /** The silence of a quorum after which the leader steps down. */
   private static final long QUORUM_TIMEOUT_NS = 10 * TimeoutClock.TICK_NS;
 
@@ -32,6 +35,7 @@ final class Leader {
   private final RaftGroup group;
   private final HostContext context;
   private final GroupLog log;
+  private final LogGaps gaps;
   private final long firstIndex;
   private final MemberProgress self;
   private final QuorumSelector selector;
@@ -55,6 +59,12 @@ final class Leader {
     this.group = group;
     context = group.context;
     log = group.log;
+    LogPosition lastEntry = log.getLastPosition();
+    LogGaps earlierGaps = log.getConfiguration().gaps();
+    gaps =
+        electedByJoinedMajority && group.getTerm() - lastEntry.term() <= MAX_FAILOVER_TERM_COUNT
+            ? earlierGaps
+            : earlierGaps.withGap(lastEntry, group.getTerm());
     boolean seeded = log.getLastPosition().term() == GroupEpoch.getFirstTerm(group.getEpoch());
     if ((seeded || !electedByJoinedMajority) && log.getLastIndex() > 0) {
       // It precedes the configuration, so no voter joins with a log that lacks it.
@@ -148,7 +158,7 @@ final class Leader {
     replicators = newReplicators;
     LogPosition position = new LogPosition(group.getTerm(), log.getLastIndex() + 1);
     WireWriter payload = new WireWriter();
-    new Configuration(position, members).write(payload);
+    new Configuration(position, members, gaps).write(payload);
     log.append(
         new LogEntry(
             position.index(), position.term(), GroupLog.CONFIGURATION, payload.toBuffer()));

@@ -9,7 +9,8 @@ sealed interface Message {
    * What every message states about its sender.
    *
    * @param recoveryId see {@link ForcedRecovery}
-   * @param lostCommits whether the sender has discarded committed entries, and has not joined since
+   * @param lostCommits whether the sender has discarded committed entries, and no leader is known
+   *     to have logged that
    * @param recipientIncarnation the one that the sender's latest configuration names, or none
    * @param configuration the position of the sender's latest configuration
    * @param round in a request, the sender's {@link QuorumRound}; in a response, the request's
@@ -36,7 +37,8 @@ sealed interface Message {
    *
    * @param uptimeS for how many whole seconds the sender's process has run
    */
-  record VoteRequest(boolean preVote, LogPosition lastEntry, long uptimeS) implements Message {}
+  record VoteRequest(boolean preVote, LogPosition lastEntry, long uptimeS, LogGaps gaps)
+      implements Message {}
 
   record VoteResponse(long requesterIncarnation, boolean preVote, boolean granted)
       implements Response {}

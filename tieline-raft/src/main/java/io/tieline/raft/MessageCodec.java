@@ -56,7 +56,7 @@ final class MessageCodec {
     switch (message) {
       case VoteRequest request -> {
         request.lastEntry().write(output.writeByte(VOTE_REQUEST).writeBoolean(request.preVote()));
-        output.writeVarLong(request.uptimeS());
+        request.gaps().write(output.writeVarLong(request.uptimeS()));
       }
       case VoteResponse response ->
           startResponse(output, VOTE_RESPONSE, response)
@@ -120,7 +120,11 @@ final class MessageCodec {
     int type = input.readByte();
     return switch (type) {
       case VOTE_REQUEST ->
-          new VoteRequest(input.readBoolean(), LogPosition.read(input), input.readVarInt());
+          new VoteRequest(
+              input.readBoolean(),
+              LogPosition.read(input),
+              input.readVarInt(),
+              LogGaps.read(input));
       case VOTE_RESPONSE ->
           new VoteResponse(input.readLong(), input.readBoolean(), input.readBoolean());
       case APPEND -> readAppend(input, payloads);

@@ -42,6 +42,7 @@ final class RaftGroup implements Replica {
   final QuorumRound round = new QuorumRound();
 
   private final int groupId;
+  private final LogPosition committedEntryAtStart;
   private final ActivityRecorder activity = new ActivityRecorder(this);
   private final Runnable syncListener = this::requestCycle;
   private GroupMetadata metadata;
@@ -63,6 +64,7 @@ final class RaftGroup implements Replica {
     this.context = context;
     this.groupId = groupId;
     this.metadata = metadata;
+    committedEntryAtStart = metadata.committedEntry();
     incarnation = context.loop.getRandom().nextLong() | 1;
     log = new GroupLog(groupId, context.store, metadata.initial());
     applier = new LogApplier(this);
@@ -261,10 +263,18 @@ final class RaftGroup implements Replica {
       barrierState = JoinBarrier.State.JOINED;
       joinIndex = log.getCommitIndex();
       if (metadata.lostCommits()) {
-        saveMetadata(metadata.withLostCommits(false));
+        onLossLogged();
+      } else if (log.getConfigurationAt(joinIndex).gaps().containsPosition(committedEntryAtStart)) {
+        saveMetadata(metadata.withLostCommits(true));
       }
       activity.recordCommit();
       applier.requireCommittedEntries();
+    }
+  }
+
+  void onLossLogged() {
+    if (metadata.lostCommits() && barrierState == JoinBarrier.State.JOINED) {
+      saveMetadata(metadata.withLostCommits(false));
     }
   }
 

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The peers from which a forced recovery separates a replica. Each side may have acknowledged
- * writes that the other lacks, so the operator must choose.
+ * The peers from which a forced recovery or a rollback separates a replica. Each side may have
+ * acknowledged writes that the other lacks, so the operator must choose.
  */
 final class RecoveryConflicts {
   enum Kind {
@@ -16,6 +16,10 @@ final class RecoveryConflicts {
     ABANDONED_CANDIDATE,
     /** The same for a recovery that the clocks place after this log, so neither may be elected. */
     LATER_CANDIDATE,
+    /**
+     * The peer campaigns with a log that lacks committed entries of this replica since a rollback.
+     */
+    ROLLED_BACK_CANDIDATE,
     /** The peer refuses to vote for the recovery of this replica. */
     REFUSING_VOTER
   }
@@ -38,7 +42,8 @@ final class RecoveryConflicts {
 
   List<String> listPeerNames(Kind kind) {
     return conflictsByName.entrySet().stream()
-        .filter(entry -> entry.getValue().kind() == kind && clock.getTimeNs() < entry.getValue().expiryNs())
+        .filter(entry ->
+            entry.getValue().kind() == kind && clock.getTimeNs() < entry.getValue().expiryNs())
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -1,9 +1,9 @@
 package io.tieline.raft;
 
-import java.util.Optional;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +25,8 @@ record RecoveryLineage(List<Ancestor> ancestors, boolean restarted) {
     return new RecoveryLineage(
         Stream.concat(Stream.of(new Ancestor(recoveryId, lastEntry)), ancestors.stream())
             .limit(MAX_ANCESTOR_COUNT)
-            .toList(), false);
+            .toList(),
+        false);
   }
 
   boolean hasRecovery() {
@@ -34,7 +35,10 @@ record RecoveryLineage(List<Ancestor> ancestors, boolean restarted) {
 
   /** Returns the last entry of the log of {@code recoveryId} that this lineage continues. */
   Optional<LogPosition> findLastEntry(long recoveryId) {
-    return ancestors.stream().filter(ancestor -> ancestor.recoveryId() == recoveryId).map(Ancestor::lastEntry).findFirst();
+    return ancestors.stream()
+        .filter(ancestor -> ancestor.recoveryId() == recoveryId)
+        .map(Ancestor::lastEntry)
+        .findFirst();
   }
 
   /**

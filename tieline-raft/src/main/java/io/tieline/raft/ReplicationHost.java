@@ -1,8 +1,8 @@
 package io.tieline.raft;
 
-import io.tieline.raft.RecoveryConflicts.Kind;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Message.Header;
+import io.tieline.raft.RecoveryConflicts.Kind;
 import io.tieline.raft.storage.LogStore;
 import io.tieline.raft.storage.RecoveredGroup;
 import io.tieline.runtime.EventLoop;
@@ -389,6 +389,17 @@ public final class ReplicationHost {
         }
         if (group.follower.isContradictedBy(header, message)) {
           discardHistory(group, peer, header, true);
+        } else if (message instanceof Message.VoteRequest request
+            && request.preVote()
+            && request.gaps().containsPosition(group.getMetadata().committedEntry())) {
+          // Only clocks order the two histories, so this replica counts as an empty one.
+          group.conflicts.recordConflict(peer, Kind.ROLLED_BACK_CANDIDATE);
+          sendWithoutReplica(
+              peer,
+              header,
+              new Message.VoteResponse(
+                  header.incarnation(), true, group.getLeaderName().isEmpty()));
+          return false;
         }
         return true;
       }
@@ -403,7 +414,9 @@ public final class ReplicationHost {
           sendRefusal(group, peer, header);
         } else if (message instanceof Message.Append) {
           group.conflicts.recordConflict(peer, Kind.UNAWARE_LEADER);
-        } else if (message instanceof Message.VoteResponse && !joined && !group.isNewlyRecovered()) {
+        } else if (message instanceof Message.VoteResponse
+            && !joined
+            && !group.isNewlyRecovered()) {
           group.conflicts.recordConflict(peer, Kind.REFUSING_VOTER);
         }
         return false;
@@ -411,7 +424,8 @@ public final class ReplicationHost {
       if (header.barrierState() != JoinBarrier.State.JOINED
           && !(message instanceof Message.Append)) {
         // A sender that neither leads nor has joined may be the disk of an abandoned recovery.
-        if (!(message instanceof Message.VoteRequest request) || !admitCandidate(group, peer, header, request)) {
+        if (!(message instanceof Message.VoteRequest request)
+            || !admitCandidate(group, peer, header, request)) {
           return false;
         }
       } else if (!joined && ForcedRecovery.mayFollowRecovery(group, header)) {
@@ -422,16 +436,22 @@ public final class ReplicationHost {
       return true;
     }
 
-    /** Returns whether {@code request} of a recovery with a higher id ends the replica; otherwise answers it. */
-    private boolean admitCandidate(RaftGroup group, PeerChannel peer, Header header, Message.VoteRequest request) {
+    /**
+     * Returns whether {@code request} of a recovery with a higher id ends the replica; otherwise
+     * answers it.
+     */
+    private boolean admitCandidate(
+        RaftGroup group, PeerChannel peer, Header header, Message.VoteRequest request) {
       boolean stoppedBefore = ForcedRecovery.hasStoppedBefore(group, header);
       if (ForcedRecovery.omitsEntries(group, header, group.log.getLastPosition())) {
-        group.conflicts.recordConflict(peer, stoppedBefore ? Kind.LATER_CANDIDATE : Kind.ABANDONED_CANDIDATE);
+        group.conflicts.recordConflict(
+            peer, stoppedBefore ? Kind.LATER_CANDIDATE : Kind.ABANDONED_CANDIDATE);
         sendRefusal(group, peer, header);
       } else if (!stoppedBefore) {
         sendRefusal(group, peer, header);
       } else if (request.preVote()) {
-        sendWithoutReplica(peer, header, new Message.VoteResponse(header.incarnation(), true, true));
+        sendWithoutReplica(
+            peer, header, new Message.VoteResponse(header.incarnation(), true, true));
       } else {
         return true;
       }
@@ -439,7 +459,8 @@ public final class ReplicationHost {
     }
 
     private static void sendRefusal(RaftGroup group, PeerChannel peer, Header request) {
-      group.respond(peer, QuorumRound.NONE, new Message.VoteResponse(request.incarnation(), true, false));
+      group.respond(
+          peer, QuorumRound.NONE, new Message.VoteResponse(request.incarnation(), true, false));
     }
 
     private void discardHistory(

@@ -1,14 +1,15 @@
 package io.tieline.raft;
 
 import io.tieline.raft.RecoveryConflicts.Kind;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Tells an operator why a replica does not serve. */
 final class WaitReasons {
   private static final long REPORTED_STALL_NS = 2_000_000_000L;
-  private static final String CONFLICT_ADVICE = " and empty its data directory, or run 'tieline cluster force-recover' to keep its writes instead";
+  private static final String CONFLICT_ADVICE =
+      " and empty its data directory, or run 'tieline cluster force-recover' to keep its writes instead";
 
   private WaitReasons() {}
 
@@ -60,16 +61,30 @@ final class WaitReasons {
     if (configuration.isEmpty()) {
       return "this replica is empty, and waits for the other members to elect one";
     }
-    String conflictingNodeName = Stream.of(Kind.LATER_CANDIDATE, Kind.ABANDONED_CANDIDATE).flatMap(kind -> group.conflicts.listPeerNames(kind).stream()).findFirst().orElse(null);
+    String conflictingNodeName =
+        Stream.of(Kind.LATER_CANDIDATE, Kind.ABANDONED_CANDIDATE)
+            .flatMap(kind -> group.conflicts.listPeerNames(kind).stream())
+            .findFirst()
+            .orElse(null);
     if (conflictingNodeName != null) {
       return conflictingNodeName
           + " has a forced recovery that lacks entries of this replica; to keep them, stop "
           + conflictingNodeName
           + CONFLICT_ADVICE;
     }
+    List<String> rolledBackNames = group.conflicts.listPeerNames(Kind.ROLLED_BACK_CANDIDATE);
+    if (!rolledBackNames.isEmpty()) {
+      return "since a rollback, "
+          + rolledBackNames.getFirst()
+          + " has another history, which lacks entries of this replica; to keep them, stop "
+          + rolledBackNames.getFirst()
+          + CONFLICT_ADVICE;
+    }
     List<String> refusingNames = group.conflicts.listPeerNames(Kind.REFUSING_VOTER);
     if (!refusingNames.isEmpty()) {
-      return refusingNames + " refuse this replica's forced recovery, which may lack their entries; to keep them, stop " + nodeName
+      return refusingNames
+          + " refuse this replica's forced recovery, which may lack their entries; to keep them, stop "
+          + nodeName
           + CONFLICT_ADVICE;
     }
     List<String> voters = configuration.getVoters();
@@ -101,7 +116,7 @@ final class WaitReasons {
     }
     if (voters.size() - emptyNames.size() < JoinBarrier.getRequiredNonEmptyCount(voters.size())) {
       return emptyNames
-          + " lost their data, so acknowledged writes may be missing; restore their disks or run"
+          + " lost their data or have another history, so acknowledged writes may be missing; restore their disks or run"
           + " 'tieline cluster force-recover'";
     }
     if (JoinBarrier.isMajority(

@@ -1,6 +1,5 @@
 package io.tieline.testkit.replication;
 
-import io.tieline.raft.GroupStatus;
 import static io.tieline.testkit.replication.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.raft.GroupStatus;
 import io.tieline.runtime.Peer;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlClient;
@@ -357,7 +357,8 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     others.forEach(TestNode::start);
     assertStaysLeaderless();
     assertThat(a.getStatus(GROUP).waitReason()).contains("to keep them, stop e");
-    assertThat(e.getStatus(GROUP).waitReason()).contains("[a, b, c, d] refuse", "to keep them, stop e");
+    assertThat(e.getStatus(GROUP).waitReason())
+        .contains("[a, b, c, d] refuse", "to keep them, stop e");
     if (keepsRecovery) {
       assertThat(createPlans().getFirst().risk()).contains("only [a, b, c, d] stored will be lost");
       recoverGroup();

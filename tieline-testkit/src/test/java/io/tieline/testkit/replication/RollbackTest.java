@@ -8,10 +8,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All disks return as old copies, and later one returns with the entries that the others lost. */
 class RollbackTest extends ThreeVoterFixture {
-  private final List<TestNode> voters = List.of(a, b, c);
+  private List<TestNode> voters = List.of(a, b, c);
 
   @ParameterizedTest
   @CsvSource({"1, false", "4, false", "4, true"})
@@ -30,10 +31,7 @@ class RollbackTest extends ThreeVoterFixture {
 
     voters.forEach(TestNode::kill);
     history.discardAfter(keptIndex);
-    for (TestNode node : voters) {
-      node.disk.restoreImage(oldImages.get(voters.indexOf(node)));
-      node.start();
-    }
+    startFromImages(oldImages);
     cluster.commitCommands(GROUP, 5);
     cluster.waitForReplication(GROUP, VOTERS);
 
@@ -48,6 +46,98 @@ class RollbackTest extends ThreeVoterFixture {
     cluster.commitCommands(GROUP, 1);
     cluster.waitForReplication(GROUP, VOTERS);
     assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
+  }
+
+  /** Returns the disk of c from before the rollback. */
+  private Map<String, byte[]> rollBackHistoryWithFastClocks(GroupHistory laterHistory) {
+    List<Map<String, byte[]>> oldImages =
+        voters.stream().map(node -> node.disk.captureImage()).toList();
+    voters.forEach(TestNode::restart);
+    voters.forEach(node -> node.getLoop().stepWallClock(600_000));
+    cluster.commitCommands(GROUP, 5);
+    cluster.world.runFor(3 * SECOND);
+    Map<String, byte[]> lostImage = c.disk.captureImage();
+    voters.forEach(TestNode::kill);
+    voters.forEach(node -> node.lostHistory = laterHistory);
+    startFromImages(oldImages);
+    cluster.commitCommands(GROUP, 5);
+    cluster.world.runFor(3 * SECOND);
+
+    return lostImage;
+  }
+
+  @Test
+  void diskOfALostHistoryWithFastClocksIsReplacedByFourRunningVoters() {
+    voters = cluster.nodes;
+    List<String> names = voters.stream().map(node -> node.name).toList();
+    changeVoters(names);
+    cluster.waitForReplication(GROUP, names);
+    GroupHistory laterHistory = history.createCopy();
+    Map<String, byte[]> lostImage = rollBackHistoryWithFastClocks(laterHistory);
+    c.kill();
+    c.disk.restoreImage(lostImage);
+    c.lostHistory = laterHistory;
+    c.start();
+    cluster.world.runFor(5 * SECOND);
+    TestNode leader = cluster.waitForLeader(GROUP);
+    assertThat(leader).isNotSameAs(c);
+    assertThat(leader.getMachine(GROUP).lossCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskOfALostHistoryWithFastClocksDoesNotReplaceTwoVoters(boolean restartsAll) {
+    GroupHistory laterHistory = history.createCopy();
+    Map<String, byte[]> lostImage = rollBackHistoryWithFastClocks(laterHistory);
+    c.kill();
+    c.disk.restoreImage(lostImage);
+    c.start();
+    if (restartsAll) {
+      List.of(a, b).forEach(node -> node.lostHistory = laterHistory);
+      List.of(a, b).forEach(TestNode::restart);
+    }
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).waitReason())
+        .contains("since a rollback", "to keep them, stop c");
+
+    c.kill();
+    c.disk.restoreImage(Map.of());
+    c.lostHistory = laterHistory;
+    c.start();
+    long laterIndex = laterHistory.getLastIndex();
+    cluster.commitCommands(GROUP, 1);
+    assertThat(laterHistory.getLastIndex()).isGreaterThan(laterIndex);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void lostCommitsAfterTheLastSnapshotAreReported(int laterCommandCount) {
+    List<Map<String, byte[]>> oldImages =
+        voters.stream().map(node -> node.disk.captureImage()).toList();
+    long keptIndex = history.getLastIndex();
+    cluster.commitCommands(GROUP, 3);
+    cluster.world.runFor(3 * SECOND);
+    Map<String, byte[]> lostImage = c.disk.captureImage();
+    voters.forEach(TestNode::kill);
+    history.discardAfter(keptIndex);
+    startFromImages(oldImages);
+    cluster.commitCommands(GROUP, laterCommandCount);
+    cluster.waitForReplication(GROUP, VOTERS);
+
+    c.kill();
+    c.disk.restoreImage(lostImage);
+    c.start();
+    cluster.world.runFor(3 * SECOND);
+    cluster.waitForLeader(GROUP).restart();
+    cluster.world.runFor(3 * SECOND);
+    assertThat(c.getMachine(GROUP).lossCount).isOne();
+  }
+
+  private void startFromImages(List<Map<String, byte[]>> images) {
+    for (TestNode node : voters) {
+      node.disk.restoreImage(images.get(voters.indexOf(node)));
+      node.start();
+    }
   }
 
   @Test

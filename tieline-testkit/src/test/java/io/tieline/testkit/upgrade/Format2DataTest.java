@@ -152,7 +152,8 @@ final class Format2DataTest {
     world.runFor(15 * SECOND_NS);
     ClusterStatus status =
         cluster.waitForResult(
-            ClusterStatus.collect(cluster.createAdminClient(clientSite), cluster.getNewestMap(clientSite)));
+            ClusterStatus.collect(
+                cluster.createAdminClient(clientSite), cluster.getNewestMap(clientSite)));
     assertThat(status.healthy()).as("%s", status).isTrue();
   }
 
