@@ -10,9 +10,7 @@ An importing owner that had lost the exported proofs restarted the feed's timeou
 higher of the two counts; otherwise the outage is unknown. After 0.5 s of recent entries the wall clock is ignored. An imported feed without
 a proof gets the failover's deadline.
 
-Open (known-18): silence is late by the time that a moving meter's state travels, or by a lasting delay of frames before a failover. Neither
-end can measure a one-way delay, and adding the round trip would list reporting meters as outages.
-`OwnerTimeTest.theTransferOfAMovingMeterCountsTowardItsSilence` is the expected failure.
+The time of a transfer or of delayed frames has [its own page](bug-known-18-late-silence.md).
 
 **Cost.** After a failover during a move, the moving meters can be stale until their feed confirms.
 

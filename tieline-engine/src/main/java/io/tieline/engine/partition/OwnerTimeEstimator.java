@@ -18,7 +18,10 @@ final class OwnerTimeEstimator {
 
   private static final long SEED_TOLERANCE_MS = 250;
 
-  /** Once {@link #followedNs} has reached this, the wall clock is ignored. */
+  /** The longest lasting delay of a leader's frames that the wall clock may add to an estimate. */
+  private static final long MAX_FRAME_DELAY_MS = 1_000;
+
+  /** Once {@link #followedNs} has reached this, the wall clock can add only such a delay. */
   private static final long MIN_FOLLOWED_NS = 500_000_000;
 
   /**
@@ -115,13 +118,14 @@ final class OwnerTimeEstimator {
     if (offsetNs != NO_OFFSET) {
       elapsedMs = Math.max(elapsedMs, (loop.getNowNs() + offsetNs) / NS_PER_MS - graph.getTimeMs());
     }
+    long errorMs = wallClockElapsedMs - elapsedMs;
     if (followedNs >= MIN_FOLLOWED_NS) {
-      return elapsedMs;
+      return errorMs <= MAX_FRAME_DELAY_MS ? Math.max(elapsedMs, wallClockElapsedMs) : elapsedMs;
     }
     // The entries may be replayed ones, and their leader may have logged no time. Only the wall
     // clock can then confirm the estimate. A seed's age is unknown, so it gets less tolerance.
     boolean seeded = replica.getEpoch() > 0 && lastApplyNs == Replica.NO_TIME;
-    long errorMs = wallClockElapsedMs - elapsedMs;
+
     if (Math.abs(errorMs) <= (seeded ? SEED_TOLERANCE_MS : WALL_CLOCK_TOLERANCE_MS)) {
       return hasCurrentEntry ? elapsedMs : Math.max(elapsedMs, wallClockElapsedMs);
     }

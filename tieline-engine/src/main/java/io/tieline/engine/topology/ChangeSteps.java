@@ -11,6 +11,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -91,7 +92,8 @@ final class ChangeSteps {
                               reply.readVarInt() - 1,
                               reply.readBytes(),
                               reply.readBytes(),
-                              reply.readList(TransitAge::read)))
+                              reply.readList(TransitAge::read),
+                              proofs.convertExportTime(reply)))
                   .thenCompose(chunk ->
                       importChunk(transfer.destinationId(), frozen, chunk)
                           .thenCombine(
@@ -108,7 +110,11 @@ final class ChangeSteps {
   }
 
   private record ExportChunk(
-      int nextPosition, byte[] states, byte[] rules, List<TransitAge> ages) {}
+      int nextPosition,
+      byte[] states,
+      byte[] rules,
+      List<TransitAge> ages,
+      CompletableFuture<OptionalLong> timeMs) {}
 
   /** The origin's site keeps the states, in case the destination's site loses the import. */
   private CompletableFuture<?> archiveChunk(Transfer transfer, int position, ExportChunk chunk) {
@@ -131,8 +137,11 @@ final class ChangeSteps {
 
   private CompletableFuture<Integer> importChunk(
       int partitionId, ChangeStatus frozen, ExportChunk chunk) {
-    return partitions
-        .submitCommandOnce(partitionId, ChangeCommands.encodeImport(frozen, chunk.states()))
+    return chunk
+        .timeMs()
+        .thenCompose(timeMs ->
+            partitions.submitCommandOnce(
+                partitionId, ChangeCommands.encodeImport(frozen, timeMs, chunk.states())))
         .thenCompose(imported ->
             chunk.rules().length == 0
                 ? CompletableFuture.completedFuture(true)

@@ -7,6 +7,7 @@ import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.owner.TransitAge;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.PartitionState;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * A node's part in topology changes. For each partition that it owns, it answers reads and exports,
@@ -123,8 +125,14 @@ public final class TopologyService {
     registerWaitingMethod(
         server,
         STATUS_METHOD,
-        (partitionId, state, request, reply) -> state.getChange().getStatus().write(reply));
-    registerWaitingMethod(server, EXPORT_METHOD, this::writeExport);
+        waitedNs ->
+            (partitionId, state, request, reply) -> state.getChange().getStatus().write(reply));
+    registerWaitingMethod(
+        server,
+        EXPORT_METHOD,
+        waitedNs ->
+            (partitionId, state, request, reply) ->
+                writeExport(partitionId, state, request, waitedNs, reply));
     registerMethod(
         server,
         PROGRESS_METHOD,
@@ -218,18 +226,28 @@ public final class TopologyService {
         (request, reply) -> handleRequest(request.readVarInt(), request, reply, handler));
   }
 
-  /** Registers a method whose arguments start with the status for which it waits. */
-  private void registerWaitingMethod(ControlServer server, String method, OwnerHandler handler) {
+  /**
+   * Registers a method whose arguments start with the status for which it waits. {@code
+   * handlerFactory} gets the nanoseconds that a request has waited.
+   */
+  private void registerWaitingMethod(
+      ControlServer server, String method, LongFunction<OwnerHandler> handlerFactory) {
     server.register(
         method,
         Role.ADMIN,
         (request, reply) -> {
           int partitionId = request.readVarInt();
           byte[] arguments = request.readRaw(request.getRemaining());
+          long arrivalNs = loop.getNowNs();
           phaseWaiter.waitForPhase(
               partitionId,
               ChangeStatus.read(new WireReader(arguments)),
-              () -> handleRequest(partitionId, new WireReader(arguments), reply, handler));
+              () ->
+                  handleRequest(
+                      partitionId,
+                      new WireReader(arguments),
+                      reply,
+                      handlerFactory.apply(loop.getNowNs() - arrivalNs)));
         });
   }
 
@@ -274,7 +292,8 @@ public final class TopologyService {
   }
 
   private void writeExport(
-      int partitionId, PartitionState state, WireReader request, WireWriter reply) {
+      int partitionId, PartitionState state, WireReader request, long waitedNs, WireWriter reply) {
+    PartitionOwner owner = Objects.requireNonNull(host.findOwner(partitionId));
     WireWriter states = new WireWriter();
     WireWriter rules = new WireWriter();
     int nextPosition =
@@ -292,9 +311,12 @@ public final class TopologyService {
         .writeVarLong(nextPosition + 1)
         .writeBytes(states.toByteArray())
         .writeBytes(rules.toByteArray())
-        .writeList(
-            Objects.requireNonNull(host.findOwner(partitionId)).listTransitAges(),
-            TransitAge::write);
+        .writeList(owner.listTransitAges(), TransitAge::write);
+    owner
+        .readClocks()
+        .write(reply)
+        .writeVarLong(owner.getGraph().getTimeMs())
+        .writeVarLong(waitedNs);
   }
 
   private void checkPartitions() {

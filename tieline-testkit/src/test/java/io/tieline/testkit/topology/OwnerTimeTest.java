@@ -12,7 +12,6 @@ import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.raft.Replica;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -58,14 +57,7 @@ final class OwnerTimeTest {
     long offsetMs = measureOffsetMs();
     AdminClient admin = cluster.createAdminClient("c");
     var move = new SiteMove(admin, fixture.getMap(), "a", "b").moveSite();
-    cluster.waitUntil(
-        "the fourth trial has reached the destination",
-        10_000 * MS,
-        () ->
-            cluster.getNode("b-1").getDisk().captureImage().keySet().stream()
-                    .filter(name -> name.matches("checkpoint-.*-" + PARTITION_ID))
-                    .count()
-                == 4);
+    waitForFourthTrial();
     SimulatedLoop command = (SimulatedLoop) admin.getLoop();
     command.pause();
     fixture.world.runFor(1_500 * MS);
@@ -90,8 +82,56 @@ final class OwnerTimeTest {
     assertThat(measureOffsetMs()).isBetween(offsetMs - 100, offsetMs + 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 400, 900})
+  void aLastingDelayOfFramesBeforeAFailoverCounts(int maxDelayMs) {
+    long offsetMs = measureOffsetMs();
+    for (int delayMs = 20; delayMs <= maxDelayMs; delayMs += 20) {
+      PathConditions delayed = PathConditions.withDelay(delayMs * MS);
+      cluster
+          .getNetwork()
+          .addRule(SimulatedNetwork.selectPaths(List.of("a"), List.of("a")), conditions -> delayed);
+      fixture.world.runFor(400 * MS);
+    }
+    nodes.stream().filter(OwnerTimeTest::isLeader).limit(1).forEach(SimulatedNode::losePower);
+    cluster.getNetwork().heal();
+    fixture.world.runFor(3_000 * MS);
+
+    assertThat(measureOffsetMs()).isBetween(offsetMs - 100, offsetMs + 100);
+  }
+
   @Test
-  void theTransferOfAMovingMeterCountsTowardItsSilence() {
+  void aTakeoverAfterACancelledMoveCountsTheWholeOutage() {
+    long offsetMs = measureOffsetMs();
+    cluster.waitUntil("the cluster is healthy", 20_000 * MS, () -> fixture.getStatus().healthy());
+    AdminClient admin = cluster.createAdminClient("c");
+    var move = new SiteMove(admin, fixture.getMap(), "a", "b").moveSite();
+    waitForFourthTrial();
+    ((SimulatedLoop) admin.getLoop()).crash(true);
+    fixture.world.runFor(1_000 * MS);
+    fixture.destroySite("a");
+    fixture.world.runFor(15_000 * MS);
+    cluster.waitForResult(fixture.startTakeover("a"));
+
+    assertThat(move).isNotDone();
+    assertThat(measureOffsetMs()).isBetween(offsetMs - 100, offsetMs + 100);
+  }
+
+  private void waitForFourthTrial() {
+    cluster.waitUntil(
+        "the fourth trial has reached the destination",
+        10_000 * MS,
+        () ->
+            cluster.getNode("b-1").getDisk().captureImage().keySet().stream()
+                    .filter(name -> name.matches("checkpoint-.*-" + PARTITION_ID))
+                    .count()
+                == 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_600_000, -3_600_000})
+  void theTransferOfAMovingMeterCountsTowardItsSilence(long clockErrorMs) {
+    cluster.listNodes("b").forEach(node -> node.getLoop().stepWallClock(clockErrorMs));
     TopologyFixture topology = fixture.topology;
     topology.getGateway("a").stop();
     fixture.world.runFor(100 * MS);
@@ -111,12 +151,9 @@ final class OwnerTimeTest {
     fixture.world.runFor(1_500 * MS);
 
     long movedActivityMs = getLastActivityMs();
-    KnownIssue.expectFailure(
-        "the last activity after the move",
-        () ->
-            assertThat(movedActivityMs)
-                .as("the last activity after the move")
-                .isLessThan(activityMs + 300));
+    assertThat(movedActivityMs)
+        .as("the last activity after the move")
+        .isBetween(activityMs - 100, activityMs + (clockErrorMs == 0 ? 100 : 299));
   }
 
   /** Returns the true time that the owner of M0 takes for its last activity. */

@@ -6,6 +6,7 @@ import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,11 @@ public final class ChangeCommands {
     /** Like {@link #LOCK}, and also takes the lock from a committed change that cannot finish. */
     ABANDON,
     /** Replaces the {@link EpochState}. It belongs to no change. */
-    SET_EPOCH
+    SET_EPOCH,
+    /**
+     * Like {@link #IMPORT}, whose ages refer to the logged time, with the owner time of the export.
+     */
+    IMPORT_WITH_TIME
   }
 
   private ChangeCommands() {}
@@ -85,8 +90,13 @@ public final class ChangeCommands {
   }
 
   /** Stages actor states that their present owner has exported. */
-  public static byte[] encodeImport(ChangeStatus change, byte[] states) {
-    return startCommand(Operation.IMPORT, change).writeRaw(states, 0, states.length).toByteArray();
+  public static byte[] encodeImport(ChangeStatus change, OptionalLong timeMs, byte[] states) {
+    WireWriter output =
+        timeMs.isEmpty()
+            ? startCommand(Operation.IMPORT, change)
+            : startCommand(Operation.IMPORT_WITH_TIME, change)
+                .writeSignedVarLong(timeMs.getAsLong());
+    return output.writeRaw(states, 0, states.length).toByteArray();
   }
 
   /** Stages the rules of arriving actors, which their present owner has exported. */

@@ -169,6 +169,10 @@ public final class PartitionOwner implements IngestTarget {
     return log.getTimeMs();
   }
 
+  public ClockReading readClocks() {
+    return new ClockReading(log.getTimeMs(), log.convertToWallClockMs(log.getNowNs()));
+  }
+
   /**
    * Returns the age of a feed's proof; for a lost feed, that of the proof with which it was lost.
    * Without a proof of this owner it is an estimate from wall clocks.

@@ -159,6 +159,8 @@ public final class ChangeState {
     ChangeCommands.Operation operation = input.readEnum(ChangeCommands.Operation.values());
     ChangeStatus change = ChangeStatus.read(input);
     graph.appliedIndex = index;
+    boolean hasExportTime = operation == ChangeCommands.Operation.IMPORT_WITH_TIME;
+    boolean importsStates = hasExportTime || operation == ChangeCommands.Operation.IMPORT;
     if (operation == ChangeCommands.Operation.SET_EPOCH) {
       EpochState next = EpochState.read(input);
       if (input.hasRemaining()) {
@@ -172,9 +174,7 @@ public final class ChangeState {
       boolean finished =
           status.version() > change.version() && !change.phase().isBefore(Phase.FROZEN);
       // The origin would drop a state that this partition has not stored.
-      finished &=
-          operation != ChangeCommands.Operation.IMPORT
-              || versions.abandonedVersion() < change.version();
+      finished &= !importsStates || versions.abandonedVersion() < change.version();
       if (operation == ChangeCommands.Operation.LOCK) {
         lockPartition(change, ChangeStatus.read(input), 0);
       } else if (operation == ChangeCommands.Operation.ABANDON) {
@@ -184,10 +184,10 @@ public final class ChangeState {
       }
     } else if (operation == ChangeCommands.Operation.STAGE && status.phase() == Phase.LOCKED) {
       stageChunk(input);
-    } else if (operation == ChangeCommands.Operation.IMPORT
-        && status.phase().isBefore(Phase.SEALED)) {
+    } else if (importsStates && status.phase().isBefore(Phase.SEALED)) {
       requirePhase(Phase.FROZEN, Phase.DELEGATED);
-      imports.stageStates(input, graph, getEdit());
+      long exportTimeMs = hasExportTime ? input.readSignedVarLong() : graph.getTimeMs();
+      imports.stageStates(input, Math.min(exportTimeMs, graph.getTimeMs()), graph, getEdit());
     } else if (operation == ChangeCommands.Operation.IMPORT_RULES
         && status.phase().isBefore(Phase.SEALED)) {
       requirePhase(Phase.FROZEN, Phase.DELEGATED);

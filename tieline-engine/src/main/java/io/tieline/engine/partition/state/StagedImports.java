@@ -26,20 +26,23 @@ final class StagedImports {
   /** The arriving actors of the edit, from its first import on. */
   private Set<ActorAddress> arrivals = Set.of();
 
-  /** Stages the states in {@code input}, or throws and changes nothing. */
-  void stageStates(WireReader input, ActorGraph graph, PartitionEdit edit) {
+  /**
+   * Stages the states in {@code input}, which were exported at the owner time {@code timeMs}, or
+   * throws and changes nothing.
+   */
+  void stageStates(WireReader input, long timeMs, ActorGraph graph, PartitionEdit edit) {
     if (arrivals.isEmpty()) {
       arrivals = edit.listArrivingActors();
     }
-    readStates(input, graph, arrivals::contains).forEach(this::addImport);
+    readStates(input, timeMs, graph, arrivals::contains).forEach(this::addImport);
   }
 
   private static List<ActorState> readStates(
-      WireReader input, ActorGraph graph, Predicate<ActorAddress> isExpected) {
+      WireReader input, long timeMs, ActorGraph graph, Predicate<ActorAddress> isExpected) {
     List<ActorState> states = new ArrayList<>();
     SequenceTracker scratch = new SequenceTracker();
     while (input.hasRemaining()) {
-      ActorState state = ActorState.read(input, graph.getTimeMs());
+      ActorState state = ActorState.read(input, timeMs);
       if (!isExpected.test(state.address)) {
         throw new IllegalArgumentException("the edit does not import " + state.address);
       }
@@ -56,6 +59,7 @@ final class StagedImports {
         .flatMap(bytes ->
             readStates(
                 new WireReader(bytes),
+                graph.getTimeMs(),
                 graph,
                 address -> graph.getSettings().findTypeIndex(address.type()) >= 0)
                 .stream())
