@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.grid.GridApplication;
@@ -52,6 +54,52 @@ final class BackupTest {
         new WireReader(backup.storage().readFile(checkpoint.getFileNameIn(copy.id()))));
     assertThat(Objects.requireNonNull(state.getGraph()).getSettings().silentAfterMs())
         .isEqualTo(backup.map().getSettings().silentAfterMs());
+  }
+
+  @Test
+  void aBackupDuringRulesApplyHasTheRulesOfOneFile() {
+    RuleAdministration administration =
+        new RuleAdministration(cluster.createAdminClient("a"), fixture.getMap());
+    for (int delayMs = 0; delayMs < 400; delayMs += 40) {
+      long threshold = 1_000 + delayMs;
+      var replacement =
+          administration.replaceRules(
+              GridDraft.computeMasks(fixture.topology.buildDraft()).keySet().stream()
+                  .filter(view -> view.type().equals("transformer"))
+                  .map(view ->
+                      new Rule(
+                          threshold + view.id(),
+                          view,
+                          "power_w",
+                          threshold,
+                          800,
+                          0,
+                          false,
+                          "",
+                          5_000))
+                  .toList());
+      fixture.world.runFor(delayMs * MS);
+      Backup backup = fixture.writeBackup(new HashMap<>());
+      cluster.waitForResult(replacement);
+
+      SimulatedCluster restored = createEmptyCluster();
+      AdminClient admin = restored.createAdminClient("a");
+      ClusterMap map =
+          restored.waitForResult(
+              new ClusterRestorer(
+                      admin,
+                      backup,
+                      restored.listNodes().stream().map(SimulatedNode::getInfo).toList())
+                  .restoreCluster());
+      restored.getWorld().runFor(3_000 * MS);
+      RuleAdministration.RuleList list =
+          restored.waitForResult(new RuleAdministration(admin, map).listRules());
+      assertThat(list.unreachableSites()).isEmpty();
+      assertThat(
+              list.rules().stream().map(status -> status.rule().name().substring(0, 4)).distinct())
+          .as("rule files in the backup after %d ms", delayMs)
+          .hasSizeBetween(delayMs == 0 ? 0 : 1, 1);
+    }
   }
 
   @Test

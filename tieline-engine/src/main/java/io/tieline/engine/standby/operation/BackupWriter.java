@@ -1,6 +1,9 @@
 package io.tieline.engine.standby.operation;
 
 import io.tieline.engine.catalog.StoredSchemas;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
 import io.tieline.protocol.admin.AdminClient;
@@ -14,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Writes a {@link Backup} of a running cluster. All of its checkpoints have the same topology and
- * settings.
+ * settings, and the rules of one moment.
  */
 public final class BackupWriter {
   private static final int NODES_PER_LANE = 3;
@@ -43,17 +46,9 @@ public final class BackupWriter {
             attempt ->
                 admin
                     .waitForDuration(attempt == 0 ? 0 : RETRY_DELAY_NS)
-                    .thenCompose(ignored ->
-                        AdminClient.runForEach(
-                            map.getSites(),
-                            known ->
-                                admin.readSite(known).thenApply(site -> map = map.withSite(site))))
-                    .thenCompose(ignored ->
-                        AdminClient.runForEach(
-                            map.getSites(),
-                            site -> client.captureSite(site.getIndex(), 0, countLanes(site))))
-                    .thenCompose(this::checkTopology)
-                    .thenCompose(copies -> checkSettings().thenApply(ignored -> copies))
+                    .thenCompose(
+                        ignored -> readSites().thenCombine(readRules(), (sites, rules) -> rules))
+                    .thenCompose(this::captureSites)
                     .thenCompose(copies ->
                         AdminClient.runForEach(
                             map.getSites(),
@@ -65,6 +60,41 @@ public final class BackupWriter {
                   backup.writeManifest();
                   return backup;
                 }));
+  }
+
+  private CompletableFuture<?> readSites() {
+    return AdminClient.runForEach(
+        map.getSites(), known -> admin.readSite(known).thenApply(site -> map = map.withSite(site)));
+  }
+
+  private CompletableFuture<List<Rule>> readRules() {
+    return new RuleAdministration(admin, map)
+        .listRules()
+        .thenApply(list -> {
+          if (!list.unreachableSites().isEmpty()) {
+            throw new AdminException(
+                "the rules of the sites "
+                    + list.unreachableSites()
+                    + " are unavailable: a partition has no reachable owner, or a topology change is in progress");
+          }
+          return list.rules().stream().map(RuleStatus::rule).toList();
+        });
+  }
+
+  private CompletableFuture<List<LocatedCopy>> captureSites(List<Rule> expectedRules) {
+    return AdminClient.runForEach(
+            map.getSites(), site -> client.captureSite(site.getIndex(), 0, countLanes(site)))
+        .thenCompose(this::checkTopology)
+        .thenCompose(copies ->
+            checkSettings()
+                .thenCombine(
+                    readRules(),
+                    (ignored, rules) -> {
+                      if (!rules.equals(expectedRules)) {
+                        throw new AdminException("the rules changed during the copy");
+                      }
+                      return copies;
+                    }));
   }
 
   private static int countLanes(SiteMap site) {
