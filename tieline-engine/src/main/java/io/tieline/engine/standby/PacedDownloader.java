@@ -8,12 +8,14 @@ import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
- * Downloads copies into files, and yields to other traffic. Each lane has one chunk in flight, so
- * the chunk size sets both the rate and how long a chunk can delay other frames or syncs. As in
- * LEDBAT, it grows while round trips stay close to the lowest one, and shrinks when they do not.
+ * Downloads copies into files, and yields to other traffic. Each lane has one chunk in flight, and
+ * a large checkpoint one for each lane that it would fill, so the chunk size sets both the rate and
+ * how long a chunk can delay other frames or syncs. As in LEDBAT, it grows while round trips stay
+ * close to the lowest one, and shrinks when they do not.
  */
 final class PacedDownloader {
   /** A larger site is copied in several lanes, so that its lag does not grow with its size. */
@@ -83,24 +85,43 @@ final class PacedDownloader {
     }
     long copyId = checkpoint.getFileIdIn(located.copy().id());
     long startNs = loop.getNowNs();
-    return client
-        .readChunk(
-            source,
-            copyId,
-            checkpoint.groupId(),
-            offset,
-            Math.min(chunkBytes, checkpoint.length() - offset))
-        .thenCompose(chunk -> {
+    int length = chunkBytes;
+    List<Integer> offsets =
+        LongStream.range(0, Math.ceilDiv(checkpoint.length(), BYTES_PER_LANE))
+            .map(index -> offset + index * length)
+            .filter(start -> start < checkpoint.length())
+            .mapToObj(Math::toIntExact)
+            .toList();
+    return AdminClient.runForEach(
+            offsets,
+            start ->
+                client.readChunk(
+                    source,
+                    copyId,
+                    checkpoint.groupId(),
+                    start,
+                    Math.min(length, checkpoint.length() - start)))
+        .thenCompose(chunks -> {
           long roundTripNs = loop.getNowNs() - startNs;
-          adaptChunkSize(chunk.length, roundTripNs);
-          checksum.update(chunk);
-          return store
-              .writeFile(copyId, checkpoint.groupId(), offset, chunk)
+          adaptChunkSize(chunks.getFirst().length, roundTripNs);
+          chunks.forEach(checksum::update);
+          return AdminClient.runForEach(
+                  offsets,
+                  start ->
+                      store.writeFile(
+                          copyId,
+                          checkpoint.groupId(),
+                          start,
+                          chunks.get((start - offset) / length)))
               .thenCombine(
                   admin
                       .waitForDuration(MIN_CHUNK_INTERVAL_NS - roundTripNs)
                       .thenCompose(ignored ->
-                          downloadChunks(located, checkpoint, offset + chunk.length, checksum)),
+                          downloadChunks(
+                              located,
+                              checkpoint,
+                              offsets.getLast() + chunks.getLast().length,
+                              checksum)),
                   (written, rest) -> true);
         });
   }

@@ -68,20 +68,7 @@ final class SiteLossFixture {
 
   Backup writeBackup(Map<String, byte[]> files) {
     return cluster.waitForResult(
-        new BackupWriter(
-                cluster.createAdminClient("c"),
-                getMap(),
-                new Backup.Storage() {
-                  @Override
-                  public void writeFile(String name, byte[] bytes) {
-                    files.put(name, bytes);
-                  }
-
-                  @Override
-                  public byte[] readFile(String name) {
-                    return Objects.requireNonNull(files.get(name));
-                  }
-                })
+        new BackupWriter(cluster.createAdminClient("c"), getMap(), new MemoryBackupStorage(files))
             .writeBackup());
   }
 
