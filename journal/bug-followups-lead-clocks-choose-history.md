@@ -33,3 +33,4 @@ so a history wins only with both the later term and a majority of the disks. A r
 must not stop the site. That loss is reported. The comparison misses a replica's last 2 s, and gaps older than 16 restarts.
 
 **Tests.** In `RollbackTest`: both `diskOfALostHistoryWithFastClocks` tests and `lostCommitsAfterTheLastSnapshotAreReported`.
+`mostDisksOfALostHistoryWithFastClocksDoNotReplaceTheLaterOne` is the expected failure of the first limit.

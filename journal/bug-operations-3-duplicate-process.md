@@ -15,6 +15,10 @@ data directories, lost up to 499 acknowledged readings. A node at an unrecorded 
 **Cost.** One more connection per pair of nodes after a start, and 8 bytes per message. A readdressed node counts as down until `add-node`.
 In a site of three, a second restart in that time waits for the command.
 
+**Why that wait remains.** Node 1 runs, node 3 has restarted, node 2's recorded address is silent, and a process with its name and data calls from another one. Either node 2 has moved,
+or that process runs on an older copy, while the real node 2 and node 3 committed a reading that node 1 lacks and node 3's old disk has forgotten. The second history has
+one bad member disk and must lose nothing, so the caller's vote cannot count. `operations/readdressed_node_beside_restart.py` is the expected failure.
+
 **Limit.** A copy of a one-node site that keeps the original's `advertised_address` cannot tell that it is a copy.
 
 **Tests.** `DuplicateProcessTest`, `AddressChangeTest.nodeAtAnUnrecordedAddressJoinsNoGroup`. Both scripts of operations-3 pass. That of operations-10 expected the

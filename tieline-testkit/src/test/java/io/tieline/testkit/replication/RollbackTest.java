@@ -1,10 +1,13 @@
 package io.tieline.testkit.replication;
 
 import static io.tieline.testkit.replication.TestCluster.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.testkit.issue.KnownIssue;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,22 +51,24 @@ class RollbackTest extends ThreeVoterFixture {
     assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
   }
 
-  /** Returns the disk of c from before the rollback. */
-  private Map<String, byte[]> rollBackHistoryWithFastClocks(GroupHistory laterHistory) {
+  /** Returns the disks from before the rollback. */
+  private Map<TestNode, Map<String, byte[]>> rollBackHistoryWithFastClocks(
+      GroupHistory laterHistory) {
     List<Map<String, byte[]>> oldImages =
         voters.stream().map(node -> node.disk.captureImage()).toList();
     voters.forEach(TestNode::restart);
     voters.forEach(node -> node.getLoop().stepWallClock(600_000));
     cluster.commitCommands(GROUP, 5);
     cluster.world.runFor(3 * SECOND);
-    Map<String, byte[]> lostImage = c.disk.captureImage();
+    Map<TestNode, Map<String, byte[]>> lostImages =
+        voters.stream().collect(Collectors.toMap(node -> node, node -> node.disk.captureImage()));
     voters.forEach(TestNode::kill);
     voters.forEach(node -> node.lostHistory = laterHistory);
     startFromImages(oldImages);
     cluster.commitCommands(GROUP, 5);
     cluster.world.runFor(3 * SECOND);
 
-    return lostImage;
+    return lostImages;
   }
 
   @Test
@@ -73,7 +78,8 @@ class RollbackTest extends ThreeVoterFixture {
     changeVoters(names);
     cluster.waitForReplication(GROUP, names);
     GroupHistory laterHistory = history.createCopy();
-    Map<String, byte[]> lostImage = rollBackHistoryWithFastClocks(laterHistory);
+    Map<String, byte[]> lostImage =
+        requireNonNull(rollBackHistoryWithFastClocks(laterHistory).get(c));
     c.kill();
     c.disk.restoreImage(lostImage);
     c.lostHistory = laterHistory;
@@ -88,7 +94,8 @@ class RollbackTest extends ThreeVoterFixture {
   @ValueSource(booleans = {false, true})
   void diskOfALostHistoryWithFastClocksDoesNotReplaceTwoVoters(boolean restartsAll) {
     GroupHistory laterHistory = history.createCopy();
-    Map<String, byte[]> lostImage = rollBackHistoryWithFastClocks(laterHistory);
+    Map<String, byte[]> lostImage =
+        requireNonNull(rollBackHistoryWithFastClocks(laterHistory).get(c));
     c.kill();
     c.disk.restoreImage(lostImage);
     c.start();
@@ -107,6 +114,24 @@ class RollbackTest extends ThreeVoterFixture {
     long laterIndex = laterHistory.getLastIndex();
     cluster.commitCommands(GROUP, 1);
     assertThat(laterHistory.getLastIndex()).isGreaterThan(laterIndex);
+  }
+
+  @Test
+  void mostDisksOfALostHistoryWithFastClocksDoNotReplaceTheLaterOne() {
+    GroupHistory laterHistory = history.createCopy();
+    Map<TestNode, Map<String, byte[]>> lostImages = rollBackHistoryWithFastClocks(laterHistory);
+    voters.forEach(TestNode::kill);
+    List.of(b, c).forEach(node -> node.disk.restoreImage(requireNonNull(lostImages.get(node))));
+    voters.forEach(TestNode::start);
+    cluster.world.runFor(5 * SECOND);
+
+    KnownIssue.expectFailure(
+        "the lost history leads",
+        () ->
+            assertThat(b.isLeader(GROUP) || c.isLeader(GROUP))
+                .as("the lost history leads")
+                .isFalse());
+    assertThat(c.getMachine(GROUP).lossCount).isOne();
   }
 
   @ParameterizedTest
