@@ -1,4 +1,5 @@
 package io.tieline.cli.http;
+import java.util.concurrent.ConcurrentHashMap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -137,6 +138,7 @@ class SmallNodeTest {
   @Test
   void subscriptionsBeyondTheHeapAreRefused() {
     AtomicBoolean refused = new AtomicBoolean();
+    Map<WebSocket, Integer> closeStatuses = new ConcurrentHashMap<>();
     WebSocket.Listener listener =
         new WebSocket.Listener() {
           @Override
@@ -145,6 +147,12 @@ class SmallNodeTest {
             refused.compareAndSet(
                 false, text.toString().contains("no memory for more subscriptions"));
             socket.request(1);
+            return null;
+          }
+
+          @Override
+          public @Nullable CompletionStage<?> onClose(WebSocket socket, int status, String reason) {
+            closeStatuses.put(socket, status);
             return null;
           }
         };
@@ -159,12 +167,13 @@ class SmallNodeTest {
         try {
           sockets.getLast().sendText(frame, true).join();
         } catch (CompletionException exception) {
-          // The node closes a socket after its refusal, and for no other reason.
-          await("a refusal before " + exception).atMost(TIMEOUT).untilTrue(refused);
+          // A refusal leaves the socket open; only the limit on buffered frames closes it.
+          await("a Close frame before " + exception).atMost(TIMEOUT).until(() -> closeStatuses.containsKey(sockets.getLast()));
         }
       }
     }
     await().atMost(TIMEOUT).untilTrue(refused);
+    assertThat(closeStatuses.values()).allMatch(status -> status == 1013);
     sockets.forEach(WebSocket::abort);
   }
 

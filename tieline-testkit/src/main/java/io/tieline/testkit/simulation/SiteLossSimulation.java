@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The history workload, during which an operator takes over a destroyed site, moves a site or
  * restores the cluster. Other faults continue meanwhile. Every safety check applies throughout;
- * availability is demanded only afterward.
+ * the lost or moved site must be available only afterward.
  */
 final class SiteLossSimulation implements SeedRun {
   private static final long SECOND_NS = 1_000_000_000L;
@@ -111,7 +111,7 @@ final class SiteLossSimulation implements SeedRun {
   }
 
   private void moveThereAndBack() {
-    beginRecovery();
+    beginRecovery(List.of(site));
     moveSite(operatorSite);
     world.runFor(random.nextLong(3 * SECOND_NS));
     if (random.nextBoolean()) {
@@ -202,7 +202,7 @@ final class SiteLossSimulation implements SeedRun {
   }
 
   private void destroySites(List<String> sites) {
-    beginRecovery();
+    beginRecovery(sites);
     world.writeLog("fault", "destroying " + sites);
     sites.forEach(name -> cluster.listNodes(name).forEach(SimulatedNode::disconnectPower));
     workload.beginLoss(sites);
@@ -248,20 +248,20 @@ final class SiteLossSimulation implements SeedRun {
     return plan;
   }
 
-  private void beginRecovery() {
+  private void beginRecovery(List<String> sites) {
     isRecovering = true;
-    simulation.getDisruptions().recordSiteRelocation();
-    extendExemptions();
+    simulation.getDisruptions().recordSiteRelocation(site);
+    extendExemptions(sites);
   }
 
-  private void extendExemptions() {
+  private void extendExemptions(List<String> sites) {
     long untilNs = world.getTimeNs() + Disruptions.RECOVERY_NS;
-    for (String name : cluster.listSites()) {
+    for (String name : sites) {
       simulation.getDisruptions().exemptSite(name, untilNs);
       simulation.getDisruptions().recordOwnerTimeLoss(name, untilNs);
     }
     if (isRecovering) {
-      world.schedule(SECOND_NS / 10, this::extendExemptions);
+      world.schedule(SECOND_NS / 10, () -> extendExemptions(sites));
     }
   }
 

@@ -122,10 +122,7 @@ final class TriggeredFaultSimulation implements SeedRun {
   /** Forces another election before the first leaders of a restarted site may serve. */
   private void crashNodesAfterIsolatedRestart() {
     Disruptions disruptions = siteLoss.simulation.getDisruptions();
-    disruptions.recordSiteRelocation();
-    cluster
-        .listSites()
-        .forEach(site -> disruptions.exemptSite(site, world.getTimeNs() + 20 * SECOND_NS));
+    disruptions.exemptSite(siteLoss.site, world.getTimeNs() + 20 * SECOND_NS);
     List<SimulatedNode> nodes = cluster.listNodes(siteLoss.site);
     long outageNs = random.nextLong(SECOND_NS, 3 * SECOND_NS);
     isolateNodes(nodes, outageNs + 3 * SECOND_NS);

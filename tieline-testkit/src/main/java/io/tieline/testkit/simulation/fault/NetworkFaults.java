@@ -111,7 +111,7 @@ final class NetworkFaults {
   void slowDownNode(SimulatedNode node) {
     PathConditions conditions = context.pickElement(SLOW_NODE_CONDITIONS);
     context.exemptNodeOutage(node);
-    context.disruptions.recordSlowNode(node.getSite(), context.getEndNs());
+    context.disruptions.recordSlowNode(node.getSite(), node.getName(), context.getEndNs());
     degradePaths(node.getName(), (from, to) -> from.getHost().equals(node.getName()), conditions);
   }
 

@@ -88,9 +88,7 @@ final class NodeOperations {
     // Each new owner needs new proofs from its feeds, so only a single transfer must be invisible.
     long nowNs = context.world.getTimeNs();
     Long previousNs = transferTimesNs.put(node.getSite(), nowNs);
-    // A slow node that is made the owner transfers again.
-    if ((previousNs != null && nowNs - previousNs < Disruptions.CLIENT_START_NS)
-        || context.disruptions.hasSlowNode(node.getSite(), nowNs)) {
+    if (previousNs != null && nowNs - previousNs < Disruptions.CLIENT_START_NS) {
       context.disruptions.exemptSite(node.getSite(), nowNs + Disruptions.CLIENT_START_NS);
     }
     context.beginFault(node, () -> {});
@@ -101,7 +99,12 @@ final class NodeOperations {
               Replica replica =
                   Objects.requireNonNull(
                       node.getNode().getReplicationHost().findReplica(status.groupId()));
-              replica.transferLeadership(context.pickElement(status.voters()));
+              String target = context.pickElement(status.voters());
+              // A slow node that is made the owner transfers again.
+              if (context.disruptions.isSlowNode(target, nowNs)) {
+                context.disruptions.exemptSite(node.getSite(), nowNs + Disruptions.CLIENT_START_NS);
+              }
+              replica.transferLeadership(target);
             }
           }
         });

@@ -37,11 +37,12 @@ public final class Disruptions {
   private final Map<String, Long> ownerTimeDelaysNs = new HashMap<>();
   private final Set<String> directReaders = new HashSet<>();
   private final Map<String, Long> slowNodeEndTimesNs = new HashMap<>();
+  private final Map<String, Long> slowEndTimesNsByNode = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
   private long clockStepSumNs;
   private final Map<String, Long> ownerChangeTimesNs = new HashMap<>();
-  private boolean hasRelocatedSite;
+  private final Set<String> relocatedSites = new HashSet<>();
   private long crossSiteExemptionNs;
   private long pairCutEndNs = -RECOVERY_NS;
 
@@ -74,18 +75,18 @@ public final class Disruptions {
   }
 
   /**
-   * From now on a site may run on the nodes of another, so a cut between sites need not cut a view
-   * off.
+   * From now on {@code site} may run on the nodes of another, so a cut need not separate its partitions from a reader.
    */
-  public void recordSiteRelocation() {
-    hasRelocatedSite = true;
+  public void recordSiteRelocation(String site) {
+    relocatedSites.add(site);
   }
 
-  public boolean hasSlowNode(String site, long nowNs) {
-    return nowNs <= slowNodeEndTimesNs.getOrDefault(site, 0L);
+  public boolean isSlowNode(String name, long nowNs) {
+    return nowNs <= slowEndTimesNsByNode.getOrDefault(name, 0L);
   }
 
-  public void recordSlowNode(String site, long untilNs) {
+  public void recordSlowNode(String site, String name, long untilNs) {
+    slowEndTimesNsByNode.merge(name, untilNs, Math::max);
     slowNodeEndTimesNs.merge(site, untilNs, Math::max);
   }
 
@@ -228,12 +229,12 @@ public final class Disruptions {
 
   boolean mustBeStale(ViewHistory view, String readerSite, long nowNs) {
     for (Cut cut : cuts) {
-      if (!hasRelocatedSite
+      if (!relocatedSites.contains(readerSite)
           && view.getChangeEndNs() < nowNs - STALE_FLAG_NS
           && nowNs > cut.startNs() + STALE_FLAG_NS
           && nowNs < cut.endNs()
           && cut.receivingSites().contains(readerSite)
-          && view.getSites().stream().anyMatch(cut.sendingSites()::contains)) {
+          && view.getSites().stream().filter(site -> !relocatedSites.contains(site)).anyMatch(cut.sendingSites()::contains)) {
         return true;
       }
     }

@@ -1,4 +1,5 @@
 package io.tieline.testkit.simulation.oracle;
+import java.util.Collection;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.ingest.EventBuffer;
@@ -58,6 +59,8 @@ public final class MeterHistory implements ReadingHistory {
 
   /** A restored view also has older copies of its inputs in the surviving sites. */
   private int lastNumberBeforeLoss = -1;
+
+  private List<String> lostSites = List.of();
 
   /** Results of the readings up to this number may be from a site that no longer exists. */
   private int lastUndecidedNumber;
@@ -205,6 +208,7 @@ public final class MeterHistory implements ReadingHistory {
   /** Withdraws every acknowledgement, if one of {@code lostSites} has owned the meter. */
   public void beginLoss(List<String> lostSites, long nowNs) {
     lastNumberBeforeLoss = createdCount;
+    this.lostSites = lostSites;
     if (lostSites.stream().anyMatch(sites::contains)) {
       loss = new LostReadings(nowNs, acknowledgementTimesNs.clone(), (BitSet) savedNumbers.clone());
       lastUndecidedNumber = createdCount;
@@ -241,9 +245,9 @@ public final class MeterHistory implements ReadingHistory {
     return sentNumbers.stream().filter(number -> acknowledgementTimesNs[number] >= timeNs);
   }
 
-  /** Returns whether a row that holds reading {@code number} may be from before a loss. */
-  boolean mayPrecedeLoss(int number) {
-    return number <= lastNumberBeforeLoss;
+  /** Returns whether a row of a view in {@code viewSites} that holds reading {@code number} may be from before a loss. */
+  boolean mayPrecedeLoss(int number, Collection<String> viewSites) {
+    return number <= lastNumberBeforeLoss && (loss != null || lostSites.stream().anyMatch(viewSites::contains));
   }
 
   /**

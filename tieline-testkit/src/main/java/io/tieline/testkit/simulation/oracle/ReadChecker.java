@@ -21,6 +21,8 @@ public final class ReadChecker {
   /** While a node is slow, a copy may be stale for 0.5 s. */
   private static final long SLOW_NODE_MAX_AGE_MS = 1_500;
 
+  private static final long SLOW_NODE_MAX_STALE_NS = 500_000_000L;
+
   private final ViewHistory view;
   private final String host;
   private final String site;
@@ -29,6 +31,9 @@ public final class ReadChecker {
   private @Nullable ViewSnapshot lastSnapshot;
   private @Nullable Version version;
   private long provenTimeNs = Long.MIN_VALUE;
+
+  /** The first of the present consecutive stale reads that only a slow node explains. */
+  private long staleSinceNs = Long.MAX_VALUE;
 
   /** Whether the previous read had the same version and a feed age. */
   private boolean versionHadFeedAge;
@@ -86,7 +91,9 @@ public final class ReadChecker {
     }
     versionHadFeedAge = freshness.feedAgeMs() != Freshness.UNKNOWN;
     if (freshness.status() == ViewStatus.STALE) {
+      staleSinceNs = isStaleExempt(nowNs) ? Long.MAX_VALUE : Math.min(staleSinceNs, nowNs);
       if (freshness.ageMs() == Freshness.UNKNOWN
+          || staleSinceNs < nowNs - SLOW_NODE_MAX_STALE_NS
           || freshness.ageMs() > SLOW_NODE_MAX_AGE_MS
           || !disruptions.hasSlowNode(view, site, nowNs - freshness.ageMs() * NS_PER_MS)) {
         checkStaleIsExempt("the copy is stale: " + freshness, nowNs);
@@ -94,6 +101,7 @@ public final class ReadChecker {
       provenTimeNs = Long.MIN_VALUE;
       return;
     }
+    staleSinceNs = Long.MAX_VALUE;
     if (freshness.ageMs() == Freshness.UNKNOWN || disruptions.mustBeStale(view, site, nowNs)) {
       throw createViolation("P4", "the copy is cut off or has no proof, but reads " + freshness);
     }
@@ -258,9 +266,12 @@ public final class ReadChecker {
     return false;
   }
 
+  private boolean isStaleExempt(long nowNs) {
+    return disruptions.isHostExempt(host, nowNs) || disruptions.mayBeStale(view, host, site, nowNs);
+  }
+
   private void checkStaleIsExempt(String observation, long nowNs) {
-    if (!disruptions.isHostExempt(host, nowNs)
-        && !disruptions.mayBeStale(view, host, site, nowNs)) {
+    if (!isStaleExempt(nowNs)) {
       boolean isLocal = view.getSites().size() == 1 && view.getSites().contains(site);
       throw createViolation(isLocal ? "P6" : "P4", "no fault explains that " + observation);
     }

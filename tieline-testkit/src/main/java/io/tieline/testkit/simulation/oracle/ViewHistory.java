@@ -287,13 +287,13 @@ public final class ViewHistory {
             && later.meters().containsAll(earlier.meters())
             && IntStream.range(0, earlier.numbers().length)
                 .noneMatch(
-                    index -> earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index]));
+                    index -> earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index], getSites()));
     for (int index = 0; index < earlier.meters().size(); index++) {
       int laterIndex = later.meters().indexOf(earlier.meters().get(index));
       regressed |=
           laterIndex >= 0
               && later.numbers()[laterIndex] < earlier.numbers()[index]
-              && !earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index]);
+              && !earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index], getSites());
     }
     if (regressed) {
       throw new Violation(
