@@ -15,9 +15,6 @@ public final class ReadChecker {
   /** The tolerance on the silence timeout, for the granularity of owner time and for failovers. */
   private static final long SILENCE_TOLERANCE_NS = 1_000_000_000L;
 
-  private static final long MAX_OFFSET_RISE_NS = 6_000_000_000L;
-  private static final long STEADY_OFFSET_NS = 10_000_000_000L;
-
   /** While a node is slow, a copy may be stale for 0.5 s. */
   private static final long SLOW_NODE_MAX_AGE_MS = 1_500;
 
@@ -220,8 +217,7 @@ public final class ReadChecker {
           || lastActiveNs < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
         minCount++;
       }
-      if (mayBeSilent(meter, number, nowNs)
-          || (current.silentCount() > 0 && mayResembleBacklog(meter, number, nowNs))) {
+      if (mayBeSilent(meter, number, nowNs)) {
         maxCount++;
       }
     }
@@ -245,25 +241,6 @@ public final class ReadChecker {
         || meter.mayBeSavedAsBackfill(number)
         || meter.getSendTimeNs(number) < nowNs - silentAfterNs + SILENCE_TOLERANCE_NS
         || disruptions.mayHaveLostOwnerTime(meter, meter.getSendTimeNs(number));
-  }
-
-  /**
-   * A timestamp advances by 1 ms per reading, so after an interruption a meter's offset has risen
-   * as in a backlog, and its readings need not be current until that offset counts as steady.
-   */
-  private static boolean mayResembleBacklog(MeterHistory meter, int lastNumber, long nowNs) {
-    long previousSendNs = MeterHistory.NEVER;
-    for (int number = 1; number <= lastNumber; number++) {
-      long savedNs = Math.min(meter.getAcknowledgementTimeNs(number), nowNs);
-      if (meter.getSendTimeNs(number) <= nowNs && !meter.mayBeSavedAsBackfill(number)) {
-        if (savedNs > nowNs - STEADY_OFFSET_NS - SILENCE_TOLERANCE_NS
-            && savedNs - previousSendNs > MAX_OFFSET_RISE_NS) {
-          return true;
-        }
-        previousSendNs = meter.getSendTimeNs(number);
-      }
-    }
-    return false;
   }
 
   private boolean isStaleExempt(long nowNs) {
