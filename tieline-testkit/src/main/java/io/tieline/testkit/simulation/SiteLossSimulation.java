@@ -58,6 +58,7 @@ final class SiteLossSimulation implements SeedRun {
   final String operatorSite;
   private long faultEndNs;
   private boolean isRecovering;
+  private boolean isRestored;
 
   SiteLossSimulation(SimulatedWorld world, Scenario scenario) {
     this.world = world;
@@ -187,6 +188,7 @@ final class SiteLossSimulation implements SeedRun {
             "restore",
             () -> new ClusterRestorer(createAdminClient(), backup, infos).restoreCluster()));
     clients.forEach(SimulatedClient::start);
+    isRestored = true;
     repairLoss(backup.getCompleteUnixMs());
   }
 
@@ -217,9 +219,10 @@ final class SiteLossSimulation implements SeedRun {
     workload.replayReadings(completeNs - random.nextLong(2 * SECOND_NS));
     world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
     GridModel grid = workload.getGrid();
+    // The surviving sites have archived each finished change.
     boolean mayLackChange =
         !simulation.getFaults().findUnfinishedOperation().isEmpty()
-            || grid.listViews().stream().anyMatch(view -> view.getChangeEndNs() >= completeNs);
+            || (isRestored && grid.listViews().stream().anyMatch(view -> view.getChangeEndNs() >= completeNs));
     // A command may still be waiting for the destroyed nodes.
     simulation.getFaults().interruptOperations();
     runCommand(
@@ -240,7 +243,7 @@ final class SiteLossSimulation implements SeedRun {
                 group -> List.of(GridTypes.METER, GridTypes.TRANSFORMER).contains(group.type()))) {
       throw new Violation(
           "topology",
-          "a change from before the reported time is lost: " + plan.diff().listGroups());
+          "an archived change, or one from before the reported time, is lost: " + plan.diff().listGroups());
     }
     if (!plan.isEmpty()) {
       workload.getGrid().recordTopology(plan.version());

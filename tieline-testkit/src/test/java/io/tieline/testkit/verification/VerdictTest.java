@@ -1,4 +1,5 @@
 package io.tieline.testkit.verification;
+import java.util.Map;
 
 import static io.tieline.testkit.verification.ModelHistory.AGE_MS;
 import static io.tieline.testkit.verification.ModelHistory.REGION;
@@ -346,6 +347,16 @@ class VerdictTest {
   void findsSiteThatStopsSavingInPartition() {
     addOneWayCut();
     history.acknowledgedMs().getFirst()[250] = HEAL_MS;
+    assertViolations(Check.SLOW_WRITE);
+  }
+
+  @Test
+  void judgesAReplayedReadingByItsFirstAcknowledgement() {
+    int firstMs = history.acknowledgedMs().getFirst()[250];
+    history.acknowledgedMs().getFirst()[250] = HEAL_MS;
+    history.withdrawnMs().put(0, Map.of(250, firstMs));
+    assertViolations();
+    history.withdrawnMs().put(0, Map.of(250, firstMs + 3_000));
     assertViolations(Check.SLOW_WRITE);
   }
 

@@ -78,7 +78,7 @@ final class FaultModel {
             switch (fault.kind()) {
                   case Fault.SITE_ROLLBACK -> fault.overlaps(stateMs - HEAL_TIMEOUT_MS, stateMs);
                   // After a takeover either action may follow, however old the last one is.
-                  case Fault.SITE_TAKEOVER -> stateMs - HEAL_TIMEOUT_MS <= fault.endMs();
+                  case Fault.SITE_TAKEOVER -> stateMs - HEAL_TIMEOUT_MS <= fault.undoMs();
                   default -> false;
                 }
                 && fault.undoMs() <= timeMs);

@@ -1,4 +1,5 @@
 package io.tieline.testkit.verification.check;
+import io.tieline.testkit.verification.history.Workload.GatewayKind;
 
 import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.StaleReason;
@@ -76,7 +77,7 @@ final class FreshnessCheck {
     }
     // The other readers stay at a failed node on purpose, or take seconds between two reads.
     if (copy.reader().name().startsWith(History.Reader.JAVA_PREFIX)) {
-      faults.forEach(fault -> checkFailover(copy, fault, faults));
+      faults.forEach(fault -> checkFailover(view, copy, fault, faults));
     }
     checkCopyIsKept(copy);
   }
@@ -101,7 +102,7 @@ final class FreshnessCheck {
     }
   }
 
-  private void checkFailover(Copy copy, Fault fault, List<Fault> faults) {
+  private void checkFailover(WatchedView view, Copy copy, Fault fault, List<Fault> faults) {
     long deadlineMs =
         fault.activeMs()
             + (model.cutsOnePair(fault)
@@ -115,19 +116,20 @@ final class FreshnessCheck {
     if (freshMs > deadlineMs) {
       addDelay(Check.SLOW_FAILOVER, copy, fault, deadlineMs, freshMs);
     } else {
-      checkCopyStaysLive(copy, fault, faults, deadlineMs);
+      checkCopyStaysLive(view, copy, fault, faults, deadlineMs);
     }
   }
 
-  /** An HTTP feed keeps posting to the faulty nodes, so only the owners' proofs count. */
-  private void checkCopyStaysLive(Copy copy, Fault fault, List<Fault> faults, long fromMs) {
+  /** An HTTP feed keeps posting to the faulty nodes, so it may be behind. A Java feed may not. */
+  private void checkCopyStaysLive(WatchedView view, Copy copy, Fault fault, List<Fault> faults, long fromMs) {
+    boolean hasHttpFeed = view.meters().stream().anyMatch(meter -> meter.gateway() == GatewayKind.HTTP_FEED);
     long liveMs = fromMs;
     for (Read read : copy.listReadsFrom(fromMs)) {
       if (read.endMs() >= fault.endMs()) {
         return;
       }
       if (read.value() != null
-          && (read.status() != ViewStatus.STALE || read.reason() == StaleReason.FEED_BEHIND)) {
+          && (read.status() != ViewStatus.STALE || (hasHttpFeed && read.reason() == StaleReason.FEED_BEHIND))) {
         liveMs = read.endMs();
       } else if (read.startMs() - liveMs > MAX_STALE_SPELL_MS
           && !model.hasTopologyChange(fault.startMs(), read.endMs())

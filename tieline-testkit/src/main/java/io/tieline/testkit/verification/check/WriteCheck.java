@@ -1,4 +1,5 @@
 package io.tieline.testkit.verification.check;
+import java.util.Map;
 
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;
@@ -39,38 +40,28 @@ final class WriteCheck {
     List<Measurement> measurements = history.measurements().get(meter.index());
     int[] sentMs = history.sentMs().get(meter.index());
     int[] acknowledgedMs = history.acknowledgedMs().get(meter.index());
+    Map<Integer, Integer> withdrawnMs = history.withdrawnMs().getOrDefault(meter.index(), Map.of());
     for (int sequence = 1; sequence < sentMs.length; sequence++) {
       if (sentMs[sequence] == History.NEVER
           || (measurements != null && measurements.get(sequence - 1).hasFlag(Flag.REJECTED))) {
         continue;
       }
       readingCount++;
+      int firstAcknowledgedMs = withdrawnMs.getOrDefault(sequence, acknowledgedMs[sequence]);
       int deadlineMs = sentMs[sequence] + FaultModel.FLAG_TIMEOUT_MS;
       if (acknowledgedMs[sequence] == History.NEVER) {
         findings.addViolation(
             Check.NO_RECOVERY, sentMs[sequence], meter + " never got a result for " + sequence);
-      } else if (wasReplayed(faults, sentMs[sequence], acknowledgedMs[sequence])) {
-        continue;
-      } else if (acknowledgedMs[sequence] > deadlineMs
+      } else if (firstAcknowledgedMs > deadlineMs
           && model.isHealthy(faults, sentMs[sequence], deadlineMs)) {
         findings.addViolation(
             Check.SLOW_WRITE,
             sentMs[sequence],
             meter + " sequence " + sequence + " waited until " + acknowledgedMs[sequence] + " ms");
       } else if (acknowledgedMs[sequence] > deadlineMs) {
-        checkFailover(meter, faults, sentMs[sequence], acknowledgedMs[sequence]);
+        checkFailover(meter, faults, sentMs[sequence], firstAcknowledgedMs);
       }
     }
-  }
-
-  /** The first acknowledgement of a reading that a takeover lost is not in the history. */
-  private static boolean wasReplayed(List<Fault> faults, int sentMs, int acknowledgedMs) {
-    return acknowledgedMs - sentMs > FaultModel.FLAG_TIMEOUT_MS
-        && faults.stream()
-            .anyMatch(fault ->
-                fault.kind().equals(Fault.SITE_TAKEOVER)
-                    && fault.overlaps(sentMs, sentMs + Fault.MAX_STANDBY_LAG_MS)
-                    && acknowledgedMs >= fault.undoMs());
   }
 
   private void checkFailover(Meter meter, List<Fault> faults, int sentMs, int acknowledgedMs) {

@@ -1,4 +1,5 @@
 package io.tieline.testkit.verification.history;
+import java.util.Objects;
 
 import io.tieline.devtools.process.JsonFiles;
 import io.tieline.grid.topology.Topology;
@@ -22,6 +23,7 @@ import java.util.zip.GZIPOutputStream;
  * @param loadEndMs when the gateways stopped producing readings
  * @param sentMs by meter and sequence, the time before the first attempt, or {@link #NEVER}
  * @param acknowledgedMs by meter and sequence, the time after the first acknowledgement
+ * @param withdrawnMs by meter and sequence, the time of an acknowledgement that a site later lost
  * @param measurements by the index of a scripted meter, in the order of their sequences from 1
  * @param violations those that a client saw in a single reply
  */
@@ -35,6 +37,7 @@ public record History(
     int endMs,
     List<int[]> sentMs,
     List<int[]> acknowledgedMs,
+    Map<Integer, Map<Integer, Integer>> withdrawnMs,
     Map<Integer, List<Measurement>> measurements,
     List<Scenario> scenarios,
     List<Copy> copies,
@@ -44,6 +47,10 @@ public record History(
     List<Violation> violations) {
   public static final int FORMAT_VERSION = 2;
   public static final int NEVER = Integer.MAX_VALUE;
+
+  public History {
+    withdrawnMs = Objects.requireNonNullElse(withdrawnMs, Map.of());
+  }
 
   /**
    * A client that reads through any node of {@code site}, or only through {@code node} unless that
@@ -142,6 +149,7 @@ public record History(
         endMs,
         sentMs,
         acknowledgedMs,
+ withdrawnMs,
         measurements,
         scenarios,
         copies,

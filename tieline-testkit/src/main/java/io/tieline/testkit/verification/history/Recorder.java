@@ -43,6 +43,7 @@ public final class Recorder {
   private final List<int[]> acknowledgedMs = new ArrayList<>();
   private final Map<Integer, List<Measurement>> measurements = new HashMap<>();
   private final List<Scenario> scenarios = new ArrayList<>();
+  private final Map<Integer, Map<Integer, Integer>> withdrawnMs = new HashMap<>();
   private final Map<String, Integer> rollbackMsBySite = new HashMap<>();
   private final List<Copy> copies = new ArrayList<>();
   private final List<Post> posts = new ArrayList<>();
@@ -182,6 +183,7 @@ public final class Recorder {
       int[] times = acknowledgedMs.get(meter.index());
       for (int sequence = 1; meter.site().equals(site) && sequence < times.length; sequence++) {
         if (times[sequence] != History.NEVER && times[sequence] >= rollbackMs) {
+          withdrawnMs.computeIfAbsent(meter.index(), index -> new HashMap<>()).putIfAbsent(sequence, times[sequence]);
           times[sequence] = History.NEVER;
           pendingCount += hasResult(meter, sequence) ? 0 : 1;
           lostSequences.computeIfAbsent(meter, key -> new ArrayList<>()).add(sequence);
@@ -296,6 +298,7 @@ public final class Recorder {
         readClockMs(),
         sentMs,
         acknowledgedMs,
+ withdrawnMs,
         measurements,
         List.copyOf(scenarios),
         copies.stream()
