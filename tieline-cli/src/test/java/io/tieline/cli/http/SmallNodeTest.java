@@ -1,5 +1,4 @@
 package io.tieline.cli.http;
-import java.util.concurrent.ConcurrentHashMap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -168,7 +168,9 @@ class SmallNodeTest {
           sockets.getLast().sendText(frame, true).join();
         } catch (CompletionException exception) {
           // A refusal leaves the socket open; only the limit on buffered frames closes it.
-          await("a Close frame before " + exception).atMost(TIMEOUT).until(() -> closeStatuses.containsKey(sockets.getLast()));
+          await("a Close frame before " + exception)
+              .atMost(TIMEOUT)
+              .until(() -> closeStatuses.containsKey(sockets.getLast()));
         }
       }
     }

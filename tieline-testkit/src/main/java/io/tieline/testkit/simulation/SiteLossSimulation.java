@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The history workload, during which an operator takes over a destroyed site, moves a site or
- * restores the cluster. Other faults continue meanwhile. Every safety check applies throughout;
- * the lost or moved site must be available only afterward.
+ * restores the cluster. Other faults continue meanwhile. Every safety check applies throughout; the
+ * lost or moved site must be available only afterward.
  */
 final class SiteLossSimulation implements SeedRun {
   private static final long SECOND_NS = 1_000_000_000L;
@@ -222,7 +222,8 @@ final class SiteLossSimulation implements SeedRun {
     // The surviving sites have archived each finished change.
     boolean mayLackChange =
         !simulation.getFaults().findUnfinishedOperation().isEmpty()
-            || (isRestored && grid.listViews().stream().anyMatch(view -> view.getChangeEndNs() >= completeNs));
+            || (isRestored
+                && grid.listViews().stream().anyMatch(view -> view.getChangeEndNs() >= completeNs));
     // A command may still be waiting for the destroyed nodes.
     simulation.getFaults().interruptOperations();
     runCommand(
@@ -243,7 +244,8 @@ final class SiteLossSimulation implements SeedRun {
                 group -> List.of(GridTypes.METER, GridTypes.TRANSFORMER).contains(group.type()))) {
       throw new Violation(
           "topology",
-          "an archived change, or one from before the reported time, is lost: " + plan.diff().listGroups());
+          "an archived change, or one from before the reported time, is lost: "
+              + plan.diff().listGroups());
     }
     if (!plan.isEmpty()) {
       workload.getGrid().recordTopology(plan.version());

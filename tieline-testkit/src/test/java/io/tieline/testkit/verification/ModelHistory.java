@@ -61,7 +61,7 @@ final class ModelHistory {
             LOAD_END_MS + 1_000,
             createTimes(0),
             createTimes(10),
- new HashMap<>(),
+            new HashMap<>(),
             new HashMap<>(),
             new ArrayList<>(),
             new ArrayList<>(),

@@ -71,7 +71,7 @@ final class ScenarioHistory {
             new ArrayList<>(),
             new ArrayList<>(),
             new HashMap<>(),
- new HashMap<>(),
+            new HashMap<>(),
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),

@@ -1,5 +1,4 @@
 package io.tieline.testkit.verification;
-import java.util.Map;
 
 import static io.tieline.testkit.verification.ModelHistory.AGE_MS;
 import static io.tieline.testkit.verification.ModelHistory.REGION;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

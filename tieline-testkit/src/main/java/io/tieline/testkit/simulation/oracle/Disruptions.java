@@ -75,7 +75,8 @@ public final class Disruptions {
   }
 
   /**
-   * From now on {@code site} may run on the nodes of another, so a cut need not separate its partitions from a reader.
+   * From now on {@code site} may run on the nodes of another, so a cut need not separate its
+   * partitions from a reader.
    */
   public void recordSiteRelocation(String site) {
     relocatedSites.add(site);
@@ -234,7 +235,9 @@ public final class Disruptions {
           && nowNs > cut.startNs() + STALE_FLAG_NS
           && nowNs < cut.endNs()
           && cut.receivingSites().contains(readerSite)
-          && view.getSites().stream().filter(site -> !relocatedSites.contains(site)).anyMatch(cut.sendingSites()::contains)) {
+          && view.getSites().stream()
+              .filter(site -> !relocatedSites.contains(site))
+              .anyMatch(cut.sendingSites()::contains)) {
         return true;
       }
     }

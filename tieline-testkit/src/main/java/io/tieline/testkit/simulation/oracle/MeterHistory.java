@@ -1,11 +1,11 @@
 package io.tieline.testkit.simulation.oracle;
-import java.util.Collection;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -245,9 +245,13 @@ public final class MeterHistory implements ReadingHistory {
     return sentNumbers.stream().filter(number -> acknowledgementTimesNs[number] >= timeNs);
   }
 
-  /** Returns whether a row of a view in {@code viewSites} that holds reading {@code number} may be from before a loss. */
+  /**
+   * Returns whether a row of a view in {@code viewSites} that holds reading {@code number} may be
+   * from before a loss.
+   */
   boolean mayPrecedeLoss(int number, Collection<String> viewSites) {
-    return number <= lastNumberBeforeLoss && (loss != null || lostSites.stream().anyMatch(viewSites::contains));
+    return number <= lastNumberBeforeLoss
+        && (loss != null || lostSites.stream().anyMatch(viewSites::contains));
   }
 
   /**

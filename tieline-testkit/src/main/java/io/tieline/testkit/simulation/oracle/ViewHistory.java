@@ -286,8 +286,11 @@ public final class ViewHistory {
         later.readingCount() < earlier.readingCount()
             && later.meters().containsAll(earlier.meters())
             && IntStream.range(0, earlier.numbers().length)
-                .noneMatch(
-                    index -> earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index], getSites()));
+                .noneMatch(index ->
+                    earlier
+                        .meters()
+                        .get(index)
+                        .mayPrecedeLoss(earlier.numbers()[index], getSites()));
     for (int index = 0; index < earlier.meters().size(); index++) {
       int laterIndex = later.meters().indexOf(earlier.meters().get(index));
       regressed |=

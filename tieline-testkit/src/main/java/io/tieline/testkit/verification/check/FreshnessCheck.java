@@ -1,5 +1,4 @@
 package io.tieline.testkit.verification.check;
-import io.tieline.testkit.verification.history.Workload.GatewayKind;
 
 import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.StaleReason;
@@ -10,6 +9,7 @@ import io.tieline.testkit.verification.history.History.Copy;
 import io.tieline.testkit.verification.history.Read;
 import io.tieline.testkit.verification.history.Value;
 import io.tieline.testkit.verification.history.Violation.Check;
+import io.tieline.testkit.verification.history.Workload.GatewayKind;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,15 +121,18 @@ final class FreshnessCheck {
   }
 
   /** An HTTP feed keeps posting to the faulty nodes, so it may be behind. A Java feed may not. */
-  private void checkCopyStaysLive(WatchedView view, Copy copy, Fault fault, List<Fault> faults, long fromMs) {
-    boolean hasHttpFeed = view.meters().stream().anyMatch(meter -> meter.gateway() == GatewayKind.HTTP_FEED);
+  private void checkCopyStaysLive(
+      WatchedView view, Copy copy, Fault fault, List<Fault> faults, long fromMs) {
+    boolean hasHttpFeed =
+        view.meters().stream().anyMatch(meter -> meter.gateway() == GatewayKind.HTTP_FEED);
     long liveMs = fromMs;
     for (Read read : copy.listReadsFrom(fromMs)) {
       if (read.endMs() >= fault.endMs()) {
         return;
       }
       if (read.value() != null
-          && (read.status() != ViewStatus.STALE || (hasHttpFeed && read.reason() == StaleReason.FEED_BEHIND))) {
+          && (read.status() != ViewStatus.STALE
+              || (hasHttpFeed && read.reason() == StaleReason.FEED_BEHIND))) {
         liveMs = read.endMs();
       } else if (read.startMs() - liveMs > MAX_STALE_SPELL_MS
           && !model.hasTopologyChange(fault.startMs(), read.endMs())

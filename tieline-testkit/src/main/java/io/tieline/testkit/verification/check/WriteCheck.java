@@ -1,5 +1,4 @@
 package io.tieline.testkit.verification.check;
-import java.util.Map;
 
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;
@@ -10,6 +9,7 @@ import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload.Meter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

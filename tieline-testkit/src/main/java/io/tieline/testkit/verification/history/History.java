@@ -1,5 +1,4 @@
 package io.tieline.testkit.verification.history;
-import java.util.Objects;
 
 import io.tieline.devtools.process.JsonFiles;
 import io.tieline.grid.topology.Topology;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -149,7 +149,7 @@ public record History(
         endMs,
         sentMs,
         acknowledgedMs,
- withdrawnMs,
+        withdrawnMs,
         measurements,
         scenarios,
         copies,

@@ -183,7 +183,9 @@ public final class Recorder {
       int[] times = acknowledgedMs.get(meter.index());
       for (int sequence = 1; meter.site().equals(site) && sequence < times.length; sequence++) {
         if (times[sequence] != History.NEVER && times[sequence] >= rollbackMs) {
-          withdrawnMs.computeIfAbsent(meter.index(), index -> new HashMap<>()).putIfAbsent(sequence, times[sequence]);
+          withdrawnMs
+              .computeIfAbsent(meter.index(), index -> new HashMap<>())
+              .putIfAbsent(sequence, times[sequence]);
           times[sequence] = History.NEVER;
           pendingCount += hasResult(meter, sequence) ? 0 : 1;
           lostSequences.computeIfAbsent(meter, key -> new ArrayList<>()).add(sequence);
@@ -298,7 +300,7 @@ public final class Recorder {
         readClockMs(),
         sentMs,
         acknowledgedMs,
- withdrawnMs,
+        withdrawnMs,
         measurements,
         List.copyOf(scenarios),
         copies.stream()
