@@ -1,27 +1,23 @@
-# Old numbered readings at their original pace passed a hold (known-74)
+# Old readings at their original pace passed a hold (known-74)
 
 **Found** in an audit of the regression scripts, by a model. Yesterday's readings, not sent as backfill, shed load within 14 s.
 
 **Cause.** Any steady offset was taken for a wrong clock. Two histories give the cluster the same bytes at the same times: a meter whose
 clock is an hour behind, or stood still during an hour without supply; and a correct meter whose readings all arrive an hour late.
 
-**Fix.** The source stays live in both, and `SourceClock` records how much of its offset may be a delay. No hold rests on such a source: the
-rule acts if the other sources suffice, and is otherwise blocked with `depends_on_old`. Evidence for a wrong clock clears that: a feed that
-is not lost, a clock that is ahead, stopped or over 20 years behind, or a step back between two nearby readings. Holding the source instead
-was rejected, because it would list meters with wrong clocks as outages.
+**First attempt.** `SourceClock` recorded a possible delay after a first event that was over 60 s old, or after a gap, and a live feed cleared it. That missed shorter
+delays, slowly growing ones, last gasps, and delays before a gateway, about which its feed proves nothing.
 
-**Cost.** A meter without a feed whose clock really is over 60 s behind justifies no command; a feed is the way out. It also takes the
-slower path for each reading. Every hold starts with a scan, and is scanned about once a second while such sources exist. A clock record has
-8 more bytes.
+**Fix.** The source stays live in both histories, but every age of its timestamps counts as a possible delay, except the part that the clock has proven to be its
+error. Above a rule's `max_clock_lag_ms` no hold rests on the source: the rule acts if the others suffice, and is otherwise blocked with `depends_on_old`. Only the
+operator can know that clocks are behind, and raises that key. Holding the source instead would list meters with wrong clocks as outages.
+A rule with `hold_ms: 0` needs one scan too, because a row shows no old values.
 
-**Without a hold.** A rule with `hold_ms: 0` decided on the view's row alone, which shows no old values. It now needs one scan too. That delays its
-command by a round trip to the farthest partition, and a value that returns within that time causes none.
+**Cost.** By default, a meter whose clock really is over 6 s behind justifies no command. Every hold starts with a scan, which delays `hold_ms: 0` by a round trip, and
+is scanned repeatedly while such sources exist. A clock that was set back takes the slower path for each reading. A clock record has 8 more bytes.
 
-**Open.** A delay under 60 s from the first reading on, and one behind a feed that keeps confirming, give the same requests as timely meters with
-slow clocks. In the second case the gateway's confirmation is false, and nothing else could show that. Sending no command would block the rules of every
-fleet with slow clocks, without a way out.
+**Limit.** A clock that is stopped, ahead by the delay, or counts from its boot gives no age. Its delayed readings equal timely ones in every byte.
 
-**Test.** `OldValueRuleTest.oldReadingsAtTheirOriginalPaceDoNotPassAHold` failed before the fix; `aClockThatIsEvidentlyWrongBlocksNoCommand`
-covers the evidence. The ground-truth oracle demanded commands in the ambiguous case (seeds 221 and 239), and was changed for it.
-`oldReadingsAtTheirOriginalPaceCauseNoCommandWithoutAHold` and `anOldEnergyCausesNoCommandWithoutAHold` failed before the second fix.
-`aConstantDelayCausesNoCommand` is the expected failure.
+**Test.** In `OldValueRuleTest`, `oldReadingsAtTheirOriginalPaceDoNotPassAHold`, `oldReadingsAtTheirOriginalPaceCauseNoCommandWithoutAHold`, `aConstantDelayCausesNoCommand`,
+`aSlowlyGrowingDelayCausesNoCommand` and `aLastGaspWithAConstantDelayCausesNoCommand` failed before their fixes. Half of the ground-truth workload's rules have no limit and must
+act on every wrong clock; the others must not act on a constant lag. The script is `views/known_74_constant_delay.py`.

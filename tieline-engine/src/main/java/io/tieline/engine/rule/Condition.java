@@ -16,8 +16,10 @@ import io.tieline.runtime.wire.WireWriter;
  * @param heldField for {@link Kind#HELD_SUMS}, the index of the held sum that favors the condition;
  *     otherwise {@code field}
  * @param above whether the value must be above {@code threshold}, or else below it
+ * @param maxClockLagMs see {@link Rule}
  */
-record Condition(Kind kind, int field, int heldField, boolean above, long threshold) {
+record Condition(
+    Kind kind, int field, int heldField, boolean above, long threshold, long maxClockLagMs) {
   /** How held sources affect the field. Ordinals are sent on the wire. */
   enum Kind {
     /** The row states their positive and negative parts. */
@@ -39,7 +41,8 @@ record Condition(Kind kind, int field, int heldField, boolean above, long thresh
       for (HeldSums sums : viewType.getHeldSums()) {
         if (sums.field() == field) {
           int heldField = above ? sums.positiveField() : sums.negativeField();
-          return new Condition(Kind.HELD_SUMS, field, heldField, above, threshold);
+          return new Condition(
+              Kind.HELD_SUMS, field, heldField, above, threshold, rule.maxClockLagMs());
         }
       }
       if ((viewType.getLiveFieldMask() >>> field & 1) != 0) {
@@ -48,7 +51,7 @@ record Condition(Kind kind, int field, int heldField, boolean above, long thresh
         kind = extreme ? Kind.LIVE_EXTREME : Kind.LIVE;
       }
     }
-    return new Condition(kind, field, field, above, threshold);
+    return new Condition(kind, field, field, above, threshold, rule.maxClockLagMs());
   }
 
   boolean isOnSum() {
@@ -57,7 +60,7 @@ record Condition(Kind kind, int field, int heldField, boolean above, long thresh
 
   /** Returns a condition with the same weights. Only those of an extreme need the threshold. */
   Condition withoutSumThreshold() {
-    return new Condition(kind, field, heldField, above, isOnSum() ? 0 : threshold);
+    return new Condition(kind, field, heldField, above, isOnSum() ? 0 : threshold, maxClockLagMs);
   }
 
   boolean isMetBy(long value) {
@@ -104,7 +107,7 @@ record Condition(Kind kind, int field, int heldField, boolean above, long thresh
 
   WireWriter write(WireWriter output) {
     output.writeVarLong(kind.ordinal()).writeVarLong(field).writeVarLong(heldField);
-    return output.writeBoolean(above).writeSignedVarLong(threshold);
+    return output.writeBoolean(above).writeSignedVarLong(threshold).writeVarLong(maxClockLagMs);
   }
 
   static Condition read(WireReader input) {
@@ -113,6 +116,7 @@ record Condition(Kind kind, int field, int heldField, boolean above, long thresh
         input.readIndex(ActorSchema.MAX_FIELD_COUNT),
         input.readIndex(ActorSchema.MAX_FIELD_COUNT),
         input.readBoolean(),
-        input.readSignedVarLong());
+        input.readSignedVarLong(),
+        input.readVarLong());
   }
 }

@@ -12,6 +12,7 @@ import io.tieline.runtime.wire.WireWriter;
  *
  * @param armed false in shadow mode, which records decisions and sends nothing
  * @param maxHeldPercent the highest share of the view's sources that may be held
+ * @param maxClockLagMs how far a source's clock may be behind. Older timestamps may be delayed
  * @param webhookCa the certificates that the webhook must chain to, as PEM; empty for the JVM's
  */
 public record Rule(
@@ -25,13 +26,21 @@ public record Rule(
     String webhookUrl,
     long expiryMs,
     int maxHeldPercent,
+    long maxClockLagMs,
     String webhookCa) {
   public static final int DEFAULT_MAX_HELD_PERCENT = 50;
+  public static final long DEFAULT_MAX_CLOCK_LAG_MS = 6_000;
+
+  /** Set in the stored {@code maxHeldPercent} if {@code maxClockLagMs} follows. */
+  private static final int HAS_MAX_CLOCK_LAG = 128;
 
   /** The format that is written. Version 1, of release 0.1.0, ends with {@code expiryMs}. */
   public static final int FORMAT_VERSION = 2;
 
-  /** Creates a rule with the default {@code maxHeldPercent} and {@code webhookCa}. */
+  /**
+   * Creates a rule with the default {@code maxHeldPercent}, {@code maxClockLagMs} and {@code
+   * webhookCa}.
+   */
   public Rule(
       String name,
       ActorAddress view,
@@ -53,6 +62,7 @@ public record Rule(
         webhookUrl,
         expiryMs,
         DEFAULT_MAX_HELD_PERCENT,
+        DEFAULT_MAX_CLOCK_LAG_MS,
         "");
   }
 
@@ -73,6 +83,7 @@ public record Rule(
         url,
         expiryMs,
         maxHeldPercent,
+        maxClockLagMs,
         ca);
   }
 
@@ -85,23 +96,39 @@ public record Rule(
         .writeVarLong(holdMs)
         .writeBoolean(armed)
         .writeString(webhookUrl)
-        .writeVarLong(expiryMs)
-        .writeVarLong(maxHeldPercent)
-        .writeString(webhookCa);
+        .writeVarLong(expiryMs);
+    if (maxClockLagMs == DEFAULT_MAX_CLOCK_LAG_MS) {
+      output.writeVarLong(maxHeldPercent);
+    } else {
+      output.writeVarLong(maxHeldPercent | HAS_MAX_CLOCK_LAG).writeVarLong(maxClockLagMs);
+    }
+    output.writeString(webhookCa);
   }
 
   static Rule read(WireReader input, int formatVersion) {
+    String name = input.readString();
+    ActorAddress view = MapCodec.readAddress(input);
+    String field = input.readString();
+    long threshold = input.readSignedVarLong();
+    long restoreThreshold = input.readSignedVarLong();
+    long holdMs = input.readVarInt();
+    boolean armed = input.readBoolean();
+    String webhookUrl = input.readString();
+    long expiryMs = input.readVarInt();
+    int percentAndFlag =
+        formatVersion > 1 ? input.readIndex(HAS_MAX_CLOCK_LAG + 101) : DEFAULT_MAX_HELD_PERCENT;
     return new Rule(
-        input.readString(),
-        MapCodec.readAddress(input),
-        input.readString(),
-        input.readSignedVarLong(),
-        input.readSignedVarLong(),
-        input.readVarInt(),
-        input.readBoolean(),
-        input.readString(),
-        input.readVarInt(),
-        formatVersion > 1 ? input.readIndex(101) : DEFAULT_MAX_HELD_PERCENT,
+        name,
+        view,
+        field,
+        threshold,
+        restoreThreshold,
+        holdMs,
+        armed,
+        webhookUrl,
+        expiryMs,
+        percentAndFlag & ~HAS_MAX_CLOCK_LAG,
+        percentAndFlag < HAS_MAX_CLOCK_LAG ? DEFAULT_MAX_CLOCK_LAG_MS : input.readVarLong(),
         formatVersion > 1 ? input.readString() : "");
   }
 }

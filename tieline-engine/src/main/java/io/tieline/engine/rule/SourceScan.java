@@ -150,9 +150,8 @@ final class SourceScan implements GraphWalk.Visitor {
       matchingHandles.add(handle);
     }
     boolean old =
-        periodic
-            ? sources.mayBeDelayed(handle)
-            : type.isHeldWhileSilent() && mayHaveLostEvents(handle);
+        type.isHeldWhileSilent()
+            && (mayBeDelayed(handle) || (!periodic && mayHaveLostEvents(handle)));
     for (CarriedField carried : type.getCarriedFields()) {
       long ageMs = fields.get(carried.ageField());
       if (ageMs == 0
@@ -197,6 +196,13 @@ final class SourceScan implements GraphWalk.Visitor {
       values.oldWeight =
           FrozenValues.addWeights(values.oldWeight, Math.max(0, condition.getValue(row)));
     }
+  }
+
+  private boolean mayBeDelayed(int handle) {
+    return graph
+            .getSources()
+            .computePossibleDelayMs(handle, graph.getWallClockMs() - graph.getTimeMs())
+        > condition.maxClockLagMs();
   }
 
   /**

@@ -56,7 +56,8 @@ public final class RuleFile {
         "webhook",
         "webhook_ca_file",
         "expiry_ms",
-        "max_held_percent");
+        "max_held_percent",
+        "max_clock_lag_ms");
     long threshold = section.getValue(shedKey, RuleFile::parseInteger);
     long restoreThreshold = section.getValue(restoreKey, RuleFile::parseInteger);
     if (shedsAbove ? restoreThreshold >= threshold : restoreThreshold <= threshold) {
@@ -77,6 +78,8 @@ public final class RuleFile {
             : "",
         section.getValue("expiry_ms", text -> parseDuration(text, 1_000), DEFAULT_EXPIRY_MS),
         section.getValue("max_held_percent", RuleFile::parsePercent, Rule.DEFAULT_MAX_HELD_PERCENT),
+        section.getValue(
+            "max_clock_lag_ms", RuleFile::parseClockLag, Rule.DEFAULT_MAX_CLOCK_LAG_MS),
         section.hasValue("webhook_ca_file") ? readWebhookCa(section) : "");
   }
 
@@ -94,6 +97,15 @@ public final class RuleFile {
           "expected an integer from 0 to 100, got " + CsvException.quoteText(text));
     }
     return Integer.parseInt(text);
+  }
+
+  private static long parseClockLag(String text) {
+    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < Rule.DEFAULT_MAX_CLOCK_LAG_MS) {
+      throw new IllegalArgumentException(
+          "expected at least %d ms, got %s"
+              .formatted(Rule.DEFAULT_MAX_CLOCK_LAG_MS, CsvException.quoteText(text)));
+    }
+    return Long.parseLong(text);
   }
 
   private static String parseName(String text) {

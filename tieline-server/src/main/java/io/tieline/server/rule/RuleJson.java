@@ -41,6 +41,7 @@ public final class RuleJson {
         .put(shedsAbove ? "restore_below" : "restore_above", rule.restoreThreshold())
         .put("hold_ms", rule.holdMs())
         .put("max_held_percent", rule.maxHeldPercent())
+        .put("max_clock_lag_ms", rule.maxClockLagMs())
         .put("mode", rule.armed() ? "armed" : "shadow")
         .put("expiry_ms", rule.expiryMs())
         .put("state", state)

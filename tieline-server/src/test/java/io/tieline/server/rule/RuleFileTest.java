@@ -50,6 +50,7 @@ class RuleFileTest {
   @CsvSource(
       delimiter = '|',
       value = {
+        "https|max_clock_lag_ms: 60|rules[0].max_clock_lag_ms: expected at least 6000 ms",
         "https|max_held_percent: 101|rules[0].max_held_percent: expected an integer from 0 to 100",
         "http|webhook_ca_file: ca.pem|rules[0].webhook_ca_file: requires a webhook with an https URL",
         "https|webhook_ca_file: ca.pem|ca.pem is not a readable file",

@@ -145,6 +145,7 @@ final class CommandDeliveryTest {
                     "https://receiver",
                     5_000,
                     50,
+                    Rule.DEFAULT_MAX_CLOCK_LAG_MS,
                     webhookCa))
             .toList();
     cluster.waitForResult(fixture.createAdministration().replaceRules(rules));

@@ -154,12 +154,14 @@ final class OldValueRuleTest {
   }
 
   /**
-   * A feed, a clock that is ahead, one that is reset by decades, and a step between two readings.
+   * A declared lag, a clock that is ahead, one that is reset by decades, and a step between two
+   * readings.
    */
   @ParameterizedTest
   @CsvSource({"feed, 1, 1", "'', -1, -1", "'', 9000, 9000", "'', 0, 1"})
   void aClockThatIsEvidentlyWrongBlocksNoCommand(
       String feed, long firstAgeDays, long laterAgeDays) {
+    fixture.maxClockLagMs += feed.isEmpty() ? 0 : DAY_MS;
     RuleFixture.Gateway gateway =
         fixture.startGateway(0, 40, 10, feed, true, firstAgeDays * DAY_MS);
     fixture.applyPowerRule(RuleFixture.REGION, 3_000);
@@ -360,12 +362,42 @@ final class OldValueRuleTest {
 
   /** The cluster receives the same requests from timely meters whose clocks are behind. */
   @ParameterizedTest
-  @CsvSource({"feed, 3600000", "'', 50000"})
-  void aConstantDelayCausesNoCommand(String feed, long delayMs) {
-    fixture.startGateway(0, 40, 200, feed, true, delayMs);
+  @CsvSource({"feed, 3600000, true", "'', 50000, true", "'', 7000, false", "feed, 7000, false"})
+  void aConstantDelayCausesNoCommand(String feed, long delayMs, boolean hasSequences) {
+    fixture.startGateway(0, 40, 200, feed, hasSequences, delayMs);
     fixture.applyPowerRule(RuleFixture.REGION, 1_000);
     fixture.runFor(4_000);
-    KnownIssue.expectFailure("Expecting empty", () -> assertThat(fixture.commands).isEmpty());
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+
+    fixture.maxClockLagMs = delayMs + 1_000;
+    fixture.applyPowerRule(RuleFixture.REGION, 1_000);
+    assertThat(fixture.waitForCommand()).isLessThan(2_500);
+  }
+
+  /** The backlog grows by 2% of the elapsed time, so the meters stay live. */
+  @Test
+  void aSlowlyGrowingDelayCausesNoCommand() {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, "", true, 5_000);
+    fixture.applyPowerRule(RuleFixture.REGION, 1_000);
+    for (; gateway.timestampAgeMs < 8_000; gateway.timestampAgeMs += 4) {
+      fixture.runFor(200);
+    }
+    gateway.powerW = 200;
+    fixture.runFor(4_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+  }
+
+  @Test
+  void aLastGaspWithAConstantDelayCausesNoCommand() {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 200, "feed", true, DAY_MS);
+    fixture.applyRule(RuleFixture.REGION, "power_w", 800, 1_000, 1_000);
+    gateway.voltageMv = 0;
+    sendOneRequest(gateway, 0, false);
+    fixture.runFor(10_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
   }
 
   @Test

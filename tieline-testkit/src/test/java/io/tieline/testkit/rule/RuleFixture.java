@@ -45,6 +45,7 @@ final class RuleFixture {
   int addedMeterCount;
   long ratingVa;
   int maxHeldPercent = Rule.DEFAULT_MAX_HELD_PERCENT;
+  long maxClockLagMs = Rule.DEFAULT_MAX_CLOCK_LAG_MS;
   int removedMeter = -1;
   String webhookFailure = "";
   long retryAfterMs;
@@ -225,6 +226,7 @@ final class RuleFixture {
             "http://receiver",
             expiryMs,
             maxHeldPercent,
+            maxClockLagMs,
             "");
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
   }

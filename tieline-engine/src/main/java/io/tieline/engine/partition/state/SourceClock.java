@@ -68,15 +68,15 @@ final class SourceClock {
   static final long MAX_TICK_MS = (1 << 20) - 1;
 
   /** A clock that is further behind was reset to its epoch, or does not count Unix milliseconds. */
-  private static final long MAX_DELAY_MS = 20 * 365 * 86_400_000L;
+  static final long MAX_DELAY_MS = 20 * 365 * 86_400_000L;
 
   long baselineMs;
 
   /**
-   * The part of the baseline that can be a constant delay as well as an error of the clock; 0
-   * unless it exceeds {@link #MAX_LAG_MS}. The source is live, but confirms no rule's hold.
+   * How far the clock has shown itself to be behind, by stopping or stepping back. Any further age
+   * of its timestamps can as well be a delay.
    */
-  long possibleDelayMs;
+  long provenErrorMs;
 
   /** How far the baseline has recently fallen. It decays at the steady rate. */
   long fallMs;
@@ -150,29 +150,25 @@ final class SourceClock {
   }
 
   /**
-   * Updates {@link #possibleDelayMs} after {@link #recordEvent}.
+   * Updates {@link #provenErrorMs} after {@link #recordEvent}.
    *
    * @param activityMs the owner time of the last current event before this one
-   * @param confirmedByFeed whether the event came from a feed that is not lost
    */
-  void updatePossibleDelay(long stepMs, long activityMs, boolean confirmedByFeed) {
+  void updateProvenError(long stepMs, long activityMs) {
     long ageMs = wallClockMs - timestampMs;
-    if (formerBaselineMs == NO_BASELINE) {
-      possibleDelayMs = ageMs - MAX_AGE_MS + MAX_LAG_MS;
-    } else if (baselineMs < formerBaselineMs) {
-      possibleDelayMs -= formerBaselineMs - baselineMs;
-    } else if (baselineMs - formerBaselineMs > MAX_LAG_MS) {
+    if (formatVersion < 3 || ageMs <= MAX_LAG_MS || ageMs > MAX_DELAY_MS) {
+      provenErrorMs = 0;
+      return;
+    }
+    if (!delayed && hasStoodStill() && getLagMs() > MAX_LAG_MS && !isWithinCoarseTick(stepMs)) {
+      provenErrorMs = ageMs;
+    } else if (wasSetBack && baselineMs - formerBaselineMs > MAX_LAG_MS) {
       // The first event with the new offset was measured after the last current one.
-      long gapMs = Math.max(0, formerReferenceTimeMs - activityMs);
-      possibleDelayMs +=
-          wasSetBack && gapMs <= MAX_AGE_MS ? 0 : Math.min(gapMs, baselineMs - formerBaselineMs);
+      long gapMs = formerReferenceTimeMs - activityMs;
+      provenErrorMs +=
+          Math.max(0, baselineMs - formerBaselineMs - (gapMs <= MAX_AGE_MS ? 0 : gapMs));
     }
-    possibleDelayMs = Math.min(possibleDelayMs, ageMs);
-    boolean stopped =
-        !delayed && hasStoodStill() && getLagMs() > MAX_LAG_MS && !isWithinCoarseTick(stepMs);
-    if (possibleDelayMs <= MAX_LAG_MS || ageMs > MAX_DELAY_MS || stopped || confirmedByFeed) {
-      possibleDelayMs = 0;
-    }
+    provenErrorMs = Math.min(provenErrorMs, ageMs);
   }
 
   /** Returns whether a fast clock has stepped back to the wall clock, which no delay causes. */

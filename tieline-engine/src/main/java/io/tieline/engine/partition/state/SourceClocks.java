@@ -32,20 +32,19 @@ final class SourceClocks {
    */
   private static final int FLAGS_AND_FALL_MS = 3;
 
-  private static final int POSSIBLE_DELAY_MS = 4;
+  private static final int PROVEN_ERROR_MS = 4;
 
   /**
-   * No baseline has this value. A stored record with a possible delay starts with it and that
-   * delay.
+   * No baseline has this value. A stored record with a proven error starts with it and that error.
    */
-  private static final long POSSIBLE_DELAY_MARKER = NO_BASELINE + 1;
+  private static final long PROVEN_ERROR_MARKER = NO_BASELINE + 1;
 
   private static final int AMBIGUOUS_EVENT_MS = 5;
 
   /** The value of {@link #AMBIGUOUS_EVENT_MS} without such an event. */
   static final long NO_EVENT = Long.MIN_VALUE;
 
-  /** Like {@link #POSSIBLE_DELAY_MARKER}, which it follows, for {@link #AMBIGUOUS_EVENT_MS}. */
+  /** Like {@link #PROVEN_ERROR_MARKER}, which it follows, for {@link #AMBIGUOUS_EVENT_MS}. */
   private static final long AMBIGUOUS_EVENT_MARKER = NO_BASELINE + 2;
 
   private static final int RATE_MASK = 3;
@@ -84,16 +83,12 @@ final class SourceClocks {
 
   private long timeMs;
   private boolean backfill;
-  private boolean excludesDelay;
 
   SourceClocks(SourceTable sources) {
     this.sources = sources;
   }
 
-  /** With {@code hasLiveFeed}, a constant offset of the events is known to be a clock error. */
-  void startBatch(
-      long timeMs, long wallClockMs, boolean backfill, boolean hasLiveFeed, int formatVersion) {
-    excludesDelay = hasLiveFeed || formatVersion < 3;
+  void startBatch(long timeMs, long wallClockMs, boolean backfill, int formatVersion) {
     clock.formatVersion = formatVersion;
     this.timeMs = timeMs;
     this.backfill = backfill;
@@ -193,15 +188,14 @@ final class SourceClocks {
       return NOT_CURRENT | storeRecord(handle);
     }
     clock.recordEvent(timestampMs, timestampMs - previousTimestampMs, hasSequence);
-    clock.updatePossibleDelay(
-        timestampMs - previousTimestampMs, source.getActivityMs(), excludesDelay);
+    clock.updateProvenError(timestampMs - previousTimestampMs, source.getActivityMs());
     if (clock.delayed) {
       return NOT_CURRENT | DELAYED | storeRecord(handle);
     }
     long lagMs = clock.getReferenceLagMs();
     // A row has a lag or a fall. A fall within the jitter is dropped once the offset has risen.
     if (clock.rate == Rate.RUNNING
-        && clock.possibleDelayMs == 0
+        && clock.provenErrorMs == 0
         && lagMs <= MAX_LAG_MS
         && clock.fallMs <= (lagMs == 0 ? MAX_LAG_MS : SourceClock.MAX_JITTER_MS)
         && source.getHeadTimestampMs() == timestampMs) {
@@ -253,8 +247,11 @@ final class SourceClocks {
     return hasRecord(handle) ? records[handle * RECORD_LENGTH + AMBIGUOUS_EVENT_MS] : NO_EVENT;
   }
 
-  boolean mayBeDelayed(int handle) {
-    return hasRecord(handle) && records[handle * RECORD_LENGTH + POSSIBLE_DELAY_MS] > 0;
+  /** See {@link SourceTable#computePossibleDelayMs}. */
+  long computePossibleDelayMs(int handle, SourceCursor source, long wallClockOffsetMs) {
+    loadClock(handle, source, source.getHeadTimestampMs());
+    long ageMs = clock.baselineMs == NO_BASELINE ? 0 : clock.baselineMs + wallClockOffsetMs;
+    return ageMs > SourceClock.MAX_DELAY_MS ? 0 : ageMs - clock.provenErrorMs;
   }
 
   private boolean hasRecord(int handle) {
@@ -270,7 +267,7 @@ final class SourceClocks {
       clock.baselineMs = records[offset + BASELINE_MS];
       clock.referenceTimeMs = records[offset + REFERENCE_TIME_MS];
       clock.referenceTimestampMs = records[offset + REFERENCE_TIMESTAMP_MS];
-      clock.possibleDelayMs = records[offset + POSSIBLE_DELAY_MS];
+      clock.provenErrorMs = records[offset + PROVEN_ERROR_MS];
       clock.rate = Rate.VALUES[(int) flags & RATE_MASK];
       clock.fallMs = flags >>> getFallShift();
       clock.tickMs =
@@ -288,7 +285,7 @@ final class SourceClocks {
     clock.rate = Rate.RUNNING;
     clock.tickMs = 0;
     clock.setBack = false;
-    clock.possibleDelayMs = 0;
+    clock.provenErrorMs = 0;
   }
 
   private int getFallShift() {
@@ -300,7 +297,7 @@ final class SourceClocks {
     int offset = allocateRecord(handle);
     records[offset + AMBIGUOUS_EVENT_MS] = getAmbiguousEventMs(handle);
     records[offset + BASELINE_MS] = clock.baselineMs;
-    records[offset + POSSIBLE_DELAY_MS] = clock.possibleDelayMs;
+    records[offset + PROVEN_ERROR_MS] = clock.provenErrorMs;
     records[offset + REFERENCE_TIME_MS] = clock.referenceTimeMs;
     records[offset + REFERENCE_TIMESTAMP_MS] = clock.referenceTimestampMs;
     records[offset + FLAGS_AND_FALL_MS] =
@@ -337,8 +334,8 @@ final class SourceClocks {
   /** Writes a record, unless it is empty, with its owner times relative to {@code originMs}. */
   static void writeRecord(WireWriter output, long[] record, long originMs) {
     if (record.length > 0) {
-      if (record[POSSIBLE_DELAY_MS] > 0) {
-        output.writeSignedVarLong(POSSIBLE_DELAY_MARKER).writeVarLong(record[POSSIBLE_DELAY_MS]);
+      if (record[PROVEN_ERROR_MS] > 0) {
+        output.writeSignedVarLong(PROVEN_ERROR_MARKER).writeVarLong(record[PROVEN_ERROR_MS]);
       }
       if (record[AMBIGUOUS_EVENT_MS] != NO_EVENT) {
         output.writeSignedVarLong(AMBIGUOUS_EVENT_MARKER);
@@ -355,9 +352,9 @@ final class SourceClocks {
 
   static long[] readRecord(WireReader input, long originMs) {
     long baselineMs = input.readSignedVarLong();
-    long possibleDelayMs = 0;
-    if (baselineMs == POSSIBLE_DELAY_MARKER) {
-      possibleDelayMs = input.readVarLong();
+    long provenErrorMs = 0;
+    if (baselineMs == PROVEN_ERROR_MARKER) {
+      provenErrorMs = input.readVarLong();
       baselineMs = input.readSignedVarLong();
     }
     long ambiguousEventMs = NO_EVENT;
@@ -370,7 +367,7 @@ final class SourceClocks {
       input.readSignedVarLong() + originMs,
       input.readSignedVarLong(),
       input.readVarLong(),
-      possibleDelayMs,
+      provenErrorMs,
       ambiguousEventMs
     };
   }

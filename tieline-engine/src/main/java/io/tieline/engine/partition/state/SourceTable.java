@@ -70,6 +70,7 @@ public final class SourceTable {
   long[] rows = new long[0];
 
   private final ActorTypes types;
+  private final SourceCursor cursor;
   final RowLoader loader = new RowLoader();
   private int count;
 
@@ -81,6 +82,7 @@ public final class SourceTable {
   SourceTable(ActorTypes types) {
     this.types = types;
     stride = FIRST_FIELD + types.getMaxFieldCount(true);
+    cursor = new SourceCursor(this, types);
   }
 
   public void addHeldListener(HeldListener listener) {
@@ -180,9 +182,14 @@ public final class SourceTable {
     return clocks.outageEndMs;
   }
 
-  /** Returns whether the offset of the timestamps may be a constant delay. */
-  public boolean mayBeDelayed(int handle) {
-    return clocks.mayBeDelayed(handle);
+  /**
+   * Returns the part of the usual age of a source's timestamps that can be a delay as well as an
+   * error of its clock.
+   *
+   * @param wallClockOffsetMs the wall-clock time minus the owner time
+   */
+  public long computePossibleDelayMs(int handle, long wallClockOffsetMs) {
+    return clocks.computePossibleDelayMs(handle, cursor.moveTo(handle), wallClockOffsetMs);
   }
 
   /**

@@ -78,11 +78,7 @@ final class SourceUpdater {
     eventFieldCount = graph.types.getEventFieldCount(typeIndex);
     sources.sequences.startBatch(graph.getWallClockMs(), backfill, formatVersion);
     if (formatVersion > 1) {
-      boolean hasLiveFeed =
-          SourceTable.extractFeedId(status) != FeedTable.NO_FEED
-              && (status & SourceTable.NOT_LIVE_MASK) == 0;
-      clocks.startBatch(
-          graph.getTimeMs(), graph.getWallClockMs(), backfill, hasLiveFeed, formatVersion);
+      clocks.startBatch(graph.getTimeMs(), graph.getWallClockMs(), backfill, formatVersion);
     }
   }
 
