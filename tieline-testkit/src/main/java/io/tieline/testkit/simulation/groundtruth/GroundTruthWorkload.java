@@ -294,6 +294,7 @@ public final class GroundTruthWorkload {
         "http://webhook",
         EXPIRY_MS,
         random.nextBoolean() ? Rule.DEFAULT_MAX_HELD_PERCENT : random.nextInt(30),
+        lowerW % 2 == 0 ? Rule.DEFAULT_MAX_CLOCK_LAG_MS : RuleTruth.UNLIMITED_CLOCK_LAG_MS,
         "");
   }
 

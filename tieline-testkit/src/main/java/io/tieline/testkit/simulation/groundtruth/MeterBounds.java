@@ -34,6 +34,8 @@ final class MeterBounds {
   /** The meter is live, but no owner can tell its clock error from a constant delay. */
   boolean mayBeDelayed;
 
+  boolean mustSeemDelayed = true;
+
   /** The meter shows a last gasp, and its feed is confirmed. */
   boolean isKnownZero;
 
@@ -42,14 +44,16 @@ final class MeterBounds {
   }
 
   /** Returns the highest value of {@code sign * power_w} that a rule may count. */
-  long getMaxContribution(int sign) {
+  long getMaxContribution(int sign, boolean limitsClockLag) {
     long heldW = Math.min(0, sign > 0 ? maxPowerW : -minPowerW);
-    return mayBeLive ? Math.max(heldW, sign > 0 ? maxLivePowerW : -minLivePowerW) : heldW;
+    return mayBeLive && !(limitsClockLag && mustSeemDelayed)
+        ? Math.max(heldW, sign > 0 ? maxLivePowerW : -minLivePowerW)
+        : heldW;
   }
 
   /** Returns the lowest value of {@code sign * power_w} that a rule may count. */
-  long getMinContribution(int sign) {
+  long getMinContribution(int sign, boolean limitsClockLag) {
     long valueW = sign > 0 ? minPowerW : -maxPowerW;
-    return mayBeHeld || mayBeDelayed ? Math.min(0, valueW) : valueW;
+    return mayBeHeld || (limitsClockLag && mayBeDelayed) ? Math.min(0, valueW) : valueW;
   }
 }

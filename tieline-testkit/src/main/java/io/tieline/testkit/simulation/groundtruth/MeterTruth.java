@@ -3,6 +3,7 @@ package io.tieline.testkit.simulation.groundtruth;
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.engine.rule.Rule;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.simulation.oracle.Disruptions;
@@ -41,6 +42,8 @@ final class MeterTruth implements ReadingHistory {
 
   /** A clock that is further behind is evidently reset. */
   private static final long MAX_DELAY_NS = 20 * 365 * 86_400L * SECOND_NS;
+
+  private static final long MAX_CLOCK_LAG_NS = Rule.DEFAULT_MAX_CLOCK_LAG_MS * 1_000_000;
 
   private static final long FIRST_CONFIRMATION_NS = SECOND_NS;
 
@@ -214,6 +217,7 @@ final class MeterTruth implements ReadingHistory {
     bounds.mayBeLastGasp |=
         reading.isLastGasp && reading.gateway.isFeed() && !bounds.mustBeUnreachable;
     bounds.mayBeDelayed |= resemblesConstantDelay(reading);
+    bounds.mustSeemDelayed &= hasConstantLag(reading);
     boolean mustBeCurrent = mustBeCurrent(reading, toNs);
     bounds.mayBeHeld |= !mustBeCurrent || reading.isLastGasp;
     bounds.isKnownZero &=
@@ -231,23 +235,37 @@ final class MeterTruth implements ReadingHistory {
     }
   }
 
-  /** Returns whether an owner has a current reading from just before the clock was set back. */
+  /**
+   * Returns whether the clock's only step was a long one back, and an owner has current readings
+   * from just before it.
+   */
   private boolean followsVisibleStepBack(Measurement reading) {
-    return measurements.subList(0, reading.number - 1).stream()
-        .anyMatch(earlier ->
-            earlier.timestampMs > reading.timestampMs
-                && -earlier.getClockErrorNs() < MAX_CLOCK_ERROR_NS - TIMELY_NS
-                && reading.measuredNs - earlier.measuredNs < MAX_CLOCK_ERROR_NS
-                && earlier.mustShowAt(reading.measuredNs)
-                && mustBeCurrent(earlier, reading.measuredNs));
+    long firstErrorNs = measurements.getFirst().getClockErrorNs();
+    List<Measurement> readings = measurements.subList(0, reading.number);
+    return -firstErrorNs < MAX_CLOCK_LAG_NS - TIMELY_NS
+        && firstErrorNs - reading.getClockErrorNs() > MAX_DELAY_RISE_NS
+        && readings.stream().filter(earlier -> earlier.followsClockStep).count() == 1
+        && readings.stream()
+            .anyMatch(earlier ->
+                earlier.timestampMs > reading.timestampMs
+                    && reading.measuredNs - earlier.measuredNs < MAX_CLOCK_ERROR_NS
+                    && earlier.mustShowAt(reading.measuredNs)
+                    && mustBeCurrent(earlier, reading.measuredNs));
   }
 
   private boolean resemblesConstantDelay(Measurement reading) {
-    long behindNs = -reading.getClockErrorNs();
-    return !reading.gateway.isFeed()
-        && !followsVisibleStepBack(reading)
-        && behindNs < MAX_DELAY_NS
-        && behindNs > MAX_CLOCK_ERROR_NS - TIMELY_NS;
+    return isBehind(reading, MAX_CLOCK_LAG_NS - TIMELY_NS) && !followsVisibleStepBack(reading);
+  }
+
+  /** Returns whether a correct clock and a constant delay would have sent the same readings. */
+  private boolean hasConstantLag(Measurement reading) {
+    return hasRunningClock
+        && isBehind(reading, MAX_CLOCK_LAG_NS + TIMELY_NS)
+        && measurements.stream().noneMatch(other -> other.followsClockStep);
+  }
+
+  private static boolean isBehind(Measurement reading, long minLagNs) {
+    return -reading.getClockErrorNs() > minLagNs && -reading.getClockErrorNs() < MAX_DELAY_NS;
   }
 
   /** The meter belongs to the gateway of its last current reading, or of any later reading. */

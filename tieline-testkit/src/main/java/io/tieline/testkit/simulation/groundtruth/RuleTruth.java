@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RuleTruth {
   static final long SAMPLE_INTERVAL_NS = 100_000_000;
+
+  /** A rule has this {@code maxClockLagMs} or the default. */
+  static final long UNLIMITED_CLOCK_LAG_MS = Long.MAX_VALUE;
+
   private static final long NS_PER_MS = 1_000_000;
 
   /** An owner decides on a copy that is at most this old. */
@@ -41,6 +45,7 @@ final class RuleTruth {
   private final Disruptions disruptions;
   private final long silentAfterNs;
   private final long holdNs;
+  private final boolean limitsClockLag;
   private final List<Sample> samples = new ArrayList<>();
   private final Map<String, Decision> commandsById = new HashMap<>();
   private @Nullable Decision lastCommand;
@@ -58,6 +63,7 @@ final class RuleTruth {
     this.disruptions = disruptions;
     this.silentAfterNs = silentAfterNs;
     holdNs = rule.holdMs() * NS_PER_MS;
+    limitsClockLag = rule.maxClockLagMs() != UNLIMITED_CLOCK_LAG_MS;
   }
 
   int getCommandCount() {
@@ -83,7 +89,9 @@ final class RuleTruth {
             exceedsPercent(
                 bounds,
                 rule.maxHeldPercent(),
-                meter -> (meter.mayBeHeld && !meter.isKnownZero) || meter.mayBeDelayed)));
+                meter ->
+                    (meter.mayBeHeld && !meter.isKnownZero)
+                        || (limitsClockLag && meter.mayBeDelayed))));
     mayHaveMissedCommand |= disruptions.isSiteExempt(view.getSite(), nowNs);
     if (expectedAction == Action.NONE) {
       return;
@@ -126,7 +134,8 @@ final class RuleTruth {
         if (!allowsNewlyHeld && meter.mayBeHeld && meter.mayBeLive) {
           return false;
         }
-        contributions[index] = Math.min(contributions[index], meter.getMinContribution(sign));
+        contributions[index] =
+            Math.min(contributions[index], meter.getMinContribution(sign, limitsClockLag));
         sum += contributions[index];
       }
       if (sum <= sign * getThreshold(expectedAction)) {
@@ -246,7 +255,7 @@ final class RuleTruth {
     int sign = getSign(action);
     long sum = 0;
     for (int index = 0; index < bounds.size(); index++) {
-      long contribution = bounds.get(index).getMaxContribution(sign);
+      long contribution = bounds.get(index).getMaxContribution(sign, limitsClockLag);
       sum += isConfirmed.test(index) ? contribution : Math.min(0, contribution);
     }
     return sum > sign * getThreshold(action);
