@@ -68,6 +68,15 @@ public interface Application {
         "the application " + getName() + " has no format for topology changes");
   }
 
+  /**
+   * Returns {@code graph} as {@link #readTopology} would build it, with the same sources in the
+   * same views. The cluster calls it after it has merged conflicting topology changes. Override it
+   * if some links are derived from other links or from sites. It must not block.
+   */
+  default Graph rebuildGraph(Graph graph, List<String> sites, Map<String, String> settings) {
+    return graph;
+  }
+
   /** Writes a file from which {@link #readTopology} builds the views of {@code graph}. */
   default void writeTopology(Graph graph, Writer output) throws IOException {
     throw new IllegalArgumentException(

@@ -53,6 +53,11 @@ public final class GridApplication implements Application {
   }
 
   @Override
+  public Graph rebuildGraph(Graph graph, List<String> sites, Map<String, String> settings) {
+    return GridGraph.rebuild(graph, sites, settings);
+  }
+
+  @Override
   public void writeTopology(Graph graph, Writer output) throws IOException {
     TopologyWriter.write(GridGraph.extractTopology(graph), output);
   }

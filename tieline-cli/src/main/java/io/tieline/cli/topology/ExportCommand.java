@@ -45,7 +45,7 @@ final class ExportCommand implements Callable<Integer> {
                 attempt ->
                     editor
                         .readTopologyOnce(partitionId -> true)
-                        .thenApply(ClusterTopology::toCompleteGraph));
+                        .thenApply(ClusterTopology::toReconciledGraph));
           });
       try (Writer output = TopologyCommand.openOutput(file, force)) {
         Application.find(map.getSettings().application()).writeTopology(graph, output);

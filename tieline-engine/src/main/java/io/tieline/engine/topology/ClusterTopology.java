@@ -192,6 +192,13 @@ public record ClusterTopology(
     return toGraph();
   }
 
+  /** Like {@link #toCompleteGraph}, but also throws if a partition lacks a committed change. */
+  public Graph toReconciledGraph() {
+    Graph graph = toCompleteGraph();
+    requireReconciled();
+    return graph;
+  }
+
   /** Returns the partition of each view. */
   public Map<ActorAddress, Integer> locateViews() {
     Map<ActorAddress, Integer> partitionIds = new HashMap<>();
@@ -241,6 +248,18 @@ public record ClusterTopology(
     return partitions.values().stream()
         .flatMap(part -> part.topology().siteLinks().stream())
         .toList();
+  }
+
+  /** Returns whether a view's inputs differ from those that the inputs' sites have decided. */
+  boolean hasOutdatedSiteLinks() {
+    return listViews().entrySet().stream()
+        .anyMatch(entry -> {
+          EditBuilder present = new EditBuilder(entry.getKey(), getTopology(entry.getKey()));
+          return entry.getValue().stream()
+              .anyMatch(view ->
+                  !present.hasInputs(
+                      Objects.requireNonNull(present.findOldEntry(view.address())), view.inputs()));
+        });
   }
 
   /** Returns the remote inputs in unreachable sites, of all partitions. */

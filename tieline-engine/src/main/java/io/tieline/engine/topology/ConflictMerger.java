@@ -9,6 +9,7 @@ import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -199,7 +200,11 @@ final class ConflictMerger {
   private Stream<Link> listLinksOfKeptViews(Integer partitionId) {
     PartitionTopology topology = current.getTopology(partitionId);
     return listLinks(topology.views(), topology.siteLinks()).stream()
-        .filter(link -> partitionId.equals(partitionIds.get(link.input())));
+        .filter(link -> {
+          Integer ownerId = partitionIds.get(link.input());
+          return ownerId != null
+              && PartitionInfo.getSiteIndex(ownerId) == PartitionInfo.getSiteIndex(partitionId);
+        });
   }
 
   private void planRecovery(Integer partitionId, EditBuilder builder) {

@@ -143,12 +143,14 @@ final class ReconciliationPlanner {
   String findConflict() {
     Set<ActorAddress> ownedViews = new HashSet<>();
     List<ActorAddress> linkedViews = new ArrayList<>();
-    for (ClusterTopology.Part part : expected.partitions().values()) {
-      for (ViewEntry view : part.topology().views()) {
+    for (int partitionId : expected.partitions().keySet()) {
+      for (ViewEntry view : expected.getTopology(partitionId).views()) {
         if (!view.isRemote() && !ownedViews.add(view.address())) {
           return view.address() + " would be in two partitions";
         }
-        if (view.isRemote() && !expected.isUnreachable(view.remotePartitionId())) {
+        if (view.isRemote()
+            && !expected.isUnreachable(view.remotePartitionId())
+            && !canRelink(partitionId, view)) {
           linkedViews.add(view.address());
         }
       }
@@ -161,6 +163,18 @@ final class ReconciliationPlanner {
         .map(view -> view + " would be linked, but in no partition")
         .findFirst()
         .orElse("");
+  }
+
+  /**
+   * The input's site decides whether a link between sites exists, unless it lacks an edit for good.
+   * The parent's site may have been cut off when the input was removed.
+   */
+  private boolean canRelink(int partitionId, ViewEntry input) {
+    int siteIndex = PartitionInfo.getSiteIndex(input.remotePartitionId());
+    return siteIndex != PartitionInfo.getSiteIndex(partitionId)
+        && missedEdits.entrySet().stream()
+            .filter(entry -> PartitionInfo.getSiteIndex(entry.getKey()) == siteIndex)
+            .allMatch(entry -> entry.getValue().isComplete());
   }
 
   /**
@@ -370,7 +384,8 @@ final class ReconciliationPlanner {
             }
           }
         });
-    if (versionsByView.values().stream().anyMatch(versions -> versions.size() > 1)) {
+    if (versionsByView.values().stream().anyMatch(versions -> versions.size() > 1)
+        || expected.hasOutdatedSiteLinks()) {
       assembler.requestRelinking();
     }
     // A coordinator that was lost cannot mark its sites as stable again.

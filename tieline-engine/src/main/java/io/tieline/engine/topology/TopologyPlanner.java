@@ -114,7 +114,11 @@ public final class TopologyPlanner {
       Map<ActorAddress, Integer> partitionIds,
       Consumer<PlanAssembler> recoveryPlanner) {
     ClusterTopology current = duplicates.remainder;
-    Graph target = SourceRelinker.addSources(graph, duplicates.viewsByMovingSource);
+    Graph target =
+        GraphRebuilder.rebuildGraph(
+            SourceRelinker.addSources(graph, duplicates.viewsByMovingSource),
+            current.map(),
+            partitionIds);
     TopologyPlanner planner = new TopologyPlanner(current, partitionIds, target);
     planner.diff.markPreliminary();
     planner.markerViews.addAll(duplicates.reducedViews);

@@ -91,6 +91,33 @@ public final class GridGraph {
             .toList());
   }
 
+  /**
+   * Builds {@code graph} again. A substation in two regions gets that of its first transformer, and
+   * a transformer without a substation or region is omitted.
+   */
+  public static Graph rebuild(Graph graph, List<String> sites, Map<String, String> settings) {
+    List<Transformer> transformers = extractTopology(graph).transformers();
+    Map<String, String> regionIds = new HashMap<>();
+    transformers.stream()
+        .filter(member -> !member.substationId().isEmpty() && !member.regionId().isEmpty())
+        .forEach(member -> regionIds.putIfAbsent(member.substationId(), member.regionId()));
+    List<Transformer> linked = new ArrayList<>();
+    for (Transformer member : transformers) {
+      String regionId = regionIds.get(member.substationId());
+      if (regionId != null) {
+        linked.add(
+            new Transformer(
+                member.id(),
+                member.substationId(),
+                regionId,
+                member.site(),
+                member.ratingVa(),
+                member.meterIds()));
+      }
+    }
+    return build(new Topology(linked), sites, settings);
+  }
+
   public static ActorAddress createLocalRegionAddress(String regionId, String site) {
     return new ActorAddress(REGION_LOCAL, regionId + SITE_SEPARATOR + site);
   }

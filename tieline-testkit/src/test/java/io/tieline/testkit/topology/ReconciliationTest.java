@@ -2,6 +2,7 @@ package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.operation.PartitionCreator;
@@ -460,6 +461,9 @@ final class ReconciliationTest {
     assertThat(listProblems())
         .anyMatch(problem -> problem.contains("apply the whole topology file"));
     assertThat(countAcknowledged(1)).isEqualTo(acknowledgedCount);
+    assertThatThrownBy(
+            cluster.waitForResult(topology.createEditor("c").readTopology())::toReconciledGraph)
+        .hasMessageContaining("have lost a topology change");
     assertThat(topology.applyDraftFrom("c").diff().isPreliminary()).isTrue();
     topology.applyDraftFrom("c");
     fixture.waitUntilFresh(15_000);

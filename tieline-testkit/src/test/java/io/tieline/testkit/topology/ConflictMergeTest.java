@@ -1,0 +1,92 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.LossAcknowledgement;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Site a loses a change that it made with c, and makes a conflicting one with b. */
+final class ConflictMergeTest {
+  private final SiteLossFixture fixture = new SiteLossFixture(1);
+  private final TopologyFixture topology = fixture.topology;
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  /** Each change lists transformers as number, site and substation. T8 and T9 are new. */
+  @ParameterizedTest
+  @CsvSource({
+    "1c0, 8a3",
+    "1c0, 8a0",
+    "0a2, 8a0",
+    "9c0, 8a3",
+    "0c0 1c0, 8a0",
+    "0c2 1c2, 8a0",
+    "1c4, 1b0"
+  })
+  void everyViewOfTheMergedTopologyCountsItsMetersOnce(String lostChange, String laterChange) {
+    topology.checksUpdates = false;
+    Backup backup = fixture.writeBackup(new HashMap<>());
+    cluster.getNetwork().isolate("b");
+    applyChange(lostChange, "a");
+    fixture.destroySite("a");
+    cluster.getNetwork().heal();
+    cluster.getNetwork().isolate("c");
+    SiteTakeover.Result result =
+        cluster.waitForResult(
+            new SiteTakeover(cluster.createAdminClient("b"), cluster.getNewestMap("b"), "a", backup)
+                .takeOverSite());
+    cluster.waitForResult(
+        LossAcknowledgement.skipVerification(cluster.createAdminClient("b"), result.map(), "a"));
+    topology.draft.copyFrom(new GridDraft());
+    applyChange(laterChange, "b");
+
+    cluster.getNetwork().heal();
+    fixture.world.runFor(15_000 * MS);
+
+    Graph merged =
+        cluster.waitForResult(topology.createEditor("c").readTopology()).toCompleteGraph();
+    Topology grid = GridGraph.extractTopology(merged);
+    assertThat(grid.transformers())
+        .allMatch(transformer ->
+            !transformer.substationId().isEmpty() && !transformer.regionId().isEmpty());
+    assertThat(grid.transformers().stream().flatMap(transformer -> transformer.meterIds().stream()))
+        .hasSize(24)
+        .doesNotHaveDuplicates();
+    Map<ActorAddress, Long> masks =
+        GridDraft.computeMasks(GridGraph.build(grid, GridDraft.SITES, Map.of()));
+    assertThat(GridDraft.computeMasks(merged)).containsAllEntriesOf(masks);
+    for (ViewDefinition view : merged.views()) {
+      String address = view.address().toString();
+      assertThat(topology.getSnapshot("c", address).getField("meter_count"))
+          .as(address)
+          .isEqualTo(Long.bitCount(masks.getOrDefault(view.address(), 0L)));
+      assertThat(topology.getFreshness("c", address).status())
+          .as(address)
+          .isNotEqualTo(ViewStatus.STALE);
+    }
+  }
+
+  private void applyChange(String change, String site) {
+    for (String entry : change.split(" ", -1)) {
+      int transformer = entry.charAt(0) - '0';
+      topology.draft.sites[transformer] = entry.substring(1, 2);
+      topology.draft.substations[transformer] = entry.charAt(2) - '0';
+      if (transformer >= 8) {
+        topology.draft.transformers[transformer] = transformer;
+      }
+    }
+    topology.applyDraftFrom(site);
+  }
+}
