@@ -278,6 +278,30 @@ class CurrentEventTest {
     reportLive(3, timeMs -> timeMs + errorMs);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10000, 2500", "10000, 5300", "60000, 51000", "7000, 1000", "15000, 7000"})
+  void coarseClockThatIsSetBackIsLiveAfterTenSeconds(long tickMs, long phaseMs) {
+    LongUnaryOperator clock = timeMs -> timeMs - timeMs % tickMs;
+    cluster.runForMs(Math.floorMod(phaseMs - getNowMs() - 3 * INTERVAL_MS, tickMs));
+    reportLive(3, clock);
+    LongUnaryOperator resetClock = clock.andThen(timeMs -> timeMs - 7 * DAY_MS);
+    for (long endMs = getNowMs() + 10_000; getNowMs() < endMs; cluster.runForMs(1_700)) {
+      report(resetClock.applyAsLong(getNowMs()), false);
+    }
+    reportLive(40, resetClock);
+  }
+
+  @Test
+  void backlogOfACoarseClockThatIsSetBackStaysHeld() {
+    long timestampMs = reportLive(8, timeMs -> timeMs - timeMs % 10_000) - DAY_MS;
+    for (int index = 0; index < 60; index++) {
+      assertThat(report(timestampMs + index / 5 * 10_000L, false))
+          .as("reading %d", index)
+          .isEqualTo(DEGRADED);
+      cluster.runForMs(INTERVAL_MS / 3);
+    }
+  }
+
   @Test
   void coarseClockStaysLiveAfterMissingReadings() {
     LongUnaryOperator clock = timeMs -> timeMs - timeMs % 60_000;

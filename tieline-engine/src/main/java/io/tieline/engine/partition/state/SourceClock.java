@@ -141,7 +141,7 @@ final class SourceClock {
       }
       updateRate(stepMs);
     }
-    if (current || !delayed || !keepsReference()) {
+    if (current || !delayed || !(keepsReference() || ticksAfterStepBack(tickMs))) {
       referenceTimeMs = timeMs;
       referenceTimestampMs = timestampMs;
     }
@@ -225,7 +225,10 @@ final class SourceClock {
       fallMs = 0;
       return true;
     }
-    if (isSteady() || isStillStopped(stepMs)) {
+    if (isSteady()
+        || isStillStopped(stepMs)
+        || (getElapsedMs() >= LONG_STEADY_DURATION_MS
+            && ticksAfterStepBack(computeTickMs(stepMs)))) {
       fallMs = 0;
       if (getLagMs() > MAX_LAG_MS) {
         adoptOffset();
@@ -343,6 +346,16 @@ final class SourceClock {
     boolean mayBeDelay = getLagMs() > MAX_LAG_MS && !setBack;
     return elapsedMs >= (mayBeDelay ? LONG_STEADY_DURATION_MS : SHORT_STEADY_DURATION_MS)
         && Math.abs(getAdvanceMs() - elapsedMs) <= computeToleranceMs(elapsedMs);
+  }
+
+  /**
+   * Returns whether a coarse clock that was set back has since kept pace, to within one tick of
+   * {@code lengthMs}. Its offset varies by that much, so it may never be steady.
+   */
+  private boolean ticksAfterStepBack(long lengthMs) {
+    return setBack
+        && lengthMs <= MAX_AGE_MS
+        && Math.abs(getAdvanceMs() - getElapsedMs()) < lengthMs;
   }
 
   /** The backlog of a coarse clock also repeats timestamps, so a repeated one must last. */
