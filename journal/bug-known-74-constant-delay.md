@@ -18,6 +18,6 @@ is scanned repeatedly while such sources exist. A clock that was set back takes 
 
 **Limit.** A clock that is stopped, ahead by the delay, or counts from its boot gives no age. Its delayed readings equal timely ones in every byte.
 
-**Test.** In `OldValueRuleTest`, `oldReadingsAtTheirOriginalPaceDoNotPassAHold`, `oldReadingsAtTheirOriginalPaceCauseNoCommandWithoutAHold`, `aConstantDelayCausesNoCommand`,
-`aSlowlyGrowingDelayCausesNoCommand` and `aLastGaspWithAConstantDelayCausesNoCommand` failed before their fixes. Half of the ground-truth workload's rules have no limit and must
+**Test.** In `OldValueRuleTest`, `oldReadingsAtTheirOriginalPaceDoNotPassAHold`, `oldReadingsAtTheirOriginalPaceCauseNoCommandWithoutAHold` and `aConstantDelayCausesNoCommand`
+failed before their fixes. Half of the ground-truth workload's rules have no limit and must
 act on every wrong clock; the others must not act on a constant lag. The script is `views/known_74_constant_delay.py`.

@@ -14,11 +14,20 @@ public final class IngestService {
     BackfillPacer backfillPacer = new BackfillPacer(loop);
     HandleVerifier handles = new HandleVerifier();
     FeedWriters writers = new FeedWriters();
+    TokenChains chains = new TokenChains();
     loop.listen(
         Service.INGEST,
         connection ->
             new IngestSession(
-                loop, targets, connection, eventCounts, pacer, backfillPacer, handles, writers));
+                loop,
+                targets,
+                connection,
+                eventCounts,
+                pacer,
+                backfillPacer,
+                handles,
+                writers,
+                chains));
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

@@ -41,8 +41,10 @@ final class IngestSession implements ConnectionListener {
   private final BackfillPacer backfillPacer;
   private final HandleVerifier handles;
   private final FeedWriters writers;
+  private final TokenChains chains;
   private int announcedIntervalMs;
   private int pendingCount;
+  private int batchWriterId = FeedToken.NO_WRITER;
   private @Nullable BatchReply lastBatch;
 
   IngestSession(
@@ -53,7 +55,9 @@ final class IngestSession implements ConnectionListener {
       BatchPacer pacer,
       BackfillPacer backfillPacer,
       HandleVerifier handles,
-      FeedWriters writers) {
+      FeedWriters writers,
+      TokenChains chains) {
+    this.chains = chains;
     this.writers = writers;
     this.handles = handles;
     this.backfillPacer = backfillPacer;
@@ -78,9 +82,11 @@ final class IngestSession implements ConnectionListener {
       IngestTarget target = targets.findIngestTarget(partitionId);
       switch (type) {
         case BATCH -> submitBatch(partitionId, target, frame);
+        case BATCH_WRITER -> batchWriterId = frame.readVarInt();
         case QUERY -> onQuery(partitionId, target, readFeed(frame), frame);
         case CONFIRM_FEED ->
-            onConfirmation(target, readFeed(frame), frame.readVarInt(), frame.readLong());
+            onConfirmation(
+                partitionId, target, readFeed(frame), frame.readVarInt(), frame.readLong());
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
         case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
@@ -114,6 +120,8 @@ final class IngestSession implements ConnectionListener {
       startReply(IngestMessage.BATCH_INTERVAL, partitionId).writeVarLong(intervalMs);
     }
     lastBatch = reply;
+    recordChain(partitionId, target, feed, batchWriterId, batch);
+    batchWriterId = FeedToken.NO_WRITER;
     pendingCount++;
     if (target == null) {
       answerQuery(partitionId, null, feed);
@@ -151,9 +159,23 @@ final class IngestSession implements ConnectionListener {
   }
 
   private void onConfirmation(
-      @Nullable IngestTarget target, String feed, int writerId, long token) {
+      int partitionId, @Nullable IngestTarget target, String feed, int writerId, long token) {
+    recordChain(partitionId, target, feed, writerId, null);
     if (target != null && writers.acceptsConfirmation(feed, writerId, loop.getNowNs())) {
       confirmFeed(target, feed, token);
+    }
+  }
+
+  private void recordChain(
+      int partitionId,
+      @Nullable IngestTarget target,
+      String feed,
+      int writerId,
+      @Nullable ByteBuffer batch) {
+    if (target != null
+        && writerId != FeedToken.NO_WRITER
+        && chains.recordMessage(partitionId, feed, writerId, batch, loop.getNowNs())) {
+      startReply(IngestMessage.FEED_CONFLICT, partitionId).writeString(feed).writeVarLong(writerId);
     }
   }
 

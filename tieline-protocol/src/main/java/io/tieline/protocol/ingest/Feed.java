@@ -6,7 +6,6 @@ import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,8 +79,7 @@ final class Feed implements PartitionQueue.TokenListener {
     this.name = name;
     this.unnamed = unnamed;
     requestedName = name;
-    writerId =
-        unnamed ? FeedToken.NO_WRITER : router.loop.getRandom().nextInt(1, Integer.MAX_VALUE);
+    writerId = unnamed ? FeedToken.NO_WRITER : router.createWriterId();
     ClusterMap map = router.directory.getMap();
     if (unnamed && map != null) {
       // No partition has a feed whose name is new.
@@ -108,14 +106,9 @@ final class Feed implements PartitionQueue.TokenListener {
     }
     tokens.keySet().forEach(queue -> queue.removeTokenListener(name, this));
     discardTokens();
-    name = FeedToken.appendSuffix(requestedName, "~" + HexFormat.of().toHexDigits(writerId));
+    name = FeedToken.createUniqueName(requestedName, writerId);
     streams.forEach(stream -> stream.feed = name);
-    router
-        .loop
-        .getLog()
-        .logWarning(
-            "another process also writes the feed '%s', so this one continues as '%s'; give each process its own feed name"
-                .formatted(requestedName, name));
+    router.loop.getLog().logWarning(FeedToken.describeConflict(requestedName, writerId));
   }
 
   /** Requests and echoes the tokens that are due. */
@@ -199,7 +192,7 @@ final class Feed implements PartitionQueue.TokenListener {
       }
       pending.remove();
       if (!refused) {
-        queue.confirmFeed(name, token.value);
+        queue.confirmFeed(name, writerId, token.value);
       }
     }
   }

@@ -6,6 +6,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -15,11 +16,14 @@ import java.util.TreeMap;
  * @param ownerTokens by partition id, the token of each owner that may have sources of the feed;
  *     {@link #NO_TOKEN} for one that did not answer
  * @param topologySum the sum of the sites' topology versions when all partitions were last asked
+ * @param writerId identifies the chain of requests that began with one without a token
+ * @param renamed whether that chain writes under its {@linkplain #createUniqueName unique name}
  */
-public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) {
+public record FeedToken(
+    SortedMap<Integer, Long> ownerTokens, long topologySum, int writerId, boolean renamed) {
   public static final long NO_TOKEN = Long.MIN_VALUE;
 
-  /** The writer id of an HTTP feed, and of a feed whose name is unique. */
+  /** The writer id of a feed whose name is unique, and of a token that starts no chain. */
   public static final int NO_WRITER = 0;
 
   /**
@@ -40,10 +44,25 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
   /** How long the tokens of every feed report a release. */
   public static final long IMPORT_PERIOD_NS = 400_000_000L;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   public FeedToken {
     ownerTokens = Collections.unmodifiableSortedMap(new TreeMap<>(ownerTokens));
+  }
+
+  /** Creates a token without a writer id. */
+  public FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) {
+    this(ownerTokens, topologySum, NO_WRITER, false);
+  }
+
+  /** Returns the name under which a writer continues if another one also uses {@code name}. */
+  static String createUniqueName(String name, int writerId) {
+    return appendSuffix(name, "~" + HexFormat.of().toHexDigits(writerId));
+  }
+
+  static String describeConflict(String name, int writerId) {
+    return "another process also writes the feed '%s', so this one continues as '%s'; give each process its own feed name"
+        .formatted(name, createUniqueName(name, writerId));
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code name} can name a feed. */
@@ -72,7 +91,7 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
     try {
       WireReader input = new WireReader(Base64.getUrlDecoder().decode(text));
       int version = input.readByte();
-      if (version != VERSION) {
+      if (version < 1 || version > VERSION) {
         throw new MalformedDataException("format version " + version + "; expected " + VERSION);
       }
       long topologySum = input.readVarLong();
@@ -80,7 +99,9 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
         ownerTokens.put(input.readVarInt(), input.readLong());
       }
-      return new FeedToken(ownerTokens, topologySum);
+      return version == 1
+          ? new FeedToken(ownerTokens, topologySum)
+          : new FeedToken(ownerTokens, topologySum, input.readVarInt(), input.readBoolean());
     } catch (IllegalArgumentException | MalformedDataException exception) {
       throw new IllegalArgumentException(
           "feed_token is not a token from an earlier reply: " + exception.getMessage(), exception);
@@ -94,6 +115,7 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
     output.writeList(
         ownerTokens.entrySet(),
         (writer, entry) -> writer.writeVarLong(entry.getKey()).writeLong(entry.getValue()));
+    output.writeVarLong(writerId).writeBoolean(renamed);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 }

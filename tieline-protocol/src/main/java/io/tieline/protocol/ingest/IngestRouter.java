@@ -15,8 +15,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -50,6 +52,7 @@ public final class IngestRouter {
   final EventLoop loop;
   final Directory directory;
   final BatchBuilder.Pool builders;
+  final Set<RequestFeed> requestFeeds = new LinkedHashSet<>();
   final List<FeedCloser> feedClosers = new ArrayList<>();
   final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
@@ -142,6 +145,10 @@ public final class IngestRouter {
     return bufferedCount;
   }
 
+  int createWriterId() {
+    return loop.getRandom().nextInt(1, Integer.MAX_VALUE);
+  }
+
   int getWriterId(String feedName) {
     Feed feed = feeds.get(feedName);
     return feed == null ? FeedToken.NO_WRITER : feed.writerId;
@@ -152,6 +159,7 @@ public final class IngestRouter {
     if (feed != null && feed.writerId == writerId) {
       feed.onConflict();
     }
+    requestFeeds.forEach(requestFeed -> requestFeed.onConflict(writerId));
   }
 
   private static void checkFeed(String feed) {

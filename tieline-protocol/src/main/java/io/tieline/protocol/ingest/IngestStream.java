@@ -34,8 +34,11 @@ public final class IngestStream {
   final RouteVerifier verifier;
   final DeferredEvents deferredEvents;
 
-  /** Changes only in {@link Feed#onConflict}. */
+  /** Changes only to a {@linkplain FeedToken#createUniqueName unique name}. */
   String feed;
+
+  /** The {@link FeedToken#writerId} of a request that passed a token. */
+  int requestWriterId = FeedToken.NO_WRITER;
 
   /** The feed of this stream's request, once every event of that request has been offered. */
   @Nullable RequestFeed requestFeed;

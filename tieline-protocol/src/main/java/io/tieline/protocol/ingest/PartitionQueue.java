@@ -44,7 +44,9 @@ final class PartitionQueue {
   /** After unsent events, this covers the next event of each source whose jitter can hide a gap. */
   private static final long INCOMPLETE_NS = 1_000_000_000L;
 
-  private record SentConfirmation(long token, long sendTimeNs) {}
+  private record FeedWriter(String feed, int writerId) {}
+
+  private record SentConfirmation(FeedWriter writer, long token, long sendTimeNs) {}
 
   private static final EventResult[] RESULTS = EventResult.values();
   private static final byte[] ALL_SAVED = {(byte) EventResult.SAVED.ordinal()};
@@ -58,7 +60,7 @@ final class PartitionQueue {
   private final List<Lane> openLanes = new ArrayList<>();
   private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
   private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
-  private final Map<String, Long> unsentConfirmations = new LinkedHashMap<>();
+  private final Map<FeedWriter, Long> unsentConfirmations = new LinkedHashMap<>();
 
   /** Sent again if the next answer comes from a new owner, whose token they may well hold. */
   private final Map<String, SentConfirmation> sentConfirmations = new LinkedHashMap<>();
@@ -209,8 +211,8 @@ final class PartitionQueue {
     }
   }
 
-  void confirmFeed(String feed, long token) {
-    unsentConfirmations.put(feed, token);
+  void confirmFeed(String feed, int writerId, long token) {
+    unsentConfirmations.put(new FeedWriter(feed, writerId), token);
     activeUntilNs = router.loop.getNowNs() + ACTIVE_NS;
     router.scheduleFlush(this);
   }
@@ -245,18 +247,19 @@ final class PartitionQueue {
     }
     NodeChannel channel = route.findOpenChannel();
     if (channel == null) {
-      unsentConfirmations.keySet().removeIf(feed -> route.isStalled());
-      sentConfirmations.keySet().removeIf(feed -> route.isStalled());
+      unsentConfirmations.keySet().removeIf(writer -> route.isStalled());
+      sentConfirmations.keySet().removeIf(writer -> route.isStalled());
       return;
     }
-    unsentConfirmations.forEach((feed, token) ->
+    unsentConfirmations.forEach((writer, token) ->
         channel
             .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
-            .writeString(feed)
-            .writeVarLong(router.getWriterId(feed))
+            .writeString(writer.feed())
+            .writeVarLong(writer.writerId())
             .writeLong(token));
-    unsentConfirmations.forEach((feed, token) ->
-        sentConfirmations.put(feed, new SentConfirmation(token, router.loop.getNowNs())));
+    unsentConfirmations.forEach((writer, token) ->
+        sentConfirmations.put(
+            writer.feed(), new SentConfirmation(writer, token, router.loop.getNowNs())));
     unsentConfirmations.clear();
     for (String feed : unsentClosures) {
       channel.startMessage(IngestMessage.CLOSE_FEED, partitionId).writeString(feed);
@@ -305,6 +308,10 @@ final class PartitionQueue {
       sentBatches.put(batch.number(), batch);
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
+      int writerId = batch.lane().stream.requestWriterId;
+      if (writerId != FeedToken.NO_WRITER) {
+        channel.startMessage(IngestMessage.BATCH_WRITER, partitionId).writeVarLong(writerId);
+      }
       channel
           .startMessage(IngestMessage.BATCH, partitionId)
           .writeVarLong(batch.number())
@@ -468,7 +475,8 @@ final class PartitionQueue {
     requeueBatches();
     long minSendTimeNs = router.loop.getNowNs() - MAX_CONFIRMATION_RESEND_AGE_NS;
     sentConfirmations.values().removeIf(sent -> sent.sendTimeNs() < minSendTimeNs);
-    sentConfirmations.forEach((feed, sent) -> unsentConfirmations.putIfAbsent(feed, sent.token()));
+    sentConfirmations.forEach(
+        (feed, sent) -> unsentConfirmations.putIfAbsent(sent.writer(), sent.token()));
   }
 
   void onChannelClosed(NodeChannel channel) {

@@ -29,6 +29,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   /** An owner's tokens advance with its clock, so their difference is the earlier one's age. */
   private static final long MAX_RECENT_TOKEN_AGE_NS = 2_000_000_000L;
 
+  private final int writerId;
   private final IngestStream stream;
   private final @Nullable FeedToken previous;
   private final Runnable completionTask;
@@ -42,6 +43,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   private final SortedMap<Integer, Long> newTokens = new TreeMap<>();
   private final Map<PartitionQueue, Long> earlyTokenTimesNs = new HashMap<>();
   private boolean collecting;
+  private boolean renamed;
   private long topologySum;
 
   /** Whether {@link #queues} has every partition, or comes from a recent token. */
@@ -51,6 +53,16 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     this.stream = stream;
     this.completionTask = completionTask;
     previous = request.confirmedToken();
+    writerId =
+        previous == null || previous.writerId() == FeedToken.NO_WRITER
+            ? stream.router.createWriterId()
+            : previous.writerId();
+    renamed = previous != null && previous.renamed();
+    if (renamed) {
+      stream.feed = FeedToken.createUniqueName(request.feed(), writerId);
+    }
+    stream.requestWriterId = previous == null ? FeedToken.NO_WRITER : writerId;
+    stream.router.requestFeeds.add(this);
     topologySum = map.sumTopologyVersions();
     if (previous == null || previous.topologySum() < topologySum) {
       queues.addAll(stream.router.listQueues(map));
@@ -91,7 +103,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
       if ((lane == null || lane.refusalNs == Long.MIN_VALUE)
           && !stream.router.hasObsoleteOrigin(queue)
           && stream.isAcknowledged(queue, entry.getValue(), Long.MAX_VALUE - 1)) {
-        queue.confirmFeed(stream.feed, entry.getValue());
+        queue.confirmFeed(stream.feed, writerId, entry.getValue());
         entries.remove();
       }
     }
@@ -170,11 +182,25 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     completionTask.run();
   }
 
+  /** Makes the later requests of the chain {@code conflictingId} use a unique name. */
+  void onConflict(int conflictingId) {
+    if (conflictingId == writerId && !renamed) {
+      renamed = true;
+      stream
+          .router
+          .loop
+          .getLog()
+          .logWarning("HTTP gateway: " + FeedToken.describeConflict(stream.feed, writerId));
+    }
+  }
+
   FeedToken createToken() {
+    stream.router.requestFeeds.remove(this);
     queues.forEach(queue -> queue.removeTokenListener(stream.feed, this));
     stream
         .getLanes()
         .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
-    return new FeedToken(newTokens, stream.locator.isBusy() || !queuesComplete ? 0 : topologySum);
+    return new FeedToken(
+        newTokens, stream.locator.isBusy() || !queuesComplete ? 0 : topologySum, writerId, renamed);
   }
 }

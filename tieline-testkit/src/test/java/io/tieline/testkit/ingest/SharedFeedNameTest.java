@@ -79,7 +79,7 @@ class SharedFeedNameTest {
   }
 
   @Test
-  void anHttpGatewayVouchesForAnotherOfTheSameName() {
+  void anHttpGatewayDoesNotVouchForAnotherOfTheSameName() {
     FeedToken firstToken = null;
     FeedToken secondToken = null;
     for (int round = 0; round < 60; round++) {
@@ -90,6 +90,50 @@ class SharedFeedNameTest {
       fixture.runForMs(150);
     }
     assertStatus(1, FRESH);
+    assertStatus(0, STALE);
+
+    fixture.transferOwnership("a", "transformer/T0");
+    for (int round = 0; round < 20; round++) {
+      secondToken = fixture.postReading(FEED, 1, false, secondToken);
+      fixture.runForMs(150);
+    }
+    assertStatus(1, FRESH);
+    assertStatus(0, STALE);
+  }
+
+  @Test
+  void aStreamInAnotherSiteDoesNotVouchForAnHttpGateway() {
+    FeedToken token = fixture.postReading(FEED, 0, false, null);
+    fixture.startFeed(FEED, 12, 13);
+    for (int round = 0; round < 40; round++) {
+      token = FeedToken.parse(String.valueOf(fixture.postReading(FEED, 0, false, token)));
+      fixture.runForMs(150);
+    }
+    assertStatus(0, FRESH);
+    fixture.runForMs(2_000);
+    assertStatus(0, STALE);
+    assertStatus(12, FRESH);
+  }
+
+  /** M1 reports only once, so it would stay behind the lost name. */
+  @Test
+  void anHttpGatewayWithTwoChainsOfTokensKeepsItsName() {
+    FeedToken[] tokens = {fixture.postReading(FEED, 1, false, null), null};
+    for (int round = 0; round < 80; round++) {
+      tokens[round % 2] = fixture.postReading(FEED, 0, false, tokens[round % 2]);
+      fixture.runForMs(100);
+    }
+    assertThat(fixture.readFreshness("a", "transformer/T1").status()).isNotEqualTo(STALE);
+  }
+
+  /** A restarted gateway whose meter M0 has lost its supply sends the same requests. */
+  @Test
+  void aProcessThatStartsAfterAnotherHasStoppedDoesNotVouchForIt() {
+    IngestStream first = fixture.startFeed(FEED, 0, 1);
+    fixture.runForMs(1_500);
+    first.close();
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(3_000);
     KnownIssue.expectFailure("the status of T0", () -> assertStatus(0, STALE));
   }
 }
