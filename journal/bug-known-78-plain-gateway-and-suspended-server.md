@@ -18,3 +18,4 @@ and the machine can stop again between that reply and its own.
 **Cost.** One reading of the wall clock every 5 ms, and one of `/proc/uptime` for each step of that clock.
 
 **Test.** `ContinuousClockTest`, on scripted clocks; it fails if the gain is not added. No real machine was suspended.
+`UndetectableDelayTest` has the two expected failures.
