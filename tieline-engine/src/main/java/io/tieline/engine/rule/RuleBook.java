@@ -234,6 +234,7 @@ public final class RuleBook {
       audit.endDelivery(state, Outcome.SUPERSEDED);
       state.startRevision(index);
       state.lastAction = action;
+      state.expiredAction = Action.NONE;
       state.historyId = formatVersion > 1 ? graph.getHistory().getId() : 0;
       // A version 1 snapshot lacks the time, and replicas must agree wherever their snapshots end.
       state.lastActionUnixMs = formatVersion > 1 ? wallClockMs : 0;
@@ -272,6 +273,7 @@ public final class RuleBook {
       state.startRevision(index);
       state.lastAction = Action.NONE;
       state.lastActionUnixMs = formatVersion > 1 ? command.getExpiresUnixMs() : 0;
+      state.expiredAction = formatVersion > 1 ? command.action() : Action.NONE;
     }
   }
 
@@ -375,17 +377,27 @@ public final class RuleBook {
   /** Returns, by rule name, the action of each last command that is pending or has expired. */
   Map<String, Action> listUndeliveredActions() {
     Map<String, Action> actions = new HashMap<>();
+    rules.forEach((name, state) -> {
+      Decision command = audit.findPendingCommand(state);
+      Action action = command == null ? state.expiredAction : command.action();
+      if (action != Action.NONE) {
+        actions.put(name, action);
+      }
+    });
+    return actions;
+  }
+
+  /** A snapshot of format version 2 has them only in the audit log. */
+  private void restoreExpiredActions() {
     for (Decision decision : audit.listNewestDecisions(Integer.MAX_VALUE)) {
       RuleState state = rules.get(decision.rule());
       if (state != null
-          && (decision.sequence() == state.pendingSequence
-              || (decision.outcome() == Outcome.EXPIRED
-                  && state.lastAction == Action.NONE
-                  && state.lastActionUnixMs == decision.getExpiresUnixMs()))) {
-        actions.putIfAbsent(decision.rule(), decision.action());
+          && decision.outcome() == Outcome.EXPIRED
+          && state.lastAction == Action.NONE
+          && state.lastActionUnixMs == decision.getExpiresUnixMs()) {
+        state.expiredAction = decision.action();
       }
     }
-    return actions;
   }
 
   long getLastExpiryUnixMs() {
@@ -416,6 +428,9 @@ public final class RuleBook {
         .readList(reader -> RuleState.read(reader, formatVersion, 0))
         .forEach(state -> rules.put(state.rule.name(), state));
     audit.restoreSnapshot(input, formatVersion);
+    if (formatVersion == 2) {
+      restoreExpiredActions();
+    }
     if (formatVersion > 1) {
       input
           .readList(reader -> Arrival.read(reader, 0))

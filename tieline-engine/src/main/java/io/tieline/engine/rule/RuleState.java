@@ -12,6 +12,7 @@ final class RuleState {
   private static final int MOVING = 1;
 
   private static final int HAS_CLUSTER_ID = 2;
+  private static final int HAS_EXPIRED_ACTION = 4;
 
   Rule rule;
 
@@ -23,6 +24,9 @@ final class RuleState {
 
   /** {@link Action#NONE} if the receiver may be in either state. */
   Action lastAction = Action.RESTORE;
+
+  /** The action of the last command if that has expired; otherwise {@link Action#NONE}. */
+  Action expiredAction = Action.NONE;
 
   /** When {@link #lastAction} was set; 0 before the first decision. */
   long lastActionUnixMs;
@@ -62,8 +66,9 @@ final class RuleState {
     output
         .writeLong(historyId)
         .writeVarLong(lastActionUnixMs)
-        .writeByte((moving ? MOVING : 0) | HAS_CLUSTER_ID)
+        .writeByte((moving ? MOVING : 0) | HAS_CLUSTER_ID | HAS_EXPIRED_ACTION)
         .writeLong(clusterId)
+        .writeVarLong(expiredAction.ordinal())
         .writeBoolean(hold != null);
     if (hold != null) {
       hold.write(output, baseMs);
@@ -78,9 +83,11 @@ final class RuleState {
     if (formatVersion > 1) {
       state.historyId = input.readLong();
       state.lastActionUnixMs = input.readVarLong();
-      int flags = input.readIndex(2 * HAS_CLUSTER_ID);
+      int flags = input.readIndex(2 * HAS_EXPIRED_ACTION);
       state.moving = (flags & MOVING) != 0;
       state.clusterId = (flags & HAS_CLUSTER_ID) == 0 ? NO_CLUSTER : input.readLong();
+      state.expiredAction =
+          (flags & HAS_EXPIRED_ACTION) == 0 ? Action.NONE : input.readEnum(Action.values());
       state.hold = input.readBoolean() ? Hold.read(input, baseMs) : null;
     }
     return state;

@@ -7,6 +7,7 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleBook;
+import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
@@ -173,5 +174,20 @@ final class CommandDeliveryTest {
     assertThat(oneSite.commands.getLast().sequence())
         .isGreaterThan(oneSite.commands.getFirst().sequence())
         .isLessThan(1L << 53);
+  }
+
+  @Test
+  void anExpiredCommandStaysUndeliveredAfterItsViewMoves() {
+    fixture.webhookFailure = "status 500";
+    fixture.startGateway(20, 30, 200, "");
+    fixture.applyPowerRule("transformer/T2", 20_000);
+    fixture.waitForCommand();
+    fixture.runFor(6_000);
+    fixture.sites[2] = "b";
+    fixture.cluster.waitForResult(fixture.startTopologyChange());
+    fixture.runFor(2_000);
+    assertThat(fixture.cluster.waitForResult(fixture.createAdministration().listRules()).rules())
+        .extracting(RuleStatus::undeliveredAction)
+        .containsExactly(Action.SHED);
   }
 }
