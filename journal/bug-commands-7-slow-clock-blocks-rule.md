@@ -5,12 +5,13 @@ transformer's overload.
 
 **Cause.** A source that may be delayed counted like a held one, and one of those blocks a rule on a field without held sums.
 
-**Fix.** For "above", the scan leaves out the whole field of that source's own view instead.
+**Fix.** For "above", the scan leaves out the whole field of that source's own view instead. For "below", it assumes the value that `ViewType.getMaxValue` declares: one
+overload for a transformer. A last gasp that waits for its silence timeout is treated alike. The recheck tester, a model, read in the code that one such meter blocked
+these rules without a `reason`; every such wait now gives `depends_on_old`.
 
-**Cost.** "Below" on such a field stays blocked, because the delayed meter can hide an overload. `explain` does not name the meter.
+**Cost.** "Below" on `energy_wh` stays blocked, because a hidden energy has no bound. A hold that needs the overload of the last gasp's own transformer starts after the wait.
+`explain` does not name the meter.
 
 **Test.** `OldValueRuleTest.aMeterThatMayBeDelayedDiscountsOnlyTheOverloadOfItsOwnTransformer` failed before the fix. The script passes on
 real processes.
-
-**Open.** The meter can hide at most one overload, but no application can declare that bound. A hidden energy has none, so blocking is right for
-`energy_wh`. `OldValueRuleTest.aMeterThatMayBeDelayedHidesAtMostOneOverload` is the expected failure.
+`aMeterThatMayBeDelayedHidesAtMostOneOverload`, `anUnverifiedLastGaspDiscountsOnlyTheOverloadOfItsOwnTransformer` and `aRuleThatWaitsForALastGaspHasAReason` failed before theirs.

@@ -41,6 +41,14 @@ public non-sealed interface ViewType extends ActorType {
   }
 
   /**
+   * Returns the highest value of {@code field}, or {@link Long#MAX_VALUE} if it has none. A rule on
+   * a view that inherits the field assumes this value for a view with a source that may be delayed.
+   */
+  default long getMaxValue(int field) {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Adds the contribution of {@code input}. The engine may call this any number of times for one
    * row, so the contribution must depend on {@code input} alone.
    */

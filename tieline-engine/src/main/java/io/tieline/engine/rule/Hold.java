@@ -208,6 +208,16 @@ final class Hold {
                     && sample.needsSources(values.oldWeight, values.oldCount));
   }
 
+  /** Returns whether the last sample needs the values that are old or unverified. */
+  boolean needsUnverifiedValues(FrozenValues values) {
+    return !samples.isEmpty()
+        && samples
+            .getLast()
+            .needsSources(
+                FrozenValues.addWeights(values.oldWeight, values.unverifiedWeight),
+                values.oldCount + values.unverifiedCount);
+  }
+
   /** Returns the held intervals of {@code values} that no earlier owner has subtracted. */
   FrozenValues removeInheritedSources(FrozenValues values, long scanMs) {
     return inheritedSources == null ? values : inheritedSources.removeFrom(values, scanMs);
@@ -285,11 +295,7 @@ final class Hold {
    */
   boolean isConfirmed(FrozenValues values, long scanMs, long holdMs) {
     if (holdMs == 0) {
-      Sample last = samples.peekLast();
-      return last != null
-          && !last.needsSources(
-              FrozenValues.addWeights(values.oldWeight, values.unverifiedWeight),
-              values.oldCount + values.unverifiedCount);
+      return !samples.isEmpty() && !needsUnverifiedValues(values);
     }
     // A hold starts with a small margin, so a later start can need fewer confirmations.
     long candidateMs = startMs;

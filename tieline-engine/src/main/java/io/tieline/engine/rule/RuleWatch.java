@@ -95,6 +95,7 @@ final class RuleWatch {
   private boolean mayHaveOldValues = true;
 
   private boolean needsOldValues;
+  private boolean needsUnverifiedValues;
   private long nextScanMs;
   private long nextRecordingRequestMs;
 
@@ -260,6 +261,7 @@ final class RuleWatch {
       scanFailed = false;
       mayHaveOldValues = true;
       needsOldValues = false;
+      needsUnverifiedValues = false;
     } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
       heldChange =
           new HeldChange(
@@ -372,6 +374,7 @@ final class RuleWatch {
     needsOldValues =
         current.needsOldValues(
             values, mayHaveOldValues && change == null ? confirmingScanMs : NEVER);
+    needsUnverifiedValues = values.unverifiedCount > 0 && current.needsUnverifiedValues(values);
     mayHaveOldValues = values.hasOldValues();
     if (needsOldValues || neededOldValues) {
       current.restartAt(scan.endMs());
@@ -422,7 +425,9 @@ final class RuleWatch {
     if (state.moving) {
       return Reason.VIEW_MOVING;
     }
-    if (blockReason == Reason.NONE && hold != null && needsOldValues) {
+    if (blockReason == Reason.NONE
+        && hold != null
+        && (needsOldValues || (needsUnverifiedValues && hold.getElapsedMs() >= holdMs))) {
       return Reason.DEPENDS_ON_OLD;
     }
     return blockReason == Reason.NONE && scanFailed && hold != null && hold.getElapsedMs() >= holdMs

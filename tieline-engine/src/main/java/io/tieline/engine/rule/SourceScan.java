@@ -165,13 +165,14 @@ final class SourceScan implements GraphWalk.Visitor {
         old |= weight > 0 || condition.kind() == Condition.Kind.BLOCKED_BY_HELD;
       }
     }
-    if (old && !held && weigher.isBoundedByView()) {
+    boolean unverified = !periodic && type.isHeldWhileSilent() && mayReportAgain(handle);
+    if ((old || unverified) && !held && weigher.isBoundedByView()) {
       discountView(sources.getView(handle));
     } else if (old && !held) {
       frozenAgeMs = roundAge(2 * retentionMs);
       values.oldWeight = FrozenValues.addWeights(values.oldWeight, weight);
       values.oldCount++;
-    } else if (!held && !periodic && type.isHeldWhileSilent() && mayReportAgain(handle)) {
+    } else if (unverified && !held) {
       frozenAgeMs = roundAge(2 * retentionMs);
       values.unverifiedWeight = FrozenValues.addWeights(values.unverifiedWeight, weight);
       values.unverifiedCount++;
@@ -193,8 +194,7 @@ final class SourceScan implements GraphWalk.Visitor {
       discountedView = view;
       graph.getViews().readPublishedRow(view, row);
       values.hasOldViews = true;
-      values.oldWeight =
-          FrozenValues.addWeights(values.oldWeight, Math.max(0, condition.getValue(row)));
+      values.oldWeight = FrozenValues.addWeights(values.oldWeight, weigher.computeViewBound(row));
     }
   }
 

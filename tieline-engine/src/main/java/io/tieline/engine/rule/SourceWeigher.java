@@ -89,14 +89,24 @@ final class SourceWeigher {
   }
 
   /**
-   * Returns whether the sources' effect is unknown, but favors the condition by at most the field
-   * of their own view.
+   * Returns whether the sources' effect is unknown, but favors the condition by at most {@link
+   * #computeViewBound}.
    */
   boolean isBoundedByView() {
     return condition.kind() == Condition.Kind.BLOCKED_BY_HELD
-        && condition.above()
-        && condition.threshold() >= 0
-        && rows.size() == 1;
+        && rows.size() == 1
+        && (condition.above() ? condition.threshold() >= 0 : getMaxViewValue() != Long.MAX_VALUE);
+  }
+
+  /** {@code row} is that of the sources' own view. */
+  long computeViewBound(long[] row) {
+    long value = FrozenValues.clampWeight(condition.getValue(row));
+    return Math.max(
+        0, condition.above() ? value : FrozenValues.clampWeight(getMaxViewValue()) - value);
+  }
+
+  private long getMaxViewValue() {
+    return rows.getFirst().type.getMaxValue(condition.field());
   }
 
   /** Returns whether the field is the sum of {@link #computeViewWeight} over the sources' views. */

@@ -100,4 +100,9 @@ final class TransformerType extends GridViewType {
   public List<Query> getQueries() {
     return GridQueries.QUERIES;
   }
+
+  @Override
+  public long getMaxValue(int field) {
+    return field == OVERLOADED_TRANSFORMER_COUNT ? 1 : Long.MAX_VALUE;
+  }
 }

@@ -7,7 +7,6 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.Arrays;
 import java.util.List;
@@ -405,12 +404,12 @@ final class OldValueRuleTest {
     fixture.ratingVa = 1_000;
     fixture.cluster.waitForResult(fixture.startTopologyChange());
     fixture.startGateway(0, 39, 10, "");
-    RuleFixture.Gateway delayed = fixture.startGateway(39, 40, 10, "", true, DAY_MS);
-    fixture.applyRule(RuleFixture.REGION, "overloaded_transformer_count", 2, 3, 1_000);
+    fixture.startGateway(39, 40, 10, "", true, DAY_MS);
+    fixture.applyRule(RuleFixture.REGION, "overloaded_transformer_count", 1, 3, 1_000);
     fixture.runFor(4_000);
-    KnownIssue.expectFailure("not to be empty", () -> assertThat(fixture.commands).isNotEmpty());
+    assertThat(fixture.commands).isEmpty();
 
-    delayed.timestampAgeMs = 0;
+    fixture.applyRule(RuleFixture.REGION, "overloaded_transformer_count", 2, 3, 1_000);
     fixture.runFor(4_000);
     assertThat(fixture.listActions()).containsExactly(Action.SHED);
   }
@@ -513,5 +512,29 @@ final class OldValueRuleTest {
     sendOneRequest(gateway, 200, true);
     fixture.runFor(15_000);
     assertThat(fixture.listActions()).containsExactly(Action.SHED);
+  }
+
+  @Test
+  void anUnverifiedLastGaspDiscountsOnlyTheOverloadOfItsOwnTransformer() {
+    fixture.ratingVa = 1_000;
+    fixture.cluster.waitForResult(fixture.startTopologyChange());
+    RuleFixture.Gateway others = fixture.startGateway(0, 39, 10, "");
+    RuleFixture.Gateway dark = fixture.startGateway(39, 40, 10, "feed");
+    fixture.applyRule(RuleFixture.REGION, "overloaded_transformer_count", 1, 0, 1_000);
+    dark.voltageMv = 0;
+    sendOneRequest(dark, 0, true);
+    others.powerW = 200;
+    assertThat(fixture.waitForCommand()).isBetween(1_000L, 2_500L);
+  }
+
+  @Test
+  void aRuleThatWaitsForALastGaspHasAReason() {
+    RuleFixture.Gateway gateway = shedAndSendLastGasps(1_000);
+    fixture.runFor(400);
+    gateway.running = false;
+    fixture.runFor(10_000);
+    gateway.running = true;
+    fixture.runFor(4_000);
+    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
   }
 }
