@@ -45,6 +45,9 @@ final class Follower {
 
   private long leaderContactNs = Replica.NO_TIME;
 
+  /** See {@link Replica#hasHadLeaderContact}. */
+  boolean hasHadLeaderContact;
+
   /** The term of the last command that this process appended; 0 if unknown. */
   private long lastCommandTerm;
 
@@ -69,6 +72,7 @@ final class Follower {
 
   void setLeaderContactNs(long timeNs) {
     leaderContactNs = timeNs;
+    hasHadLeaderContact |= timeNs != Replica.NO_TIME;
     lastCommandTerm = 0;
   }
 
@@ -219,6 +223,7 @@ final class Follower {
     group.commitUpTo(Math.min(append.commitIndex(), verifiedIndex));
     if (lastCommandTerm == group.getTerm() && verifiedIndex >= append.commitIndex()) {
       leaderContactNs = group.context.loop.getNowNs();
+      hasHadLeaderContact = true;
     }
   }
 }

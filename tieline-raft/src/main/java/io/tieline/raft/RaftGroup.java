@@ -343,6 +343,7 @@ final class RaftGroup implements Replica {
   /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */
   void finishForcedRecovery(List<String> formerVoters) {
     recovering = false;
+    follower.hasHadLeaderContact = false;
     votersBeforeRecovery = formerVoters;
     if (barrierState == JoinBarrier.State.EMPTY) {
       barrierState = JoinBarrier.State.STARTED;
@@ -532,6 +533,11 @@ final class RaftGroup implements Replica {
   @Override
   public long getPreviousLeaderContactNs() {
     return leader != null ? previousLeaderContactNs : follower.getLeaderContactNs();
+  }
+
+  @Override
+  public boolean hasHadLeaderContact() {
+    return follower.hasHadLeaderContact;
   }
 
   @Override

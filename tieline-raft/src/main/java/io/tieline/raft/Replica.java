@@ -78,6 +78,11 @@ public interface Replica {
    */
   long getPreviousLeaderContactNs();
 
+  /** Returns whether that time has been known since this replica's start or forced recovery. */
+  default boolean hasHadLeaderContact() {
+    return getPreviousLeaderContactNs() != NO_TIME;
+  }
+
   /**
    * Returns the median of the voters' wall clocks, in Unix milliseconds. It covers this node and
    * the voters that this process has heard from, which on a leader are a majority. Of two middle

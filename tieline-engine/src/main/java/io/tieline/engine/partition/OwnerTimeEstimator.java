@@ -110,14 +110,18 @@ final class OwnerTimeEstimator {
     if (handoverNs != Replica.NO_TIME) {
       return Math.min(fallbackMs, (loop.getNowNs() - handoverNs) / NS_PER_MS);
     }
+    long minElapsedMs =
+        offsetNs == NO_OFFSET ? 0 : (loop.getNowNs() + offsetNs) / NS_PER_MS - graph.getTimeMs();
     long contactNs = replica.getPreviousLeaderContactNs();
     if (contactNs == Replica.NO_TIME) {
-      return fallbackMs;
+      // A leader that logged no time has changed the log. Earlier entries still bound the owner
+      // time.
+      return replica.hasHadLeaderContact()
+              && Math.abs(wallClockElapsedMs - minElapsedMs) <= WALL_CLOCK_TOLERANCE_MS
+          ? Math.max(0, Math.max(minElapsedMs, wallClockElapsedMs))
+          : Math.max(minElapsedMs, fallbackMs);
     }
-    long elapsedMs = (loop.getNowNs() - contactNs) / NS_PER_MS;
-    if (offsetNs != NO_OFFSET) {
-      elapsedMs = Math.max(elapsedMs, (loop.getNowNs() + offsetNs) / NS_PER_MS - graph.getTimeMs());
-    }
+    long elapsedMs = Math.max(minElapsedMs, (loop.getNowNs() - contactNs) / NS_PER_MS);
     long errorMs = wallClockElapsedMs - elapsedMs;
     if (followedNs >= MIN_FOLLOWED_NS) {
       return errorMs <= MAX_FRAME_DELAY_MS ? Math.max(elapsedMs, wallClockElapsedMs) : elapsedMs;

@@ -19,6 +19,8 @@ import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +52,28 @@ final class OwnerTimeTest {
     fixture.world.runFor(700 * MS);
     followers.forEach(SimulatedNode::start);
     assertThat(measureOffsetMs()).isGreaterThan(offsetMs - 50);
+  }
+
+  @Test
+  void twoQuickElectionsAreNoOutage() {
+    for (int delayMs = 0; delayMs < 8; delayMs++) {
+      long offsetMs = measureOffsetMs();
+      SimulatedNode first = Objects.requireNonNull(cluster.findOwner(PARTITION_ID));
+      first.getLoop().pause();
+      Supplier<Optional<SimulatedNode>> successor =
+          () -> nodes.stream().filter(node -> node != first && isElected(node)).findFirst();
+      cluster.waitUntil("a successor is elected", 5_000 * MS, () -> successor.get().isPresent());
+      SimulatedNode second = successor.get().orElseThrow();
+      first.getLoop().resume();
+      fixture.world.runFor(delayMs * MS);
+      second.getLoop().pause();
+      fixture.world.runFor(1_200 * MS);
+      second.getLoop().resume();
+      fixture.world.runFor(2_000 * MS);
+      assertThat(measureOffsetMs())
+          .as("the offset after a delay of %d ms", delayMs)
+          .isBetween(offsetMs - 100, offsetMs + 100);
+    }
   }
 
   @Test
@@ -176,6 +200,11 @@ final class OwnerTimeTest {
         Objects.requireNonNull(cluster.findOwner(PARTITION_ID)).getNode().getPartitionHost();
     return Objects.requireNonNull(host.findOwner(PARTITION_ID)).getTimeMs()
         - fixture.world.getTimeNs() / MS;
+  }
+
+  private static boolean isElected(SimulatedNode node) {
+    Replica replica = node.getNode().getPartitionHost().findReplica(PARTITION_ID);
+    return replica != null && replica.getLeaderName().equals(node.getName());
   }
 
   private static boolean isLeader(SimulatedNode node) {
