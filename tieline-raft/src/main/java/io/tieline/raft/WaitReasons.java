@@ -8,8 +8,6 @@ import java.util.stream.Stream;
 /** Tells an operator why a replica does not serve. */
 final class WaitReasons {
   private static final long REPORTED_STALL_NS = 2_000_000_000L;
-  private static final String CONFLICT_ADVICE =
-      " and empty its data directory, or run 'tieline cluster force-recover' to keep its writes instead";
 
   private WaitReasons() {}
 
@@ -29,7 +27,7 @@ final class WaitReasons {
       return "takes no part in the group, because the cluster knows this node at another address";
     }
     if (!group.conflicts.listPeerNames(Kind.UNAWARE_LEADER).isEmpty()) {
-      return "this replica continues a forced recovery that the group's leader does not know; empty this node's data directory, or stop the other members and run 'tieline cluster force-recover'";
+      return "this replica continues a forced recovery that the group's leader does not know; empty this node's data directory, which loses the writes that only it acknowledged, or stop the other members and run 'tieline cluster force-recover'";
     }
     String leaderName = group.getLeaderName();
     if (leaderName.isEmpty()) {
@@ -55,37 +53,47 @@ final class WaitReasons {
             + " have not stored the next entry";
   }
 
+  private static String describeConflict(RaftGroup group) {
+    List<String> recoveredNames =
+        Stream.of(Kind.LATER_CANDIDATE, Kind.ABANDONED_CANDIDATE)
+            .flatMap(kind -> group.conflicts.listPeerNames(kind).stream())
+            .toList();
+    if (!recoveredNames.isEmpty()) {
+      return "the forced recovery on "
+          + recoveredNames
+          + " lacks entries of this replica"
+          + describeChoice(recoveredNames);
+    }
+    List<String> rolledBackNames = group.conflicts.listPeerNames(Kind.ROLLED_BACK_CANDIDATE);
+    if (!rolledBackNames.isEmpty()) {
+      return "since a rollback, the history on "
+          + rolledBackNames
+          + " lacks entries of this replica"
+          + describeChoice(rolledBackNames);
+    }
+    List<String> refusingNames = group.conflicts.listPeerNames(Kind.REFUSING_VOTER);
+    return refusingNames.isEmpty()
+        ? ""
+        : refusingNames
+            + " refuse this replica's forced recovery, which may lack their entries"
+            + describeChoice(group.getVoters());
+  }
+
+  private static String describeChoice(List<String> nodeNames) {
+    return "; to keep them, stop "
+        + String.join(" and ", nodeNames)
+        + " and empty each one's data directory, which loses the writes that were acknowledged only there; or run 'tieline cluster force-recover' to keep those writes instead";
+  }
+
   private static String describeElection(RaftGroup group) {
     Configuration configuration = group.log.getConfiguration();
     String nodeName = group.context.nodeName;
     if (configuration.isEmpty()) {
       return "this replica is empty, and waits for the other members to elect one";
     }
-    String conflictingNodeName =
-        Stream.of(Kind.LATER_CANDIDATE, Kind.ABANDONED_CANDIDATE)
-            .flatMap(kind -> group.conflicts.listPeerNames(kind).stream())
-            .findFirst()
-            .orElse(null);
-    if (conflictingNodeName != null) {
-      return conflictingNodeName
-          + " has a forced recovery that lacks entries of this replica; to keep them, stop "
-          + conflictingNodeName
-          + CONFLICT_ADVICE;
-    }
-    List<String> rolledBackNames = group.conflicts.listPeerNames(Kind.ROLLED_BACK_CANDIDATE);
-    if (!rolledBackNames.isEmpty()) {
-      return "since a rollback, "
-          + rolledBackNames.getFirst()
-          + " has another history, which lacks entries of this replica; to keep them, stop "
-          + rolledBackNames.getFirst()
-          + CONFLICT_ADVICE;
-    }
-    List<String> refusingNames = group.conflicts.listPeerNames(Kind.REFUSING_VOTER);
-    if (!refusingNames.isEmpty()) {
-      return refusingNames
-          + " refuse this replica's forced recovery, which may lack their entries; to keep them, stop "
-          + nodeName
-          + CONFLICT_ADVICE;
+    String conflict = describeConflict(group);
+    if (!conflict.isEmpty()) {
+      return conflict;
     }
     List<String> voters = configuration.getVoters();
     if (!voters.contains(nodeName)) {

@@ -356,7 +356,8 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     e.start();
     others.forEach(TestNode::start);
     assertStaysLeaderless();
-    assertThat(a.getStatus(GROUP).waitReason()).contains("to keep them, stop e");
+    assertThat(a.getStatus(GROUP).waitReason())
+        .contains("to keep them, stop e", "which loses the writes");
     assertThat(e.getStatus(GROUP).waitReason())
         .contains("[a, b, c, d] refuse", "to keep them, stop e");
     if (keepsRecovery) {
