@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -16,9 +17,11 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -56,6 +59,18 @@ final class KafkaClients {
     properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     return properties;
+  }
+
+  /** Returns the offsets of another group; none if the brokers deny access to it. */
+  static Map<TopicPartition, OffsetAndMetadata> readGroupOffsets(
+      KafkaSource.Options options, String group, Set<TopicPartition> partitions, Duration timeout) {
+    try (KafkaConsumer<byte[], byte[]> consumer =
+        createConsumer(new KafkaSource.Options(options.bootstrapServers(), options.topic(), options.partitions(), group, options.properties()))) {
+      return consumer.committed(partitions, timeout);
+    } catch (GroupAuthorizationException exception) {
+      LOGGER.warn("the group {} is not readable, so a source that was added again gets its earlier records", group);
+      return Map.of();
+    }
   }
 
   /** Throws {@link IllegalArgumentException} if the topic or a selected partition is missing. */

@@ -1,6 +1,7 @@
 package io.tieline.connectors;
 
 import io.tieline.client.EventWriter;
+import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -82,6 +83,7 @@ public final class KafkaSource implements Source {
   private static final long IDLE_COMMIT_INTERVAL_NS = 20_000_000_000L;
 
   private final Options options;
+  private final String originGroup;
   private final MessageSink sink;
   private final LossReplayer replayer;
   private final TopologyVersionPoller versionPoller;
@@ -106,6 +108,12 @@ public final class KafkaSource implements Source {
   private volatile boolean stopped;
 
   public KafkaSource(Options options, MessageSink sink) {
+    this(options, sink, options.group());
+  }
+
+  /** {@code originGroup} has the offsets of the cluster whose backup this one was restored from. */
+  public KafkaSource(Options options, MessageSink sink, String originGroup) {
+    this.originGroup = originGroup;
     this.options = options;
     this.sink = sink;
     replayer = new LossReplayer(sink, () -> KafkaClients.createConsumer(options));
@@ -159,6 +167,11 @@ public final class KafkaSource implements Source {
       throw new KafkaException("the topic no longer has the partitions " + options.partitions());
     }
     Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(partitions, STOP_TIMEOUT);
+    SiteEpoch.Origin origin = sink.getOrigin();
+    Map<TopicPartition, OffsetAndMetadata> originOffsets =
+        originGroup.equals(options.group()) || partitions.stream().map(offsets::get).allMatch(described::acceptsOffset)
+            ? offsets
+            : KafkaClients.readGroupOffsets(options, originGroup, partitions, STOP_TIMEOUT);
     boolean recreated = topic != null && !topic.isSameLog(described);
     if (recreated) {
       // This also discards the fetched records and the positions of the former log.
@@ -179,6 +192,12 @@ public final class KafkaSource implements Source {
       }
       boolean continues = offset != null && !recreated && described.acceptsOffset(offset);
       replayer.addPartition(partition, continues ? offset : null);
+      OffsetAndMetadata originOffset = originOffsets.get(partition);
+      if (!continues && origin != null && originOffset != null) {
+        replayer.getReplay(partition).removals.inheritMetadata(originOffset.metadata(), described.findSharedVersion(originOffset, origin));
+        // The reset for a missing offset would discard that history.
+        consumer.seekToBeginning(List.of(partition));
+      }
       if (offset != null && continues) {
         consumer.seek(partition, offset);
         nextOffsets.put(partition, offset);
@@ -351,7 +370,7 @@ public final class KafkaSource implements Source {
           .tagOffset(
               safe,
               monitor.formatMetadata(partition, safe.offset())
-                  + replay.markOffset(System.currentTimeMillis(), safe.offset()));
+                  + replay.markOffset(System.currentTimeMillis(), safe.offset()) + KafkaTopic.formatOrigin(sink.getOrigin()));
     });
     return offsets;
   }

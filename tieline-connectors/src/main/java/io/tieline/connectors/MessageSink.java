@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses broker messages and writes their events until each is saved, a duplicate or rejected. One
@@ -109,6 +110,11 @@ public final class MessageSink implements AutoCloseable {
 
   public ClusterSettings getSettings() {
     return settings;
+  }
+
+  /** Returns the backup from which the cluster was restored, or null. */
+  public SiteEpoch.@Nullable Origin getOrigin() {
+    return client.getMap().getSites().getFirst().epoch().origin();
   }
 
   /** Returns the latest intervals whose acknowledged events some site has lost. */

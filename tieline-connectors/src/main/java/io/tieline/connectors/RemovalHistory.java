@@ -47,7 +47,7 @@ final class RemovalHistory {
   private final Map<Integer, SiteProofs> proofsBySite = new HashMap<>();
 
   /** An earlier process has read the records below this offset. */
-  private final long inheritedEndOffset;
+  private long inheritedEndOffset;
 
   /** This or an earlier process has read the records below this offset. */
   private long readEndOffset;
@@ -65,8 +65,22 @@ final class RemovalHistory {
   /** Continues from the metadata of a committed offset. */
   RemovalHistory(String metadata, RemovalReader reader) {
     this.reader = reader;
+    inheritMetadata(metadata, Long.MAX_VALUE);
+  }
+
+  /**
+   * Adopts what {@code metadata} says about the records that were read before any version above
+   * {@code maxTopologyVersion}. This history must be empty.
+   */
+  void inheritMetadata(String metadata, long maxTopologyVersion) {
+    Matcher readMatcher = READ_METADATA.matcher(metadata);
+    inheritedEndOffset = readMatcher.find() ? Long.parseLong(readMatcher.group(1)) : 0;
     for (Matcher matcher = METADATA.matcher(metadata); matcher.find(); ) {
       Mark mark = new Mark(Long.parseLong(matcher.group(1)), parseNumbers(matcher.group(2)));
+      if (mark.topologyVersions().stream().anyMatch(version -> version > maxTopologyVersion)) {
+        inheritedEndOffset = mark.offset();
+        break;
+      }
       marks.add(mark);
       List<Long> distances = matcher.group(3) == null ? List.of() : parseNumbers(matcher.group(3));
       for (int siteIndex = 0; siteIndex < distances.size(); siteIndex++) {
@@ -75,8 +89,6 @@ final class RemovalHistory {
                 mark.topologyVersions().get(siteIndex), mark.offset() + distances.get(siteIndex));
       }
     }
-    Matcher matcher = READ_METADATA.matcher(metadata);
-    inheritedEndOffset = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
     readEndOffset = inheritedEndOffset;
   }
 

@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -167,6 +169,37 @@ final class PartitionReplayTest {
     proveVersion(530, List.of(2L, 2L), 0);
     proveVersion(530, List.of(2L, 2L), 1);
     assertOmitsBelow(520);
+  }
+
+  /** Returns the history of cluster 9, which is restored from {@code origin}. */
+  private RemovalHistory inheritHistory(OffsetAndMetadata offset, SiteEpoch.Origin origin) {
+    RemovalHistory history = createReplay(null, List.of()).removals;
+    history.inheritMetadata(offset.metadata(), new KafkaTopic(9, Uuid.ONE_UUID, Set.of()).findSharedVersion(offset, origin));
+    history.recordVersions(0, List.of(3L, 3L));
+    if (history.blocksReading(0)) {
+      completeRemovalRequest();
+    }
+    assertThat(history.blocksReading(0)).isFalse();
+    return history;
+  }
+
+  @Test
+  void aRestoredClusterInheritsOnlyTheRemovalsOfItsOwnHistory() {
+    proveVersion(510, List.of(1L, 1L), 1);
+    proveVersion(520, List.of(2L, 2L), 0);
+    proveVersion(520, List.of(2L, 2L), 1);
+    String metadata = replay.markOffset(55_000, 520);
+    SiteEpoch.Origin origin = new SiteEpoch.Origin(7, 3);
+    OffsetAndMetadata end = new OffsetAndMetadata(520);
+    for (OffsetAndMetadata offset :
+        List.of(
+            new KafkaTopic(7, Uuid.ONE_UUID, Set.of()).tagOffset(end, metadata),
+            new KafkaTopic(8, Uuid.ONE_UUID, Set.of()).tagOffset(end, metadata + KafkaTopic.formatOrigin(origin)))) {
+      assertThat(inheritHistory(offset, origin).precedesRemoval("B", 519)).isTrue();
+      assertThat(inheritHistory(offset, origin).precedesRemoval("B", 520)).isFalse();
+      assertThat(inheritHistory(offset, new SiteEpoch.Origin(7, 1)).precedesRemoval("B", 510)).isFalse();
+      assertThat(inheritHistory(offset, new SiteEpoch.Origin(5, 3)).precedesRemoval("B", 0)).isFalse();
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param unacknowledgedLoss when former nodes served after a takeover or move, until an operator
  *     has acknowledged that; otherwise null
  * @param departureUnixMs a time just before the site last moved off its own nodes; 0 if unknown
+ * @param origin the backup of the last restore, or null
  */
 public record SiteEpoch(
     long number,
@@ -32,9 +33,10 @@ public record SiteEpoch(
     List<Loss> losses,
     @Nullable Move pendingMove,
     @Nullable Loss unacknowledgedLoss,
-    long departureUnixMs) {
+    long departureUnixMs,
+    @Nullable Origin origin) {
   public static final SiteEpoch INITIAL =
-      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null, 0);
+      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null, 0, null);
 
   private static final int MAX_LOSS_COUNT = 8;
 
@@ -42,6 +44,7 @@ public record SiteEpoch(
   private static final int HAS_MOVE = 1;
   private static final int HAS_UNACKNOWLEDGED_LOSS = 2;
   private static final int HAS_DEPARTURE = 4;
+  private static final int HAS_ORIGIN = 8;
 
   /** The site may lack the events that were acknowledged between these times. */
   public record Loss(long startUnixMs, long endUnixMs) {
@@ -53,6 +56,9 @@ public record SiteEpoch(
       return new Loss(input.readVarLong(), input.readVarLong());
     }
   }
+
+  /** A restored cluster shares the changes of {@code clusterId} up to {@code topologyVersion}. */
+  public record Origin(long clusterId, long topologyVersion) {}
 
   /** The catalog cancels a move that is not committed within {@code timeoutMs}. */
   public record Move(long seedId, String destinationSite, long timeoutMs) {}
@@ -68,7 +74,8 @@ public record SiteEpoch(
         losses,
         null,
         unacknowledgedLoss,
-        departureUnixMs);
+        departureUnixMs,
+        origin);
   }
 
   /**
@@ -86,7 +93,8 @@ public record SiteEpoch(
         appendLoss(losses, loss),
         null,
         unacknowledgedLoss,
-        departureUnixMs);
+        departureUnixMs,
+        origin);
   }
 
   private static List<Loss> appendLoss(List<Loss> others, Loss loss) {
@@ -140,7 +148,8 @@ public record SiteEpoch(
         appendLoss(others, loss),
         pendingMove,
         loss,
-        departureUnixMs);
+        departureUnixMs,
+        origin);
   }
 
   /** Returns the loss with which this epoch began; null if it began without one. */
@@ -167,7 +176,8 @@ public record SiteEpoch(
         losses,
         pendingMove,
         null,
-        departureUnixMs);
+        departureUnixMs,
+        origin);
   }
 
   public SiteEpoch withPendingMove(@Nullable Move move) {
@@ -180,7 +190,8 @@ public record SiteEpoch(
         losses,
         move,
         unacknowledgedLoss,
-        departureUnixMs);
+        departureUnixMs,
+        origin);
   }
 
   public SiteEpoch withDeparture(long unixMs) {
@@ -193,7 +204,8 @@ public record SiteEpoch(
         losses,
         pendingMove,
         unacknowledgedLoss,
-        unixMs);
+        unixMs,
+        origin);
   }
 
   public SiteEpoch withIdleNodes(List<NodeInfo> nodes) {
@@ -206,7 +218,12 @@ public record SiteEpoch(
         losses,
         pendingMove,
         unacknowledgedLoss,
-        departureUnixMs);
+        departureUnixMs,
+        origin);
+  }
+
+  public SiteEpoch withOrigin(Origin newOrigin) {
+    return new SiteEpoch(number, seedId, hostSite, idleNodes, minNodeEpoch, losses, pendingMove, unacknowledgedLoss, departureUnixMs, newOrigin);
   }
 
   /** Returns the seed id of the pending move, or 0. */
@@ -226,7 +243,10 @@ public record SiteEpoch(
         .writeByte(
             (pendingMove == null ? 0 : HAS_MOVE)
                 | (unacknowledgedLoss == null ? 0 : HAS_UNACKNOWLEDGED_LOSS)
-                | (departureUnixMs == 0 ? 0 : HAS_DEPARTURE));
+                | (departureUnixMs == 0 ? 0 : HAS_DEPARTURE) | (origin == null ? 0 : HAS_ORIGIN));
+    if (origin != null) {
+      output.writeLong(origin.clusterId()).writeVarLong(origin.topologyVersion());
+    }
     if (departureUnixMs != 0) {
       output.writeLong(departureUnixMs);
     }
@@ -250,6 +270,7 @@ public record SiteEpoch(
     long minNodeEpoch = input.readVarLong();
     List<Loss> losses = input.readList(Loss::read);
     int flags = input.readByte();
+    Origin origin = (flags & HAS_ORIGIN) == 0 ? null : new Origin(input.readLong(), input.readVarLong());
     long departureUnixMs = (flags & HAS_DEPARTURE) == 0 ? 0 : input.readLong();
     Loss unacknowledgedLoss = (flags & HAS_UNACKNOWLEDGED_LOSS) == 0 ? null : Loss.read(input);
     Move move =
@@ -265,6 +286,7 @@ public record SiteEpoch(
         losses,
         move,
         unacknowledgedLoss,
-        departureUnixMs);
+        departureUnixMs,
+        origin);
   }
 }
