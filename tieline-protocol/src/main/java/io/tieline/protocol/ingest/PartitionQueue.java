@@ -300,6 +300,9 @@ final class PartitionQueue {
         return;
       }
       waitingBatches.remove();
+      if (!batch.isBackfill()) {
+        window.limitEventsPerSource(batch.sources());
+      }
       if (batch.getCount() > window.getBatchEventLimit(batch.isBackfill())) {
         batch.lane().splitBatch(batch);
         continue;

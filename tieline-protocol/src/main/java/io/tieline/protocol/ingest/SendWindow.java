@@ -1,6 +1,8 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * How many events a {@link PartitionQueue} may have in one batch, and unanswered.
@@ -9,6 +11,9 @@ import io.tieline.runtime.EventLoop;
  * batches then are, and an event in a large batch costs a fraction of one in a small batch. A batch
  * must still arrive within the connection's silence timeout, so its limit grows only while answers
  * are prompt, as in TCP's slow start, and starts anew after a timeout.
+ *
+ * <p>The history of a few sources is the exception. A large batch of it blocks the owner's event
+ * loop, and exceeds the range in which the owner can recognize a resend.
  */
 final class SendWindow {
   /** Two of these may be unanswered, which bounds how long backfill delays a current batch. */
@@ -17,10 +22,13 @@ final class SendWindow {
   private static final int MAX_UNANSWERED_EVENTS_BEFORE_ROUND = 8192;
   private static final long MAX_GROWTH_LATENCY_NS = 400_000_000L;
 
+  private static final int MAX_BATCH_EVENTS_PER_SOURCE = 128;
+
   private final int maxBackfillBatchEvents;
   private final int maxUnansweredEventsBeforeRound;
   private final int smallBatchEvents;
   private int batchEventLimit;
+  private int historyEventLimit = Integer.MAX_VALUE;
   private long lastSendNs;
 
   SendWindow(EventLoop loop) {
@@ -35,7 +43,25 @@ final class SendWindow {
   }
 
   int getBatchEventLimit(boolean backfill) {
-    return backfill ? Math.min(batchEventLimit, maxBackfillBatchEvents) : batchEventLimit;
+    return Math.min(batchEventLimit, backfill ? maxBackfillBatchEvents : historyEventLimit);
+  }
+
+  /** Adapts the limit to the next current batch, whose events have {@code sources}. */
+  void limitEventsPerSource(int[] sources) {
+    if (sources.length < Batch.SMALL_EVENT_COUNT) {
+      return;
+    }
+    int sufficientCount = 2 * sources.length / MAX_BATCH_EVENTS_PER_SOURCE;
+    Set<Integer> distinctSources = new HashSet<>();
+    for (int index = 0; index < sources.length && distinctSources.size() < sufficientCount; index++) {
+      distinctSources.add(sources[index]);
+    }
+    if (distinctSources.size() < sufficientCount) {
+      historyEventLimit =
+          Math.max(MAX_BACKFILL_BATCH_EVENTS, MAX_BATCH_EVENTS_PER_SOURCE * distinctSources.size());
+    } else if (sources.length >= MAX_BACKFILL_BATCH_EVENTS) {
+      historyEventLimit = Integer.MAX_VALUE;
+    }
   }
 
   boolean allowsRound(int unansweredCurrentCount) {
@@ -54,7 +80,7 @@ final class SendWindow {
   /** {@code bufferedCount} counts the queue's events without a result, the batch's included. */
   void onApplied(int eventCount, int bufferedCount, long nowNs) {
     if (nowNs - lastSendNs < MAX_GROWTH_LATENCY_NS && 2 * bufferedCount >= batchEventLimit) {
-      batchEventLimit = Math.min(EventBatchCodec.MAX_EVENT_COUNT, batchEventLimit + eventCount);
+      batchEventLimit = Math.min(EventBatchCodec.MAX_EVENT_COUNT, getBatchEventLimit(false) + eventCount);
     }
   }
 

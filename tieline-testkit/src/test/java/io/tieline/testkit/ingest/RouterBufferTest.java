@@ -55,6 +55,23 @@ final class RouterBufferTest {
   }
 
   @Test
+  void sendsTheHistoryOfOneSourceInSmallBatchesAndOtherEventsInLargeOnes() {
+    IngestRouter largeRouter = cluster.createRouter(cluster.startClient(Role.INGEST), RouterOptions.DEFAULT);
+    ScriptedGateway upload = new ScriptedGateway(cluster, largeRouter, "", false);
+    IntStream.range(0, 50_000).forEach(index -> upload.writeEvent("a1"));
+    upload.writeFor(2000);
+    assertThat(local.savedEvents.stream().map(SavedEvent::sequence)).hasSize(50_000).isSorted();
+    assertThat(local.maxBatchEventCount).isLessThanOrEqualTo(2048);
+
+    for (int count = 4_000; count <= 64_000; count *= 2) {
+      IntStream.range(0, count).forEach(index -> upload.writeEvent("a" + index % 1000));
+      upload.writeFor(1000);
+    }
+    assertThat(upload.writes).allMatch(write -> write.result == SAVED);
+    assertThat(local.maxBatchEventCount).isGreaterThan(8192);
+  }
+
+  @Test
   void backfillWaitsForFrozenSources() {
     ScriptedGateway backlog = new ScriptedGateway(cluster, router, "", true);
     backlog.writeFor(100, "a2");

@@ -29,6 +29,7 @@ final class ScriptedPartition {
   long commitDelayNs = ScriptedCluster.MS;
   boolean refusesBackfill;
   int incompleteBatchCount;
+  int maxBatchEventCount;
   long feedProofNs = Long.MIN_VALUE / 2;
   LongConsumer confirmationListener = proofNs -> {};
   private final SimulatedWorld world;
@@ -90,6 +91,7 @@ final class ScriptedPartition {
 
   private void commitBatch(
       SimulatedLoop node, String feed, EventColumns events, IngestTarget.Callback callback) {
+    maxBatchEventCount = Math.max(maxBatchEventCount, events.getCount());
     if (!owner.equals(node.getHost())) {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
       return;
