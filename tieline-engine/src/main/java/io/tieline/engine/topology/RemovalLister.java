@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.admin.AdminClient;
@@ -7,13 +8,14 @@ import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ final class RemovalLister {
           .thenComparingLong(ActorRemoval::topologyVersion)
           .thenComparing(removal -> removal.address().type())
           .thenComparing(removal -> removal.address().id());
+
+  private record Entry(ArchiveKey change, PartitionEdit edit) {}
 
   private RemovalLister() {}
 
@@ -47,15 +51,12 @@ final class RemovalLister {
             site -> SiteProbe.convertToReachability(archive.listRecords(List.of(site))))
         .thenCompose(reachability ->
             reachability.contains(true)
-                ? AdminClient.runForEach(
-                    map.getSites().stream().flatMap(site -> site.partitions().stream()).toList(),
-                    partition -> readEdits(archive, map, partition.id(), firstVersions))
+                ? readCommittedEdits(archive, map, firstVersions)
                 : CompletableFuture.failedFuture(
                     new IllegalStateException("no catalog is reachable")))
         .thenApply(edits ->
             writePage(
                 edits.stream()
-                    .flatMap(List::stream)
                     .flatMap(RemovalLister::listRemovals)
                     .filter(removal -> removal.isIncludedIn(lastVersions))
                     .sorted(ORDER)
@@ -70,17 +71,42 @@ final class RemovalLister {
         });
   }
 
-  private static CompletableFuture<List<PartitionEdit>> readEdits(
-      ArchiveClient archive, ClusterMap map, int partitionId, List<Long> firstVersions) {
+  /**
+   * Changes are archived before their commit. One is committed if a site has published it, or if
+   * any archived edit builds on it. That includes those that a partition has lost, which its
+   * reconciliation does not name as predecessors.
+   */
+  private static CompletableFuture<List<PartitionEdit>> readCommittedEdits(
+      ArchiveClient archive, ClusterMap map, List<Long> firstVersions) {
+    List<Integer> partitionIds =
+        map.getSites().stream().flatMap(site -> site.partitions().stream()).map(PartitionInfo::id).toList();
+    return AdminClient.runForEach(partitionIds, id -> readEntries(archive, id, firstVersions))
+        .thenApply(entriesByPartition -> {
+          List<Entry> entries = entriesByPartition.stream().flatMap(List::stream).toList();
+          Set<ArchiveKey> committedChanges =
+              Stream.concat(
+                      partitionIds.stream().flatMap(id -> findChanges(archive, id, EditVersions.findPublished(map, id))),
+                      entries.stream().map(Entry::edit).flatMap(edit -> findChanges(archive, edit.partitionId(), edit.baseVersions())))
+                  .collect(Collectors.toSet());
+          return entries.stream().filter(entry -> committedChanges.contains(entry.change())).map(Entry::edit).toList();
+        });
+  }
+
+  private static CompletableFuture<List<Entry>> readEntries(
+      ArchiveClient archive, int partitionId, List<Long> firstVersions) {
     long version = ActorRemoval.getVersion(firstVersions, PartitionInfo.getSiteIndex(partitionId));
-    MissedEdits edits =
-        new MissedEdits(
-            archive,
-            partitionId,
-            new EditVersions(version, version, 0, 0, PartitionVersions.EMPTY));
-    return edits
-        .readEdits(EditVersions.findPublished(map, partitionId), Set.of(), Set.of())
-        .thenApply(ignored -> edits.listEdits());
+    return AdminClient.runForEach(
+            archive.listLaterChanges(partitionId, version),
+            change -> archive.readEdit(change, partitionId).thenApply(found -> found.map(edit -> new Entry(change, edit))))
+        .thenApply(entries -> entries.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Omits a version that several changes have used for the partition. */
+  private static Stream<ArchiveKey> findChanges(ArchiveClient archive, int partitionId, EditVersions versions) {
+    return Stream.of(versions.editVersion(), versions.transferVersion(), versions.abandonedVersion())
+        .map(version -> archive.findChanges(partitionId, version))
+        .filter(changes -> changes.size() == 1)
+        .map(List::getFirst);
   }
 
   private static Stream<ActorRemoval> listRemovals(PartitionEdit edit) {
