@@ -11,3 +11,6 @@ all out of sync must forward a request to the controller instead. The admin clie
 two or more in-sync replicas, and none on the other side, is not detected.
 
 **Tests.** `KafkaProbeTest`. `connectors/kafka_deposed_leader_feed.py` passes.
+
+**Public API**, from reading. `Admin.listOffsets` and the consumer ask only the leader, and only for the high watermark, so they would undo this fix and
+[gateways-2](bug-gateways-2-frozen-high-watermark.md). `describeLogDirs` can address a follower, but has neither a log end offset nor a leader epoch.

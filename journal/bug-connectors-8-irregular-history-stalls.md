@@ -7,8 +7,16 @@ Found by the connectors tester, a model. `ingest` of 10 meters with 100,000 irre
 **Fix.** A source with n times 64 pages is scanned at one visit in n, and that visit compacts a run of pages without scanning again. On shared cores, an event of a descending
 history fell from 4,469 to 1,015 ns, and one with microseconds as its sequence from 2,879 to 1,071 ns. A constant step takes about 400 ns.
 
-**What remains.** Irregular sequences still fill the gap budget, because each step may hide a reading.
+That did not suffice: 3 of 8 runs on shared cores failed, with stalls of up to 2.3 s and about 50,000 saved readings reported as `expired`. So `SendWindow` also limits a batch above
+2,048 events to 128 per source, on average. The longest stall of five runs was then 1.4 s. Elections still occur on those cores, also in the control.
 
-**Cost.** One counter in the snapshot.
+**Open.** After a change of owner, the client resends its unanswered batches. Each irregular step may hide a reading, so a source at its cap has already dropped them, and only its last 767 events have digests.
+The others get `expired`, although they are saved: about 6,500 in runs with two resends. None is lost or counted twice. A file that is ordered by time passed, also with paused nodes.
 
-**Test.** `BoundedWorkTest.workPerEventStaysSmallAtTheCapOfPages`. `connectors/ingest_history_stalls_partition.py` passed 2 of 3 runs on overloaded cores, and rejected no reading in any. The third stalled for 2.6 s. Elections still occurred there, also in the control.
+**Rejected attempt.** Sparing 350 pages at each end of a history made one resent batch a duplicate. That takes 700 of a source's 896 pages from the gaps in which a reading is really missing, which would
+then be rejected. A window that fits the digests would allow 767 readings per round trip, and only 7 in a large partition.
+
+**Cost.** One counter in the snapshot. The history of one source is sent at 4,096 events per round trip, as backfill is.
+
+**Tests.** `BoundedWorkTest.workPerEventStaysSmallAtTheCapOfPages` and `RouterBufferTest.sendsTheHistoryOfOneSourceInSmallBatchesAndOtherEventsInLargeOnes`.
+`IrregularHistoryTest` is an expected failure. `connectors/ingest_history_stalls_partition.py` can fail whenever its owner changes, which `--pause` forces.

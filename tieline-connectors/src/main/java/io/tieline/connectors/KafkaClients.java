@@ -65,10 +65,18 @@ final class KafkaClients {
   static Map<TopicPartition, OffsetAndMetadata> readGroupOffsets(
       KafkaSource.Options options, String group, Set<TopicPartition> partitions, Duration timeout) {
     try (KafkaConsumer<byte[], byte[]> consumer =
-        createConsumer(new KafkaSource.Options(options.bootstrapServers(), options.topic(), options.partitions(), group, options.properties()))) {
+        createConsumer(
+            new KafkaSource.Options(
+                options.bootstrapServers(),
+                options.topic(),
+                options.partitions(),
+                group,
+                options.properties()))) {
       return consumer.committed(partitions, timeout);
     } catch (GroupAuthorizationException exception) {
-      LOGGER.warn("the group {} is not readable, so a source that was added again gets its earlier records", group);
+      LOGGER.warn(
+          "the group {} is not readable, so a source that was added again gets its earlier records",
+          group);
       return Map.of();
     }
   }

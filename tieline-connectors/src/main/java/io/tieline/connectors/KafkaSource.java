@@ -169,7 +169,8 @@ public final class KafkaSource implements Source {
     Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(partitions, STOP_TIMEOUT);
     SiteEpoch.Origin origin = sink.getOrigin();
     Map<TopicPartition, OffsetAndMetadata> originOffsets =
-        originGroup.equals(options.group()) || partitions.stream().map(offsets::get).allMatch(described::acceptsOffset)
+        originGroup.equals(options.group())
+                || partitions.stream().map(offsets::get).allMatch(described::acceptsOffset)
             ? offsets
             : KafkaClients.readGroupOffsets(options, originGroup, partitions, STOP_TIMEOUT);
     boolean recreated = topic != null && !topic.isSameLog(described);
@@ -194,7 +195,11 @@ public final class KafkaSource implements Source {
       replayer.addPartition(partition, continues ? offset : null);
       OffsetAndMetadata originOffset = originOffsets.get(partition);
       if (!continues && origin != null && originOffset != null) {
-        replayer.getReplay(partition).removals.inheritMetadata(originOffset.metadata(), described.findSharedVersion(originOffset, origin));
+        replayer
+            .getReplay(partition)
+            .removals
+            .inheritMetadata(
+                originOffset.metadata(), described.findSharedVersion(originOffset, origin));
         // The reset for a missing offset would discard that history.
         consumer.seekToBeginning(List.of(partition));
       }
@@ -370,7 +375,8 @@ public final class KafkaSource implements Source {
           .tagOffset(
               safe,
               monitor.formatMetadata(partition, safe.offset())
-                  + replay.markOffset(System.currentTimeMillis(), safe.offset()) + KafkaTopic.formatOrigin(sink.getOrigin()));
+                  + replay.markOffset(System.currentTimeMillis(), safe.offset())
+                  + KafkaTopic.formatOrigin(sink.getOrigin()));
     });
     return offsets;
   }

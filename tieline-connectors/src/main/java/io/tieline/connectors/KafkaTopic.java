@@ -25,9 +25,9 @@ record KafkaTopic(long clusterId, Uuid id, Set<TopicPartition> partitions) {
   }
 
   /**
-   * Returns up to which topology version a cluster with {@code origin} shares the history of the one
-   * that committed {@code offset}: the origin itself, or another restore of it. Otherwise, and for
-   * another log, it returns 0.
+   * Returns up to which topology version a cluster with {@code origin} shares the history of the
+   * one that committed {@code offset}: the origin itself, or another restore of it. Otherwise, and
+   * for another log, it returns 0.
    */
   long findSharedVersion(OffsetAndMetadata offset, SiteEpoch.Origin origin) {
     String metadata = offset.metadata();
@@ -35,14 +35,17 @@ record KafkaTopic(long clusterId, Uuid id, Set<TopicPartition> partitions) {
       return origin.topologyVersion();
     }
     Matcher matcher =
-        Pattern.compile(" origin=" + Long.toHexString(origin.clusterId()) + ":([0-9]{1,18})").matcher(metadata);
+        Pattern.compile(" origin=" + Long.toHexString(origin.clusterId()) + ":([0-9]{1,18})")
+            .matcher(metadata);
     return metadata.contains(" topic=" + id) && matcher.find()
         ? Math.min(origin.topologyVersion(), Long.parseLong(matcher.group(1)))
         : 0;
   }
 
   static String formatOrigin(SiteEpoch.@Nullable Origin origin) {
-    return origin == null ? "" : " origin=" + Long.toHexString(origin.clusterId()) + ":" + origin.topologyVersion();
+    return origin == null
+        ? ""
+        : " origin=" + Long.toHexString(origin.clusterId()) + ":" + origin.topologyVersion();
   }
 
   OffsetAndMetadata tagOffset(OffsetAndMetadata offset, String metadataSuffix) {

@@ -174,7 +174,9 @@ final class PartitionReplayTest {
   /** Returns the history of cluster 9, which is restored from {@code origin}. */
   private RemovalHistory inheritHistory(OffsetAndMetadata offset, SiteEpoch.Origin origin) {
     RemovalHistory history = createReplay(null, List.of()).removals;
-    history.inheritMetadata(offset.metadata(), new KafkaTopic(9, Uuid.ONE_UUID, Set.of()).findSharedVersion(offset, origin));
+    history.inheritMetadata(
+        offset.metadata(),
+        new KafkaTopic(9, Uuid.ONE_UUID, Set.of()).findSharedVersion(offset, origin));
     history.recordVersions(0, List.of(3L, 3L));
     if (history.blocksReading(0)) {
       completeRemovalRequest();
@@ -194,11 +196,14 @@ final class PartitionReplayTest {
     for (OffsetAndMetadata offset :
         List.of(
             new KafkaTopic(7, Uuid.ONE_UUID, Set.of()).tagOffset(end, metadata),
-            new KafkaTopic(8, Uuid.ONE_UUID, Set.of()).tagOffset(end, metadata + KafkaTopic.formatOrigin(origin)))) {
+            new KafkaTopic(8, Uuid.ONE_UUID, Set.of())
+                .tagOffset(end, metadata + KafkaTopic.formatOrigin(origin)))) {
       assertThat(inheritHistory(offset, origin).precedesRemoval("B", 519)).isTrue();
       assertThat(inheritHistory(offset, origin).precedesRemoval("B", 520)).isFalse();
-      assertThat(inheritHistory(offset, new SiteEpoch.Origin(7, 1)).precedesRemoval("B", 510)).isFalse();
-      assertThat(inheritHistory(offset, new SiteEpoch.Origin(5, 3)).precedesRemoval("B", 0)).isFalse();
+      assertThat(inheritHistory(offset, new SiteEpoch.Origin(7, 1)).precedesRemoval("B", 510))
+          .isFalse();
+      assertThat(inheritHistory(offset, new SiteEpoch.Origin(5, 3)).precedesRemoval("B", 0))
+          .isFalse();
     }
   }
 

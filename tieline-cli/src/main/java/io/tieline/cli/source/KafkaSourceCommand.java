@@ -2,8 +2,8 @@ package io.tieline.cli.source;
 
 import io.tieline.cli.OutputOptions;
 import io.tieline.connectors.KafkaSource;
-import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.connectors.MessageSink;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
 import java.io.Reader;
@@ -74,8 +74,12 @@ final class KafkaSourceCommand implements Callable<Integer> {
   private KafkaSource createSource(MessageSink sink, Map<String, String> properties) {
     ClusterSettings settings = sink.getSettings();
     SiteEpoch.Origin origin = sink.getOrigin();
-    ClusterSettings originSettings = origin == null ? settings : settings.withIdentity(origin.clusterId(), 0);
-    return new KafkaSource(createOptions(settings, properties), sink, createOptions(originSettings, properties).group());
+    ClusterSettings originSettings =
+        origin == null ? settings : settings.withIdentity(origin.clusterId(), 0);
+    return new KafkaSource(
+        createOptions(settings, properties),
+        sink,
+        createOptions(originSettings, properties).group());
   }
 
   private KafkaSource.Options createOptions(

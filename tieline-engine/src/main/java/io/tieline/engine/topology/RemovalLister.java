@@ -15,8 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,16 +79,27 @@ final class RemovalLister {
   private static CompletableFuture<List<PartitionEdit>> readCommittedEdits(
       ArchiveClient archive, ClusterMap map, List<Long> firstVersions) {
     List<Integer> partitionIds =
-        map.getSites().stream().flatMap(site -> site.partitions().stream()).map(PartitionInfo::id).toList();
+        map.getSites().stream()
+            .flatMap(site -> site.partitions().stream())
+            .map(PartitionInfo::id)
+            .toList();
     return AdminClient.runForEach(partitionIds, id -> readEntries(archive, id, firstVersions))
         .thenApply(entriesByPartition -> {
           List<Entry> entries = entriesByPartition.stream().flatMap(List::stream).toList();
           Set<ArchiveKey> committedChanges =
               Stream.concat(
-                      partitionIds.stream().flatMap(id -> findChanges(archive, id, EditVersions.findPublished(map, id))),
-                      entries.stream().map(Entry::edit).flatMap(edit -> findChanges(archive, edit.partitionId(), edit.baseVersions())))
+                      partitionIds.stream()
+                          .flatMap(
+                              id -> findChanges(archive, id, EditVersions.findPublished(map, id))),
+                      entries.stream()
+                          .map(Entry::edit)
+                          .flatMap(edit ->
+                              findChanges(archive, edit.partitionId(), edit.baseVersions())))
                   .collect(Collectors.toSet());
-          return entries.stream().filter(entry -> committedChanges.contains(entry.change())).map(Entry::edit).toList();
+          return entries.stream()
+              .filter(entry -> committedChanges.contains(entry.change()))
+              .map(Entry::edit)
+              .toList();
         });
   }
 
@@ -97,13 +108,18 @@ final class RemovalLister {
     long version = ActorRemoval.getVersion(firstVersions, PartitionInfo.getSiteIndex(partitionId));
     return AdminClient.runForEach(
             archive.listLaterChanges(partitionId, version),
-            change -> archive.readEdit(change, partitionId).thenApply(found -> found.map(edit -> new Entry(change, edit))))
+            change ->
+                archive
+                    .readEdit(change, partitionId)
+                    .thenApply(found -> found.map(edit -> new Entry(change, edit))))
         .thenApply(entries -> entries.stream().flatMap(Optional::stream).toList());
   }
 
   /** Omits a version that several changes have used for the partition. */
-  private static Stream<ArchiveKey> findChanges(ArchiveClient archive, int partitionId, EditVersions versions) {
-    return Stream.of(versions.editVersion(), versions.transferVersion(), versions.abandonedVersion())
+  private static Stream<ArchiveKey> findChanges(
+      ArchiveClient archive, int partitionId, EditVersions versions) {
+    return Stream.of(
+            versions.editVersion(), versions.transferVersion(), versions.abandonedVersion())
         .map(version -> archive.findChanges(partitionId, version))
         .filter(changes -> changes.size() == 1)
         .map(List::getFirst);

@@ -223,7 +223,17 @@ public record SiteEpoch(
   }
 
   public SiteEpoch withOrigin(Origin newOrigin) {
-    return new SiteEpoch(number, seedId, hostSite, idleNodes, minNodeEpoch, losses, pendingMove, unacknowledgedLoss, departureUnixMs, newOrigin);
+    return new SiteEpoch(
+        number,
+        seedId,
+        hostSite,
+        idleNodes,
+        minNodeEpoch,
+        losses,
+        pendingMove,
+        unacknowledgedLoss,
+        departureUnixMs,
+        newOrigin);
   }
 
   /** Returns the seed id of the pending move, or 0. */
@@ -243,7 +253,8 @@ public record SiteEpoch(
         .writeByte(
             (pendingMove == null ? 0 : HAS_MOVE)
                 | (unacknowledgedLoss == null ? 0 : HAS_UNACKNOWLEDGED_LOSS)
-                | (departureUnixMs == 0 ? 0 : HAS_DEPARTURE) | (origin == null ? 0 : HAS_ORIGIN));
+                | (departureUnixMs == 0 ? 0 : HAS_DEPARTURE)
+                | (origin == null ? 0 : HAS_ORIGIN));
     if (origin != null) {
       output.writeLong(origin.clusterId()).writeVarLong(origin.topologyVersion());
     }
@@ -270,7 +281,8 @@ public record SiteEpoch(
     long minNodeEpoch = input.readVarLong();
     List<Loss> losses = input.readList(Loss::read);
     int flags = input.readByte();
-    Origin origin = (flags & HAS_ORIGIN) == 0 ? null : new Origin(input.readLong(), input.readVarLong());
+    Origin origin =
+        (flags & HAS_ORIGIN) == 0 ? null : new Origin(input.readLong(), input.readVarLong());
     long departureUnixMs = (flags & HAS_DEPARTURE) == 0 ? 0 : input.readLong();
     Loss unacknowledgedLoss = (flags & HAS_UNACKNOWLEDGED_LOSS) == 0 ? null : Loss.read(input);
     Move move =

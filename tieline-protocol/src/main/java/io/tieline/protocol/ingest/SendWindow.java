@@ -53,7 +53,9 @@ final class SendWindow {
     }
     int sufficientCount = 2 * sources.length / MAX_BATCH_EVENTS_PER_SOURCE;
     Set<Integer> distinctSources = new HashSet<>();
-    for (int index = 0; index < sources.length && distinctSources.size() < sufficientCount; index++) {
+    for (int index = 0;
+        index < sources.length && distinctSources.size() < sufficientCount;
+        index++) {
       distinctSources.add(sources[index]);
     }
     if (distinctSources.size() < sufficientCount) {
@@ -80,7 +82,8 @@ final class SendWindow {
   /** {@code bufferedCount} counts the queue's events without a result, the batch's included. */
   void onApplied(int eventCount, int bufferedCount, long nowNs) {
     if (nowNs - lastSendNs < MAX_GROWTH_LATENCY_NS && 2 * bufferedCount >= batchEventLimit) {
-      batchEventLimit = Math.min(EventBatchCodec.MAX_EVENT_COUNT, getBatchEventLimit(false) + eventCount);
+      batchEventLimit =
+          Math.min(EventBatchCodec.MAX_EVENT_COUNT, getBatchEventLimit(false) + eventCount);
     }
   }
 

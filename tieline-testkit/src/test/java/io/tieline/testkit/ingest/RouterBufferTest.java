@@ -56,7 +56,8 @@ final class RouterBufferTest {
 
   @Test
   void sendsTheHistoryOfOneSourceInSmallBatchesAndOtherEventsInLargeOnes() {
-    IngestRouter largeRouter = cluster.createRouter(cluster.startClient(Role.INGEST), RouterOptions.DEFAULT);
+    IngestRouter largeRouter =
+        cluster.createRouter(cluster.startClient(Role.INGEST), RouterOptions.DEFAULT);
     ScriptedGateway upload = new ScriptedGateway(cluster, largeRouter, "", false);
     IntStream.range(0, 50_000).forEach(index -> upload.writeEvent("a1"));
     upload.writeFor(2000);

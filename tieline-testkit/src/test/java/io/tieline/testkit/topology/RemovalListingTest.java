@@ -37,7 +37,8 @@ final class RemovalListingTest {
       moveFirstMeter(0);
     }
     fixture.destroySite("a");
-    cluster.waitForResult(new SiteTakeover(cluster.createAdminClient("b"), getMap(), "a", backup).takeOverSite());
+    cluster.waitForResult(
+        new SiteTakeover(cluster.createAdminClient("b"), getMap(), "a", backup).takeOverSite());
     fixture.world.runFor(8_000 * MS);
     if (!addsBeforeTakeover) {
       moveFirstMeter(0);
@@ -56,7 +57,8 @@ final class RemovalListingTest {
   }
 
   private ClusterMap getMap() {
-    return Objects.requireNonNull(cluster.listNodes("b").getFirst().getNode().getDirectory().getMap());
+    return Objects.requireNonNull(
+        cluster.listNodes("b").getFirst().getNode().getDirectory().getMap());
   }
 
   private List<Long> listVersions() {
@@ -65,9 +67,17 @@ final class RemovalListingTest {
 
   private List<ActorRemoval> listRemovals(List<Long> firstVersions) {
     WireWriter request =
-        new WireWriter().writeList(firstVersions, WireWriter::writeVarLong).writeList(listVersions(), WireWriter::writeVarLong).writeVarLong(0);
+        new WireWriter()
+            .writeList(firstVersions, WireWriter::writeVarLong)
+            .writeList(listVersions(), WireWriter::writeVarLong)
+            .writeVarLong(0);
     return cluster.waitForResult(
-        cluster.createAdminClient("b")
-            .call(getMap().getSites().get(1).nodes().getFirst().endpoint(), ActorRemoval.LIST_METHOD, request, reply -> reply.readList(ActorRemoval::read)));
+        cluster
+            .createAdminClient("b")
+            .call(
+                getMap().getSites().get(1).nodes().getFirst().endpoint(),
+                ActorRemoval.LIST_METHOD,
+                request,
+                reply -> reply.readList(ActorRemoval::read)));
   }
 }

@@ -138,8 +138,13 @@ public final class ClusterRestorer {
                 seeder.createSeedId(),
                 "",
                 new SiteEpoch.Loss(copy.completeUnixMs(), admin.getLoop().getWallClockMs()))
-            .withOrigin(new SiteEpoch.Origin(backup.map().getSettings().clusterId(),
-                backup.map().getSites().stream().mapToLong(SiteMap::topologyVersion).max().orElseThrow()));
+            .withOrigin(
+                new SiteEpoch.Origin(
+                    backup.map().getSettings().clusterId(),
+                    backup.map().getSites().stream()
+                        .mapToLong(SiteMap::topologyVersion)
+                        .max()
+                        .orElseThrow()));
     SiteMap placed = SiteSeeder.placeGroups(site, epoch, siteNodes, siteNodes);
     return seeder
         .stageSeeds(placed, copy, false, backup.createSource(admin, copy))
