@@ -1,4 +1,5 @@
 package io.tieline.testkit.topology;
+import io.tieline.protocol.link.StaleReason;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,6 +112,18 @@ final class EpochStartTest {
     SiteTakeover.Result result = takeOverSite("a", oldBackup);
     fixture.waitUntilFresh(15_000);
     fixture.checkExactAfterReplay(result.completeUnixMs());
+  }
+
+  @Test
+  void aMeterFromTheArchiveStaysBehindItsStoppedFeed() {
+    Backup oldBackup = fixture.writeBackup(new HashMap<>());
+    GridDraft.SITES.forEach(site -> topology.getGateway(site).kill());
+    fixture.world.runFor(7_000 * MS);
+    topology.draft.transformers[12] = 0;
+    topology.applyDraft();
+    takeOverSite("a", oldBackup);
+    fixture.world.runFor(10_000 * MS);
+    assertThat(topology.getFreshness("c", "meter/M12").reason()).isEqualTo(StaleReason.FEED_BEHIND);
   }
 
   @ParameterizedTest

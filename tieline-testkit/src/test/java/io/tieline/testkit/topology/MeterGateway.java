@@ -34,6 +34,7 @@ final class MeterGateway {
   /** By meter: the time of each acknowledgement, and the sequences that have one. */
   private final List<List<Long>> acknowledgementTimesNs = new ArrayList<>();
 
+  private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<BitSet> acknowledgedSequences = new ArrayList<>();
   private final int[] sentCounts = new int[GridDraft.MAX_METER_COUNT];
   private final long[] rejectionTimesNs = new long[GridDraft.MAX_METER_COUNT];
@@ -79,6 +80,7 @@ final class MeterGateway {
   private IngestStream openStream() {
     SimulatedClient client = cluster.addClient(site);
     hostName = client.getName();
+    clients.add(client);
     cluster.waitUntil(
         "the gateway has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
     return client.getIngestRouter().openStream(0, feed, false, this::recordResult);
@@ -138,6 +140,12 @@ final class MeterGateway {
 
   void stop() {
     stopped = true;
+  }
+
+  /** Ends the process, so that its feed is lost. */
+  void kill() {
+    stop();
+    clients.forEach(SimulatedClient::kill);
   }
 
   boolean isIdle() {

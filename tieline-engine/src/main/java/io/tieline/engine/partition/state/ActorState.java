@@ -124,10 +124,9 @@ final class ActorState {
     }
   }
 
-  /** Marks a state that lacks its source's latest events, so that no feed vouches for it. */
+  /** Marks a state that lacks its source's latest events, so that it is held. */
   void markOutdated() {
     flags |= SourceTable.NOT_CURRENT;
-    feedName = "";
   }
 
   /** Marks a state whose time of last activity is unknown. */
