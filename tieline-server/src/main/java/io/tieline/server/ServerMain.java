@@ -1,4 +1,5 @@
 package io.tieline.server;
+import io.tieline.server.http.HttpApi;
 
 import io.tieline.runtime.disk.StorageException;
 import io.tieline.server.configuration.ServerConfiguration;
@@ -19,7 +20,7 @@ public final class ServerMain {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerMain.class);
   private static final int FAILED = 1;
   private static final int MISCONFIGURED = 2;
-  private static final long STOP_TIMEOUT_MS = 10_000;
+  private static final long STOP_TIMEOUT_MS = HttpApi.PENDING_POST_TIMEOUT_MS + 10_000;
 
   private ServerMain() {}
 

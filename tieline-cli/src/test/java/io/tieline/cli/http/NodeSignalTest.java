@@ -31,7 +31,7 @@ final class NodeSignalTest {
 
       nodes.cluster.getNode("a-1").toProcess().sendSignal("TERM");
       await()
-          .during(Duration.ofSeconds(4))
+          .during(Duration.ofSeconds(12))
           .atMost(Duration.ofSeconds(30))
           .until(() -> nodes.get("/readyz").status() == 503);
       socket.getOutputStream().write(body.getBytes(UTF_8));

@@ -48,6 +48,10 @@ public final class HttpApi {
   private static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
 
   private static final long DRAIN_TIMEOUT_MS = 1_500;
+
+  /** The longest wait of {@link #stop} for the bodies that are arriving. */
+  public static final long PENDING_POST_TIMEOUT_MS = BodyReader.TIMEOUT_MS + DRAIN_TIMEOUT_MS;
+
   private static final long TOKEN_RELOAD_INTERVAL_MS = 2_000;
   private static final long NO_TIMER_ID = -1;
 
@@ -240,7 +244,7 @@ public final class HttpApi {
     try {
       Future.join(List.copyOf(pendingPosts))
           .otherwiseEmpty()
-          .await(BodyReader.TIMEOUT_MS + DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+          .await(PENDING_POST_TIMEOUT_MS, TimeUnit.MILLISECONDS);
       server
           .shutdown(DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
           .await(2 * DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS);
