@@ -46,7 +46,9 @@ function createReply(url) {
     },
   };
   const parents = /^\/v1\/views\/meter\/./.test(decodeURIComponent(url.pathname)) ? ["transformer/T1"] : [];
-  return replies[url.pathname] ?? { parents, sites: [], rules: [], decisions: [], feeds: [], unreachable_sites: [] };
+  return (
+    replies[url.pathname] ?? { parents, sites: node.sites, rules: [], decisions: [], feeds: [], unreachable_sites: [] }
+  );
 }
 
 function handleRequest(request, response) {
@@ -101,6 +103,7 @@ beforeEach(async () => {
     matchesByQuery: {},
     valuesByView: { "region_local/R1@a": { meter_count: 10 } },
     unreachableSites: [],
+    sites: [],
   };
   await browser.page.goto("about:blank");
   server.closeAllConnections();
@@ -148,6 +151,12 @@ test("a site without a copy has an unknown number of meters", async () => {
   assert.match(await browser.waitForText(".sites .card:last-child", /CUT OFF/), /meter count unknown/);
 });
 
+test("a site that replies without an owner is not cut off", async () => {
+  node.sites = [{ name: "a", round_trip_ms: { b: 3 } }];
+  await browser.waitForText("[role=alert]", /^No owner answers in b/);
+  await browser.waitForText(".sites .card:last-child", /UNAVAILABLE/);
+});
+
 test("a paused node cuts off no site, and its lists are stale and still incomplete", async () => {
   node.unreachableSites = ["b"];
   await browser.waitForText(OUTAGES, /INCOMPLETE/);
@@ -156,6 +165,7 @@ test("a paused node cuts off no site, and its lists are stale and still incomple
   await browser.waitForText("[role=alert]", /^The server does not answer/);
   assert.doesNotMatch((await browser.listTexts(".sites")).join(), /CUT OFF/);
   assert.match((await browser.listTexts(OUTAGES)).join(), /STALE.*INCOMPLETE/);
+  await browser.waitForText(".banner", /The state of the rules is unknown/);
 });
 
 test("an unknown meter is headed as such", async () => {

@@ -49,9 +49,13 @@ export class Resource {
     return this.#error !== "" || Date.now() - this.#replyUnixMs > maxAgeMs;
   }
 
+  isLoading() {
+    return this.reply === null && this.#error === "";
+  }
+
   /** Returns why `reply` is absent or old; otherwise an empty string. */
   describeProblem() {
-    if (this.reply === null) return this.#error ? `■ NO DATA: ${this.#error}` : "Loading…";
+    if (this.reply === null) return this.isLoading() ? "Loading…" : `■ NO DATA: ${this.#error}`;
     const age = formatDuration(Date.now() - this.#replyUnixMs);
     return this.isStale() ? `■ STALE ${age}: ${this.#error || "waiting for the server"}` : "";
   }

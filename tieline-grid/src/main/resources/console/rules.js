@@ -135,7 +135,8 @@ export function createRuleBanner() {
       describeArmedRules("▲ Shed state unknown", (rule) => rule.state === "unknown" && !rule.undelivered_action) +
       describeArmedRules("▲ Blocked", (rule) => rule.phase === "blocked") +
       (sites.length ? `▲ The state of any rules in ${sites.join(", ")} is unknown. ` : "");
-    return text && text + rules.describeProblem();
+    const problem = rules.isLoading() ? "" : rules.describeProblem();
+    return text ? text + problem : problem && `▲ The state of the rules is unknown. ${problem}`;
   };
   const banner = createText("p", "banner", describeRules);
   banner.element.setAttribute("role", "status");

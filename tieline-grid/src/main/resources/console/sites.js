@@ -1,4 +1,4 @@
-// A site's region_local views depend on that site alone, so their proofs show the state of the link to it.
+// A site's region_local views depend on that site alone, so their proofs show whether it serves this node.
 
 import { cluster, listLocalViews } from "./cluster.js";
 import { formatAge, formatCount } from "./format.js";
@@ -28,9 +28,15 @@ function readLocalViews(site) {
 }
 
 /** @param {string} site */
-function isCutOff(site) {
+function isUnavailable(site) {
   const views = readLocalViews(site);
   return views.length > 0 && views.every((view) => view.reason === "owner_unreachable");
+}
+
+/** A site that replies is not cut off, even if it has no quorum. @param {string} site */
+function isCutOff(site) {
+  const ownSite = cluster.reply?.node.site ?? "";
+  return isUnavailable(site) && site !== ownSite && typeof getRoundTripMs(ownSite, site) !== "number";
 }
 
 /** @param {string} site */
@@ -41,6 +47,7 @@ function describeLink(site) {
   if (!youngest) return "no meters";
   if (!client.isConnected()) return "unknown";
   if (isCutOff(site)) return `■ CUT OFF ${formatAge(youngest)}`;
+  if (isUnavailable(site)) return `■ UNAVAILABLE ${formatAge(youngest)}`;
   return site === cluster.reply?.node.site ? "● this site" : "● link up";
 }
 
@@ -67,7 +74,7 @@ function describeSize(site) {
 
 /** @param {string} site */
 function createSiteCard(site) {
-  const getStatus = () => (!client.isConnected() ? "unknown" : isCutOff(site) ? "stale" : "fresh");
+  const getStatus = () => (!client.isConnected() ? "unknown" : isUnavailable(site) ? "stale" : "fresh");
   const listOtherSites = () => listSites().filter((otherSite) => otherSite !== site);
   return addStatus(
     getStatus,
@@ -97,6 +104,9 @@ export function describeAlarm() {
   if (!client.isConnected()) return "The server does not answer. Every value below is the last one received.";
   if (cutSites.length)
     return `Cut off from ${cutSites.join(" and ")}. Views that depend on ${cutSites.length > 1 ? "them" : "it"} are stale; the other sites' parts of each region stay live.`;
+  const unavailableSites = sites.filter(isUnavailable);
+  if (unavailableSites.length)
+    return `No owner answers in ${unavailableSites.join(" and ")}. 'tieline cluster status' says why.`;
   const cutPairs = sites.flatMap((site, index) =>
     sites
       .slice(index + 1)
