@@ -108,6 +108,7 @@ abstract class ClusterSubcommand extends SessionSubcommand {
         group.problems().forEach(problem -> lines.add("    " + problem));
       }
     }
+    status.cutLinks().forEach(link -> lines.add("site " + link.site() + " gets no reply from site " + link.otherSite()));
     lines.addAll(describeVersions(status));
     lines.add(
         "cluster "

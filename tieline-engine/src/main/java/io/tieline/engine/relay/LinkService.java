@@ -1,4 +1,5 @@
 package io.tieline.engine.relay;
+import io.tieline.protocol.link.Copy;
 
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
@@ -40,10 +41,10 @@ public final class LinkService extends LinkCache {
   }
 
   /**
-   * Passes the proof and the partition id of each pinned view that this node holds for its site.
+   * Passes the copy and the partition id of each pinned view that this node holds for its site.
    */
-  public void forEachPinnedProof(ObjIntConsumer<Proof> consumer) {
-    pinnedCopies.forEachProof(consumer);
+  public void forEachPinnedCopy(ObjIntConsumer<Copy> consumer) {
+    pinnedCopies.forEachCopy(consumer);
   }
 
   public LinkServer getServer() {

@@ -27,9 +27,9 @@ final class PinnedCopies {
     this.nodeName = nodeName;
   }
 
-  /** Passes the proof and the partition id of each pinned view that this node holds. */
-  void forEachProof(ObjIntConsumer<Proof> consumer) {
-    copies.forEach((pin, copy) -> consumer.accept(copy.getProof(), pin.partitionId()));
+  /** Passes the copy and the partition id of each pinned view that this node holds. */
+  void forEachCopy(ObjIntConsumer<Copy> consumer) {
+    copies.forEach((pin, copy) -> consumer.accept(copy, pin.partitionId()));
   }
 
   /** Opens and closes links to match {@code map}. */

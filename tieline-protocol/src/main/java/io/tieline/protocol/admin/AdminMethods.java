@@ -5,6 +5,9 @@ public final class AdminMethods {
   /** Returns the node's {@link NodeStatus}. */
   public static final String GET_STATUS = "node.status";
 
+  /** Returns the round trip from the node to each other site; see {@link CutLink}. */
+  public static final String GET_SITE_LINKS = "site.links";
+
   /** Creates the node's replicas of the reserved groups, or of all while the site is not loaded. */
   public static final String CREATE_GROUPS = "node.create-groups";
 

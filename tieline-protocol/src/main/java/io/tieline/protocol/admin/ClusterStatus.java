@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the nodes themselves report, beside what the map assigns to them. It needs no catalog.
  *
- * @param healthy whether every node is ready and no group has a problem
+ * @param healthy whether every node is ready, no group has a problem and no link is cut
+ * @param cutLinks measured only if no node or group has a problem
  */
 public record ClusterStatus(
-    String clusterId, String application, long featureLevel, boolean healthy, List<Site> sites) {
+    String clusterId, String application, long featureLevel, boolean healthy, List<Site> sites, List<CutLink> cutLinks) {
   /**
    * A site's copy in another site.
    *
@@ -106,13 +107,18 @@ public record ClusterStatus(
             site ->
                 collectCurrentSite(admin, site)
                     .thenCombine(collectStandby(admin, map, site), Site::withStandby))
-        .thenApply(sites ->
+        .thenCompose(sites -> {
+          boolean sitesHealthy = sites.stream().allMatch(Site::isHealthy);
+          CompletableFuture<List<CutLink>> measurement =
+              sitesHealthy ? CutLink.collectCutLinks(admin, map) : CompletableFuture.completedFuture(List.of());
+          return measurement.thenApply(cutLinks ->
             new ClusterStatus(
                 HexFormat.of().toHexDigits(map.getSettings().clusterId()),
                 map.getSettings().application(),
                 map.getFeatureLevel(),
-                sites.stream().allMatch(Site::isHealthy),
-                sites));
+                sitesHealthy && cutLinks.isEmpty(),
+                sites, cutLinks));
+        });
   }
 
   private static CompletableFuture<Optional<Standby>> collectStandby(

@@ -1,4 +1,8 @@
 package io.tieline.server.metrics;
+import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.ViewStatus;
 
 import io.tieline.engine.node.Node;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -45,13 +49,14 @@ record NodeSample(
     Map<String, ViewCounts> pinnedViews = new TreeMap<>();
     ClusterMap map = node.getDirectory().getMap();
     if (map != null) {
-      long staleAfterNs = map.getSettings().staleAfterMs() * 1_000_000;
       node.getLinkService()
-          .forEachPinnedProof((proof, partitionId) -> {
+          .forEachPinnedCopy((copy, partitionId) -> {
+ Proof proof = copy.getProof();
+ boolean stale = copy.getVersion() == Copy.NO_VERSION || Freshness.compute(copy.getRow(), proof, loop.getNowNs(), loop.getWallClockMs(), map.getSettings().staleAfterMs()).status() == ViewStatus.STALE;
             long ageNs = proof.hasTime() ? loop.getNowNs() - proof.timeNs() : 0;
             pinnedViews.merge(
                 map.getHomeSite(partitionId).name(),
-                new ViewCounts(1, !proof.hasTime() || ageNs > staleAfterNs ? 1 : 0, ageNs),
+                new ViewCounts(1, stale ? 1 : 0, ageNs),
                 ViewCounts::add);
           });
     }

@@ -1,4 +1,6 @@
 package io.tieline.server.site;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.admin.CutLink;
 
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -35,10 +37,8 @@ public final class SiteLinkProbe {
   /** The links from {@code site} to the others; null if that site did not answer. */
   public record SiteLinks(String site, @Nullable List<Link> links) {}
 
-  private static final String LINKS_METHOD = "site.links";
   private static final long PING_TIMEOUT_NS = 800_000_000L;
   private static final long REPORT_TIMEOUT_NS = 1_300_000_000L;
-  private static final long REUSE_INTERVAL_NS = 1_000_000_000L;
 
   private final EventLoop loop;
   private final String ownSite;
@@ -60,7 +60,7 @@ public final class SiteLinkProbe {
   }
 
   public void registerControlMethod(ControlServer server) {
-    server.register(LINKS_METHOD, Role.NODE, (request, reply) -> reportOwnLinks(reply));
+    server.register(AdminMethods.GET_SITE_LINKS, Role.VIEWER, (request, reply) -> reportOwnLinks(reply));
   }
 
   /** Completes within 1.3 s, with one element per site. */
@@ -76,7 +76,7 @@ public final class SiteLinkProbe {
                 client,
                 map,
                 site,
-                LINKS_METHOD,
+                AdminMethods.GET_SITE_LINKS,
                 REPORT_TIMEOUT_NS,
                 reply -> reply.readList(input -> readLink(input, site)));
     return links.handle((result, failure) -> new SiteLinks(site.name(), result));
@@ -106,7 +106,7 @@ public final class SiteLinkProbe {
   }
 
   private CompletableFuture<List<Link>> measureOwnLinks(ClusterMap map) {
-    if (ownLinks == null || loop.getNowNs() - measurementStartNs > REUSE_INTERVAL_NS) {
+    if (ownLinks == null || loop.getNowNs() - measurementStartNs > CutLink.REUSE_INTERVAL_NS) {
       measurementStartNs = loop.getNowNs();
       ownLinks =
           AdminClient.runForEach(

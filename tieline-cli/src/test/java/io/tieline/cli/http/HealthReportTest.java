@@ -1,0 +1,48 @@
+package io.tieline.cli.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tieline.cli.http.TestCluster.CommandResult;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The metrics and the status of real nodes whose views are stale. */
+final class HealthReportTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @Test
+  void theMetricCountsViewsBehindALostFeed(@TempDir Path directory) throws Exception {
+    String body =
+        IntStream.range(0, TestCluster.METERS_PER_SITE / 2)
+            .mapToObj(index -> "B" + index + "," + System.currentTimeMillis() + ",1\n")
+            .collect(Collectors.joining("", "meter_id,timestamp_ms,power_w\n", ""));
+    try (TestCluster nodes = new TestCluster(directory, false)) {
+      await().atMost(TIMEOUT).until(() -> nodes.post("/v1/readings?feed=gateway", "text/csv", body).status() == 200);
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(nodes.get("/metrics").response().body())
+                  .containsPattern("tieline_pinned_stale_views\\{[^}]*owner_site=\"b\"[^}]*} [1-9]"));
+    }
+  }
+
+  @Test
+  void theStatusIsUnhealthyDuringASplit(@TempDir Path directory) throws Exception {
+    try (TestCluster nodes = new TestCluster(directory, false)) {
+      String[] command = {"cluster", "status", "--check", "--url", nodes.url};
+      await().atMost(TIMEOUT).until(() -> TestCluster.runCommand(command).exitCode() == 0);
+      nodes.cluster.getNetwork().split(List.of("a"), List.of("b"));
+      CommandResult result = await().atMost(TIMEOUT).until(() -> TestCluster.runCommand(command), status -> status.exitCode() == 1);
+      assertThat(result.output()).containsPattern("site . gets no reply from site .");
+      nodes.cluster.getNetwork().heal();
+      await().atMost(TIMEOUT).until(() -> TestCluster.runCommand(command).exitCode() == 0);
+    }
+  }
+}
