@@ -88,6 +88,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 
 Each page has the finder, the symptom, the cause, the attempts and the test. The [README](../README.md#known-issues) lists those that are open.
 
+- [audit-2](bug-audit-2-archived-meter-loses-feed.md): A meter from the change archive lost its feed
 - [backups-3](bug-backups-3-silence-timeout-in-hold.md): Lowering the silence timeout during a hold caused an early shed
 - [backups-4](bug-backups-4-setting-during-backup.md): A restored partition ignored `cluster set`
 - [backups-5](bug-backups-5-canary-schemas-stored.md): Commands stored a canary's schemas
@@ -97,6 +98,9 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [backups-9](bug-backups-9-backup-heap.md): A backup exhausted an owner's heap
 - [backups-10](bug-backups-10-rack-majority.md): One of three racks held a majority
 - [backups-13](bug-backups-13-killed-backup.md): A killed backup blocked its repeat
+- [lead](bug-backups-lead-large-checkpoint-lag.md): The standby of a large partition lagged by over 15 s
+- [lead](bug-backups-lead-restore-heap.md): A restore refused checkpoints that a takeover accepts
+- [lead](bug-backups-lead-rules-of-two-files.md): A backup during `rules apply` had rules of both files
 - [clients-1](bug-clients-1-blocked-events-fill-buffer.md): Blocked events took the whole buffer
 - [clients-2](bug-clients-2-second-connection.md): A Python subscription went back to lower versions
 - [clients-3](bug-clients-3-close-and-listeners.md): Closing or a throwing listener left futures and feeds behind
@@ -130,9 +134,13 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [console-2](bug-console-2-undelivered-command.md): The console showed undelivered commands as done
 - [console-4](bug-console-4-old-load.md): A transformer's load was older than its power
 - [console-5](bug-console-5-unknown-shown-as-known.md): The console reported what it did not know
+- [documents](bug-documents-contradictions.md): Pages contradicted each other
 - [followups-1](bug-followups-1-restart-hides-former-owner.md): A restart hid that former replicas had served after a move
 - [followups-2](bug-followups-2-recovery-with-fast-clock.md): Open: an abandoned recovery with a fast clock erases the other disks
 - [followups-3](bug-followups-3-apply-returns-early.md): `topology apply` returned before an interrupted change took effect
+- [lead](bug-followups-lead-clocks-choose-history.md): Wrong clocks chose between two histories
+- [lead](bug-followups-lead-skipped-witness.md): `skip-verification` also covered other sites and later epochs
+- [followups lead](bug-followups-lead-suspended-rules-healthy.md): The status was healthy while a restore suspended the rules
 - [gateways-1](bug-gateways-1-session-without-subscription.md): The MQTT source confirmed its feed without a subscription
 - [gateways-2](bug-gateways-2-frozen-high-watermark.md): A crashed Kafka follower left frozen views `fresh`
 - [gateways-3](bug-gateways-3-replay-after-truncation.md): A replay started at an offset of a discarded Kafka log
@@ -149,6 +157,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [gateways-14](bug-gateways-14-idle-offset-expires.md): The offset of an idle partition expired under a running source
 - [handles-2](bug-handles-2-backfill-refused-in-move.md): Backfill was refused during an ordinary move
 - [handles-3](bug-handles-3-row-taken-for-header.md): A CSV row was taken for a header
+- [handles-4](bug-handles-4-header-with-one-name.md): A later CSV header with one known name was taken for a row
 - [history-8](bug-history-8-rows-during-cut.md): A new reader got no last version during a cut
 - [history-9](bug-history-9-change-during-cut.md): A change during a cut was never archived in the other sites
 - [history-10](bug-history-10-false-outage-after-move.md): Reporting meters were outages after a move
@@ -158,6 +167,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [known-4](bug-known-4-discarded-readings.md): A reconciliation discarded acknowledged readings without a report
 - [known-7](bug-known-7-isolated-former-nodes.md): What former nodes acknowledged in isolation was lost silently
 - [known-15](bug-known-15-false-rejections.md): known-15, known-16, known-17: rejections that were not true, or not necessary
+- [known-18](bug-known-18-late-silence.md): A meter turned silent late after a move or a failover (known-18)
 - [known-23](bug-known-23-name-in-two-sites.md): One node name could enter two sites
 - [known-27](bug-known-27-lost-standby-copies.md): The last copies of an unreachable site were lost
 - [known-29](bug-known-29-oversized-frame.md): A frame above 4 MiB stopped its sender
@@ -166,6 +176,14 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [known-83](bug-known-83-resume-without-history.md): A resume without a history took an equal version for the same row
 - [known-86](bug-known-86-unreachable-site-pauses-source.md): One unreachable site paused a whole source
 - [known-87](bug-known-87-restored-rules.md): A trial restore sent commands to the real webhooks
+- [known-88](bug-known-88-upgrade-changes-earlier-events.md): An upgrade changed the effect of acknowledged events (known-88, partly fixed)
+- [libraries-1](bug-libraries-1-client-on-unready-node.md): A WebSocket client stayed on a node that answers no reads
+- [libraries-2](bug-libraries-2-appended-field-missing.md): A fresh WebSocket copy lacked an appended field
+- [libraries-3](bug-libraries-3-query-counts-each-path.md): A query counted a shared input twice
+- [libraries-4](bug-libraries-4-pinned-sources-not-listed.md): The list of a pinned source type was empty
+- [libraries-5](bug-libraries-5-refusals-starve-client.md): Refused subscriptions made a client's other copies stale
+- [lifecycle-1](bug-lifecycle-1-rollback-after-new-setting.md): A rollback after a new setting stopped every partition (lifecycle-1)
+- [lead](bug-mqtt-false-sequence-gap.md): The MQTT source warned of missing sequences, although none was lost
 - [operations-2](bug-operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
 - [operations-3](bug-operations-3-duplicate-process.md): A second process with a member's name voted and led
 - [operations-4](bug-operations-4-readdressed-site.md): A site whose nodes all had new addresses stayed down
@@ -177,12 +195,21 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [operations-13](bug-operations-13-drain-last-version.md): The last node with the active application version could not be removed
 - [operations-14](bug-operations-14-changes-moves-unlisted-meters.md): `--changes` moved unlisted meters, and accepted look-alike ids
 - [operations-15](bug-operations-15-sigterm-upload.md): SIGTERM dropped an upload
+- [oracles](bug-oracles-too-wide.md): The checkers exempted more than the promises do
 - [peers-1](bug-peers-1-abandoned-recovery.md): One disk of an abandoned recovery erased the other four
 - [peers-2](bug-peers-2-interrupted-recovery.md): A crash during a forced recovery blocked three intact disks
 - [peers-3](bug-peers-3-recovery-of-readdressed-nodes.md): `force-recover` ignored a readdressed node with the longer log
 - [peers-4](bug-peers-4-idle-nodes-keep-addresses.md): Idle nodes never learned their host's new addresses
 - [peers-5](bug-peers-5-dns-cache.md): A host name with a new IP address was unready for 28 s
+- [lead](bug-peers-lead-demoted-voters-after-upgrade.md): Voters that a99bac65 had demoted lacked the protection of storage-2
+- [platform-1](bug-platform-1-stop-timeout.md): SIGTERM dropped an upload after 10 s
+- [platform-3](bug-platform-3-stale-metric.md): The metric of stale views ignored lost feeds
+- [platform-6](bug-platform-6-healthy-during-split.md): The status was healthy during a split
+- [platform-8](bug-platform-8-console-names-a-cut.md): The console named a cut where there was none
 - [readings-1](bug-readings-1-to-8-identity-fixes.md): readings-1 to readings-8: faults in the fixes of event identity
+- [lead](bug-readings-lead-backfill-after-last-gasp.md): Backfill after a reboot left a last gasp a known zero
+- [recheck-1](bug-recheck-1-pending-relink.md): A takeover was never reconciled while a relink was pending (recheck-1)
+- [recheck-4](bug-recheck-4-merge-counts-twice.md): Fresh views counted a transformer twice after a merge (recheck-4)
 - [record-1](bug-record-1-stalled-standby-disk.md): One stalled disk stopped all standby copies, and hung a takeover
 - [record-2](bug-record-2-holder-clock.md): A holder's slow clock made its old copy the newest
 - [record-3](bug-record-3-backup-clock.md): A backup was dated by the command's clock alone
@@ -192,6 +219,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [record-8](bug-record-8-late-field.md): A reading without a field hid the newest value of that field
 - [record-11](bug-record-11-move-ends-drain.md): `move-site` ended a drain
 - [record-12](bug-record-12-hosted-round-trips.md): `/v1/sites` gave a hosted site its host's row
+- [record lead](bug-record-lead-last-gasp-after-lost-feed.md): A last gasp confirmed a command after a lost feed
 - [record-lead](bug-record-lead-silent-meter-restarts-hold.md): A silent meter restarted a hold on unreachable meters
 - [recovery-1](bug-recovery-1-outdated-handle.md): A cached handle named another meter
 - [recovery-2](bug-recovery-2-cluster-id-zero.md): A trial restore acknowledged the original cluster's readings
@@ -209,6 +237,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [recovery-14](bug-recovery-14-set-on-hosted-site.md): `cluster set` failed while the first site was hosted
 - [recovery-15](bug-recovery-15-repeated-takeover.md): A committed takeover could not be repeated
 - [recovery-16](bug-recovery-16-second-owner-after-move.md): Former replicas elected an owner after a move
+- [lead](bug-replay-omits-new-device.md): A Kafka replay omitted the readings of a re-added meter's new device
 - [retest-1](bug-retest-1-rejections-after-last-gasp.md): retest-1, retest-2: the wrong rejections ended a known zero
 - [retest-4](bug-retest-4-invalid-before-last-gasp.md): An invalid reading before a last gasp held its meter
 - [seed-11313](bug-seed-11313-lost-owner-in-copy.md): A site's return waited for its lost nodes
@@ -247,5 +276,3 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [views-13](bug-views-13-rules-with-ca-file.md): A partition refused 1,000 rules with a CA file
 - [views-14](bug-views-14-query-waits-twice.md): Lists waited for two timeouts during a cut
 - [views-15](bug-views-15-early-expiry.md): A pending command expired early after a restart
-- [followups lead](bug-followups-lead-suspended-rules-healthy.md): The status was healthy while a restore suspended the rules
-- [record lead](bug-record-lead-last-gasp-after-lost-feed.md): A last gasp confirmed a command after a lost feed
