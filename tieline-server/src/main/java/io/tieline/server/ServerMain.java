@@ -1,8 +1,8 @@
 package io.tieline.server;
-import io.tieline.server.http.HttpApi;
 
 import io.tieline.runtime.disk.StorageException;
 import io.tieline.server.configuration.ServerConfiguration;
+import io.tieline.server.http.HttpApi;
 import io.tieline.server.logging.LoggingConfigurator;
 import java.io.IOException;
 import java.io.UncheckedIOException;

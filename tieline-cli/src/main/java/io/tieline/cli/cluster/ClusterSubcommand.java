@@ -108,7 +108,10 @@ abstract class ClusterSubcommand extends SessionSubcommand {
         group.problems().forEach(problem -> lines.add("    " + problem));
       }
     }
-    status.cutLinks().forEach(link -> lines.add("site " + link.site() + " gets no reply from site " + link.otherSite()));
+    status
+        .cutLinks()
+        .forEach(link ->
+            lines.add("site " + link.site() + " gets no reply from site " + link.otherSite()));
     lines.addAll(describeVersions(status));
     lines.add(
         "cluster "

@@ -23,13 +23,16 @@ final class HealthReportTest {
             .mapToObj(index -> "B" + index + "," + System.currentTimeMillis() + ",1\n")
             .collect(Collectors.joining("", "meter_id,timestamp_ms,power_w\n", ""));
     try (TestCluster nodes = new TestCluster(directory, false)) {
-      await().atMost(TIMEOUT).until(() -> nodes.post("/v1/readings?feed=gateway", "text/csv", body).status() == 200);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> nodes.post("/v1/readings?feed=gateway", "text/csv", body).status() == 200);
       await()
           .during(Duration.ofSeconds(3))
           .atMost(TIMEOUT)
           .untilAsserted(() ->
               assertThat(nodes.get("/metrics").response().body())
-                  .containsPattern("tieline_pinned_stale_views\\{[^}]*owner_site=\"b\"[^}]*} [1-9]"));
+                  .containsPattern(
+                      "tieline_pinned_stale_views\\{[^}]*owner_site=\"b\"[^}]*} [1-9]"));
     }
   }
 
@@ -39,7 +42,10 @@ final class HealthReportTest {
       String[] command = {"cluster", "status", "--check", "--url", nodes.url};
       await().atMost(TIMEOUT).until(() -> TestCluster.runCommand(command).exitCode() == 0);
       nodes.cluster.getNetwork().split(List.of("a"), List.of("b"));
-      CommandResult result = await().atMost(TIMEOUT).until(() -> TestCluster.runCommand(command), status -> status.exitCode() == 1);
+      CommandResult result =
+          await()
+              .atMost(TIMEOUT)
+              .until(() -> TestCluster.runCommand(command), status -> status.exitCode() == 1);
       assertThat(result.output()).containsPattern("site . gets no reply from site .");
       nodes.cluster.getNetwork().heal();
       await().atMost(TIMEOUT).until(() -> TestCluster.runCommand(command).exitCode() == 0);

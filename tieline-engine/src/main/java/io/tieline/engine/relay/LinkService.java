@@ -1,14 +1,13 @@
 package io.tieline.engine.relay;
-import io.tieline.protocol.link.Copy;
 
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.LinkCache;
 import io.tieline.protocol.link.LinkServer;
 import io.tieline.protocol.link.OwnedTables;
-import io.tieline.protocol.link.Proof;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Service;
 import java.util.function.ObjIntConsumer;
@@ -40,9 +39,7 @@ public final class LinkService extends LinkCache {
     updatePins();
   }
 
-  /**
-   * Passes the copy and the partition id of each pinned view that this node holds for its site.
-   */
+  /** Passes the copy and the partition id of each pinned view that this node holds for its site. */
   public void forEachPinnedCopy(ObjIntConsumer<Copy> consumer) {
     pinnedCopies.forEachCopy(consumer);
   }

@@ -6,7 +6,6 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.LinkCache;
-import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RelayLayout;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

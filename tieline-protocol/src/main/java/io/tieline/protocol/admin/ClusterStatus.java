@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param cutLinks measured only if no node or group has a problem
  */
 public record ClusterStatus(
-    String clusterId, String application, long featureLevel, boolean healthy, List<Site> sites, List<CutLink> cutLinks) {
+    String clusterId,
+    String application,
+    long featureLevel,
+    boolean healthy,
+    List<Site> sites,
+    List<CutLink> cutLinks) {
   /**
    * A site's copy in another site.
    *
@@ -110,14 +115,17 @@ public record ClusterStatus(
         .thenCompose(sites -> {
           boolean sitesHealthy = sites.stream().allMatch(Site::isHealthy);
           CompletableFuture<List<CutLink>> measurement =
-              sitesHealthy ? CutLink.collectCutLinks(admin, map) : CompletableFuture.completedFuture(List.of());
+              sitesHealthy
+                  ? CutLink.collectCutLinks(admin, map)
+                  : CompletableFuture.completedFuture(List.of());
           return measurement.thenApply(cutLinks ->
-            new ClusterStatus(
-                HexFormat.of().toHexDigits(map.getSettings().clusterId()),
-                map.getSettings().application(),
-                map.getFeatureLevel(),
-                sitesHealthy && cutLinks.isEmpty(),
-                sites, cutLinks));
+              new ClusterStatus(
+                  HexFormat.of().toHexDigits(map.getSettings().clusterId()),
+                  map.getSettings().application(),
+                  map.getFeatureLevel(),
+                  sitesHealthy && cutLinks.isEmpty(),
+                  sites,
+                  cutLinks));
         });
   }
 

@@ -20,7 +20,9 @@ public record CutLink(String site, String otherSite) {
         .thenCompose(links ->
             links.isEmpty()
                 ? CompletableFuture.completedFuture(links)
-                : admin.waitForDuration(REUSE_INTERVAL_NS).thenCompose(elapsed -> measureSites(admin, map)));
+                : admin
+                    .waitForDuration(REUSE_INTERVAL_NS)
+                    .thenCompose(elapsed -> measureSites(admin, map)));
   }
 
   private static CompletableFuture<List<CutLink>> measureSites(AdminClient admin, ClusterMap map) {
@@ -32,10 +34,17 @@ public record CutLink(String site, String otherSite) {
 
   private static CompletableFuture<List<CutLink>> measureSite(AdminClient admin, SiteMap site) {
     List<NodeInfo> nodes =
-        site.nodes().stream().filter(node -> site.catalog().replicas().contains(node.name())).toList();
+        site.nodes().stream()
+            .filter(node -> site.catalog().replicas().contains(node.name()))
+            .toList();
     return AdminClient.collectResults(
             nodes,
-            node -> admin.call(node.endpoint(), AdminMethods.GET_SITE_LINKS, new WireWriter(0), reply -> readCutLinks(reply, site.name())))
+            node ->
+                admin.call(
+                    node.endpoint(),
+                    AdminMethods.GET_SITE_LINKS,
+                    new WireWriter(0),
+                    reply -> readCutLinks(reply, site.name())))
         .thenApply(reports ->
             reports.stream()
                 .limit(1)

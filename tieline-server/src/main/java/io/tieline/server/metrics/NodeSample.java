@@ -1,12 +1,12 @@
 package io.tieline.server.metrics;
-import io.tieline.protocol.link.Copy;
-import io.tieline.protocol.link.Proof;
-import io.tieline.protocol.link.Freshness;
-import io.tieline.protocol.link.ViewStatus;
 
 import io.tieline.engine.node.Node;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.ViewStatus;
 import io.tieline.raft.GroupStatus;
 import io.tieline.transport.NettyLoop;
 import java.util.Arrays;
@@ -51,8 +51,17 @@ record NodeSample(
     if (map != null) {
       node.getLinkService()
           .forEachPinnedCopy((copy, partitionId) -> {
- Proof proof = copy.getProof();
- boolean stale = copy.getVersion() == Copy.NO_VERSION || Freshness.compute(copy.getRow(), proof, loop.getNowNs(), loop.getWallClockMs(), map.getSettings().staleAfterMs()).status() == ViewStatus.STALE;
+            Proof proof = copy.getProof();
+            boolean stale =
+                copy.getVersion() == Copy.NO_VERSION
+                    || Freshness.compute(
+                                copy.getRow(),
+                                proof,
+                                loop.getNowNs(),
+                                loop.getWallClockMs(),
+                                map.getSettings().staleAfterMs())
+                            .status()
+                        == ViewStatus.STALE;
             long ageNs = proof.hasTime() ? loop.getNowNs() - proof.timeNs() : 0;
             pinnedViews.merge(
                 map.getHomeSite(partitionId).name(),

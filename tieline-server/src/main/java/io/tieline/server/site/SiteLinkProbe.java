@@ -1,8 +1,8 @@
 package io.tieline.server.site;
-import io.tieline.protocol.admin.AdminMethods;
-import io.tieline.protocol.admin.CutLink;
 
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.admin.CutLink;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -60,7 +60,8 @@ public final class SiteLinkProbe {
   }
 
   public void registerControlMethod(ControlServer server) {
-    server.register(AdminMethods.GET_SITE_LINKS, Role.VIEWER, (request, reply) -> reportOwnLinks(reply));
+    server.register(
+        AdminMethods.GET_SITE_LINKS, Role.VIEWER, (request, reply) -> reportOwnLinks(reply));
   }
 
   /** Completes within 1.3 s, with one element per site. */

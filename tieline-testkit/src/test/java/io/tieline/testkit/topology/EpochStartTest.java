@@ -1,5 +1,4 @@
 package io.tieline.testkit.topology;
-import io.tieline.protocol.link.StaleReason;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;

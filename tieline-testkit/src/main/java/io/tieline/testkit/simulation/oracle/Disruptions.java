@@ -152,9 +152,8 @@ public final class Disruptions {
     return ownerTimeDelaysNs.getOrDefault(site, 0L);
   }
 
-  /** A moving meter carries the age that it had at its export, so it loses the transfer's time. */
   long getOwnerTimeDelayEndNs(MeterHistory meter) {
-    return Math.max(meter.getMoveEndNs(), findTimeNs(ownerTimeDelaysNs, meter));
+    return findTimeNs(ownerTimeDelaysNs, meter);
   }
 
   /**
