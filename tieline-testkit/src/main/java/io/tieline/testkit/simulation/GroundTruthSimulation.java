@@ -25,7 +25,7 @@ final class GroundTruthSimulation implements SeedRun {
   private final FaultInjector clusterFaults;
   private final GroundTruthFaults faults;
 
-  GroundTruthSimulation(SimulatedWorld world, Scenario scenario) {
+  GroundTruthSimulation(SimulatedWorld world, Scenario scenario, boolean rollsBackCommands) {
     this.world = world;
     this.scenario = scenario;
     SimulatedCluster cluster = scenario.startNodes(world);
@@ -41,7 +41,7 @@ final class GroundTruthSimulation implements SeedRun {
             cluster,
             workload,
             clusterFaults.createSiteFaults(),
-            scenario.faultPhaseMs() * NS_PER_MS);
+            scenario.faultPhaseMs() * NS_PER_MS, rollsBackCommands);
   }
 
   @Override

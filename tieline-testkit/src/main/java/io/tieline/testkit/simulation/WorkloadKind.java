@@ -17,7 +17,9 @@ public enum WorkloadKind {
   /** The history workload with a takeover, a planned move or a restore. */
   SITE_LOSS,
   /** The history workload with faults that wait for a state of the protocol. */
-  TRIGGERED_FAULTS;
+  TRIGGERED_FAULTS,
+  /** The ground-truth workload with rollbacks that undo view moves and feed retirements. */
+  ROLLED_BACK_COMMANDS;
 
   /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
   public SeedResult runSeed(long seed, Consumer<String> log) {
@@ -30,7 +32,7 @@ public enum WorkloadKind {
       }
     });
     Scenario scenario = Scenario.pick(world.getRandom());
-    if (this == GROUND_TRUTH) {
+    if (this == GROUND_TRUTH || this == ROLLED_BACK_COMMANDS) {
       scenario = scenario.adaptToGroundTruth(world.getRandom());
     } else if (this == SITE_LOSS) {
       scenario = scenario.adaptToSiteLoss(world.getRandom());
@@ -45,7 +47,8 @@ public enum WorkloadKind {
       run =
           switch (this) {
             case HISTORY -> new Simulation(world, scenario);
-            case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario);
+            case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario, false);
+ case ROLLED_BACK_COMMANDS -> new GroundTruthSimulation(world, scenario, true);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };

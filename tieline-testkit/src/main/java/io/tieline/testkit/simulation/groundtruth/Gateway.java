@@ -230,6 +230,13 @@ final class Gateway {
     return retirementDeadlineNs >= timeNs;
   }
 
+  /** A retirement after {@code imageNs} may or may not survive the rollback. */
+  void recordRollback(String rolledBackSite, long imageNs) {
+    if (site.equals(rolledBackSite) && retiredNs >= imageNs) {
+      retiredNs = -1;
+    }
+  }
+
   boolean wasRetiredBetween(long fromNs, long toNs) {
     return fromNs < retiredNs && retiredNs < toNs;
   }

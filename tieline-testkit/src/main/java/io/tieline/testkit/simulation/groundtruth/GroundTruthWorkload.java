@@ -168,6 +168,7 @@ public final class GroundTruthWorkload {
         .map(MeterDevice::getTruth)
         .filter(meter -> meter.getSite().equals(site))
         .forEach(meter -> meter.recordRollback(imageNs));
+    getGateways().forEach(gateway -> gateway.recordRollback(site, imageNs));
     rules.values().forEach(rule -> rule.recordRollback(site, world.getTimeNs()));
   }
 
