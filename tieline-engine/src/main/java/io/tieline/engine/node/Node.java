@@ -95,7 +95,6 @@ public final class Node {
     partitionHost.setServingCheck(directory::mayServe);
     partitionHost.setFeedTokenExchange(
         new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
-    partitionHost.setTopologyVersionSupplier(this::getNewestTopologyVersion);
     logStore = new WriteAheadLog(loop, disk);
     ReplicationAddresses addresses =
         new ReplicationAddresses(loop, directory, controlServer, this::updateAddresses);
@@ -135,13 +134,6 @@ public final class Node {
             replicationHost);
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
-  }
-
-  private long getNewestTopologyVersion() {
-    return Objects.requireNonNull(directory.getMap()).getSites().stream()
-        .mapToLong(SiteMap::topologyVersion)
-        .max()
-        .orElse(0);
   }
 
   private void startReplication() {

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * later leader adds to the state that has been copied.
  */
 final class EpochGate {
-  /** Covers the topology changes that a lost site had begun, and that no other site's map shows. */
-  private static final long TOPOLOGY_VERSION_MARGIN = 16;
-
   private final EventLoop loop;
   private final Replica replica;
   private final PartitionState state;
@@ -102,7 +99,6 @@ final class EpochGate {
         adopting && logged.pendingSeedId() != epoch.seedId()
             ? Discontinuity.create(loop.getRandom(), replica)
             : null;
-    long topologyVersion = host.topologyVersionSupplier.getAsLong() + TOPOLOGY_VERSION_MARGIN;
     // A partition without actors has none that can be obsolete, and a split creates one during a
     // cut.
     boolean needsVerification = loss != null && state.getGraph().getViews().getCount() > 0;
@@ -111,7 +107,7 @@ final class EpochGate {
         loss != null && !site.isHosted() && formerClusterId != map.getSettings().clusterId();
     if ((!restored || proposer.test(RuleBook.encodeClusterAssignment(formerClusterId)))
         && (!needsVerification || proposer.test(Verification.RESTORED.encodeEntry()))
-        && proposer.test(ChangeCommands.encodeEpoch(next, loss, topologyVersion))) {
+        && proposer.test(ChangeCommands.encodeEpoch(next, loss))) {
       proposed = next;
     }
     return false;

@@ -44,6 +44,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   private boolean inPlaceEditPending;
   private boolean lossEntryPending;
+  private boolean deferredJumpPending;
 
   /** Whether this leader closed its owner for an activation, and so knows the owner time. */
   private boolean resuming;
@@ -217,8 +218,12 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       }
       return;
     }
-    if (type == EntryType.HELD_VERSION) {
-      heldVersions.endReport();
+    if (type == EntryType.HELD_VERSION || type == EntryType.DEFERRED_JUMP) {
+      if (type == EntryType.HELD_VERSION) {
+        heldVersions.endReport();
+      } else {
+        deferredJumpPending = false;
+      }
       if (rules != null) {
         rules.onRulesChanged();
       }
@@ -307,12 +312,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   public void onHistoryReset(long index) {
     if (state.getGraph() != null) {
       Discontinuity discontinuity = createDiscontinuity();
-      long topologyVersion = host.topologyVersionSupplier.getAsLong();
       runner.versioned.changeState(
           index,
           (target, graph) -> {
             new HistoryEntries(graph, target.getChange())
-                .applyForcedRecovery(index, discontinuity, topologyVersion);
+                .applyForcedRecovery(index, discontinuity, 0);
             target
                 .getRules()
                 .forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
@@ -369,11 +373,20 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     if (!lossEntryPending && fence.hasUnloggedLoss()) {
       lossEntryPending = proposeCommand(Verification.BEHIND.encodeEntry()) >= 0;
     }
+    proposeDeferredJump(graph);
     boolean wasServing = serving;
     serving = true;
     updateRuleEvaluator(owner);
     if (!wasServing) {
       host.notifyOwnershipListeners(replica.getGroupId());
+    }
+  }
+
+  private void proposeDeferredJump(ActorGraph graph) {
+    if (!deferredJumpPending
+        && graph.getHistory().getDeferredVersion() > 0
+        && new HistoryEntries(graph, state.getChange()).isDeferredJumpDue(replica.getMedianWallClockMs())) {
+      deferredJumpPending = replica.propose(HistoryEntries.encodeDeferredJump(createDiscontinuity())) >= 0;
     }
   }
 
@@ -429,6 +442,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     resuming = false;
     inPlaceEditPending = false;
     lossEntryPending = false;
+    deferredJumpPending = false;
     heldVersions.endReport();
     closedOwner = null;
     closedRules = null;

@@ -38,7 +38,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,6 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   public static final String SUBMIT_METHOD = "partition.submit";
 
   @Nullable FeedTokenExchange tokenExchange;
-  LongSupplier topologyVersionSupplier = () -> 0;
   BooleanSupplier servingCheck = () -> true;
 
   Consumer<Throwable> failureListener = failure -> {};
@@ -78,11 +76,6 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Sets where owners read their remote inputs. Call it before replication starts. */
   public void setRowTables(RowTables rowTables) {
     this.rowTables = rowTables;
-  }
-
-  /** Sets the source of the highest topology version in the cluster map. */
-  public void setTopologyVersionSupplier(LongSupplier supplier) {
-    topologyVersionSupplier = supplier;
   }
 
   /** Call it before replication starts. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   @ParameterizedTest
@@ -27,6 +28,12 @@ class SimulationTest {
     assertThat(failures).isEmpty();
     assertThat(summary.faultCount()).isGreaterThan(100);
     assertThat(summary.checkedOperationCount()).isGreaterThan(100_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {57, 65, 84, 90, 287})
+  void clientsCatchUpAfterARollbackOfTopologyChanges(long seed) {
+    assertThat(WorkloadKind.ROLLED_BACK_COMMANDS.runSeed(seed, line -> {}).failure()).isNull();
   }
 
   @ParameterizedTest

@@ -9,7 +9,6 @@ import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.link.ViewSubscription;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -71,7 +70,7 @@ final class OutdatedHandleTest {
   void aReaderOfTheLostHistoryCatchesUp() {
     fixture.world.runFor(10 * SECOND_NS);
     long powerW = fixture.getSnapshot("a", "meter/M0").getField("power_w");
-    KnownIssue.expectFailure("1000", () -> assertThat(powerW).isEqualTo(2_000));
+    assertThat(powerW).isEqualTo(2_000);
   }
 
   private void writeReadings(IngestStream stream, long sequence) {

@@ -63,14 +63,10 @@ public final class ChangeCommands {
         .toByteArray();
   }
 
-  /**
-   * {@code loss} is null unless the partition may have lost entries, and {@code topologyVersion} is
-   * then the newest one.
-   */
-  public static byte[] encodeEpoch(
-      EpochState epoch, @Nullable Discontinuity loss, long topologyVersion) {
+  /** {@code loss} is null unless the partition may have lost entries. */
+  public static byte[] encodeEpoch(EpochState epoch, @Nullable Discontinuity loss) {
     WireWriter output = epoch.write(startCommand(Operation.SET_EPOCH, ChangeStatus.INITIAL));
-    return (loss == null ? output : loss.write(output).writeVarLong(topologyVersion)).toByteArray();
+    return (loss == null ? output : loss.write(output)).toByteArray();
   }
 
   /** Returns the commands that stage {@code edit} in a locked partition and then validate it. */

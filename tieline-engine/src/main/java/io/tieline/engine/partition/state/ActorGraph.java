@@ -268,16 +268,12 @@ public final class ActorGraph {
     return history;
   }
 
-  /**
-   * Starts a history at the log index {@code index}. Every version exceeds {@code minimumVersion}
-   * and {@code clockFloor}.
-   */
-  void startHistory(long index, long historyId, long minimumVersion, long clockFloor) {
+  /** Starts a history at the log index {@code index}. */
+  void startHistory(long index, long historyId, VersionJump jump) {
     if (!HeldVersion.sharesLineage(history.getId(), historyId)) {
       feeds.rejoinAllFeeds();
     }
-    versionOffset =
-        history.startNext(historyId, getNewestVersion(), minimumVersion, clockFloor) - index;
+    versionOffset = history.startNext(historyId, getNewestVersion(), jump) - index;
     resetVersions(index);
   }
 
@@ -410,7 +406,7 @@ public final class ActorGraph {
     graph.wallClockMs = input.readVarLong();
     if (formatVersion > 1) {
       graph.appliedIndex = Math.min(index, input.readVarLong());
-      graph.history.restoreSnapshot(input);
+      graph.history.restoreSnapshot(input, formatVersion);
     }
     graph.feeds.restoreSnapshot(input, formatVersion);
     new ViewTableCodec(graph.views, graph.partials, graph.types)

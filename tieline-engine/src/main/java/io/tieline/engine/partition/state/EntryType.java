@@ -56,7 +56,9 @@ public enum EntryType {
   /** Changes whether the partition is known to have every committed topology change. */
   VERIFICATION,
   /** Records the loss of a topology change that no site has archived. */
-  LOSS_REPORT;
+  LOSS_REPORT,
+  /** A discontinuity. Starts a history above {@link VersionHistory#getDeferredVersion}. */
+  DEFERRED_JUMP;
 
   @SuppressWarnings("MutablePublicArray")
   public static final EntryType[] VALUES = values();

@@ -29,6 +29,10 @@ public final class HistoryEntries {
     return held.write(startEntry(EntryType.HELD_VERSION, discontinuity)).toByteArray();
   }
 
+  public static byte[] encodeDeferredJump(Discontinuity discontinuity) {
+    return startEntry(EntryType.DEFERRED_JUMP, discontinuity).toByteArray();
+  }
+
   public static byte[] encodeLossAcknowledgement() {
     return new byte[] {(byte) EntryType.LOSS_ACKNOWLEDGEMENT.ordinal()};
   }
@@ -46,19 +50,34 @@ public final class HistoryEntries {
     return graph.getHistory().revealsLoss(held) || needsJump(held);
   }
 
-  public void applyDiscontinuity(long index, Discontinuity discontinuity) {
-    graph.startHistory(index, discontinuity.historyId(), 0, getClockFloor(discontinuity, 0));
+  /** Returns whether the owner must log {@link #encodeDeferredJump} at {@code wallClockMs}. */
+  public boolean isDeferredJumpDue(long wallClockMs) {
+    long deferredVersion = graph.getHistory().getDeferredVersion();
+    return deferredVersion > 0
+        && VersionJump.isDue(deferredVersion, wallClockMs)
+        && !change.mayHaveExportedActors();
   }
 
-  /** {@code topologyVersion} is the newest one known, since the log may have lost changes. */
-  public void applyForcedRecovery(long index, Discontinuity discontinuity, long topologyVersion) {
+  public void applyDiscontinuity(long index, Discontinuity discontinuity) {
+    graph.startHistory(index, discontinuity.historyId(), createJump(discontinuity, 0, 0));
+  }
+
+  /** {@code format2TopologyVersion} is 0 unless the entry is of disk format 2. */
+  public void applyForcedRecovery(long index, Discontinuity discontinuity, long format2TopologyVersion) {
     graph.startHistory(
-        index, discontinuity.historyId(), 0, getClockFloor(discontinuity, topologyVersion));
+        index, discontinuity.historyId(), createJump(discontinuity, 0, format2TopologyVersion));
     graph.getHistory().forgetFormerHistories();
   }
 
   void applyApplicationChange(long index, Discontinuity discontinuity) {
-    startLosslessHistory(index, discontinuity, 0, getClockFloor(discontinuity, 0));
+    startLosslessHistory(index, discontinuity, createJump(discontinuity, 0, 0));
+  }
+
+  void applyDeferredJump(long index, Discontinuity discontinuity) {
+    if (isDeferredJumpDue(discontinuity.wallClockMs())) {
+      long deferredVersion = graph.getHistory().getDeferredVersion();
+      startLosslessHistory(index, discontinuity, createJump(discontinuity, deferredVersion, 0));
+    }
   }
 
   void applyHeldVersion(long index, WireReader input, RuleBook rules) {
@@ -70,7 +89,7 @@ public final class HistoryEntries {
     }
     if (needsJump(held)) {
       graph.startHistory(
-          index, discontinuity.historyId(), held.version(), getClockFloor(discontinuity, 0));
+          index, discontinuity.historyId(), createJump(discontinuity, held.version(), 0));
     }
   }
 
@@ -84,19 +103,25 @@ public final class HistoryEntries {
       return;
     }
     Discontinuity discontinuity = Discontinuity.read(input);
-    long minimumVersion = change.getMinimumVersion(PartitionEdit.VERSION_MARGIN);
-    if (minimumVersion > 0) {
-      long clockFloor = VersionHistory.getClockFloor(discontinuity, change.getStatus().version());
-      startLosslessHistory(index, discontinuity, minimumVersion, clockFloor);
+    long marginVersion = change.getMinimumVersion(PartitionEdit.VERSION_MARGIN);
+    if (marginVersion == 0) {
+      return;
     }
+    VersionJump jump =
+        discontinuity.format2()
+            ? VersionJump.createForFormat2(getKnownVersion(marginVersion), discontinuity, change.getStatus().version(), false)
+            : VersionJump.createWithMargin(
+                getKnownVersion(change.getMinimumVersion(VersionJump.INITIAL_IMPORT_MARGIN)),
+                getKnownVersion(marginVersion),
+                discontinuity);
+    startLosslessHistory(index, discontinuity, jump);
   }
 
-  private void startLosslessHistory(
-      long index, Discontinuity discontinuity, long minimumVersion, long clockFloor) {
+  private void startLosslessHistory(long index, Discontinuity discontinuity, VersionJump jump) {
     long historyId =
         HeldVersion.createLosslessSuccessorId(
             graph.getHistory().getId(), discontinuity.historyId());
-    graph.startHistory(index, historyId, minimumVersion, clockFloor);
+    graph.startHistory(index, historyId, jump);
   }
 
   private boolean needsJump(HeldVersion held) {
@@ -104,11 +129,20 @@ public final class HistoryEntries {
         && !(held.moved() && change.mayHaveExportedActors());
   }
 
-  /** A partition that still publishes an exported actor must stay below the actor's new owner. */
-  private long getClockFloor(Discontinuity discontinuity, long topologyVersion) {
-    return change.mayHaveExportedActors()
-        ? 0
-        : VersionHistory.getClockFloor(
-            discontinuity, Math.max(topologyVersion, change.getStatus().version()));
+  private long getKnownVersion(long minimumVersion) {
+    return Math.max(graph.getNewestVersion(), Math.min(minimumVersion, VersionJump.MAX_JUMP_BASE));
+  }
+
+  private VersionJump createJump(
+      Discontinuity discontinuity, long minimumVersion, long format2TopologyVersion) {
+    long knownVersion = getKnownVersion(minimumVersion);
+    boolean exporting = change.mayHaveExportedActors();
+    if (discontinuity.format2()) {
+      long topologyVersion = Math.max(format2TopologyVersion, change.getStatus().version());
+      return VersionJump.createForFormat2(knownVersion, discontinuity, topologyVersion, exporting);
+    }
+    return exporting
+        ? VersionJump.createDuringExport(knownVersion, discontinuity)
+        : VersionJump.createAbove(knownVersion, discontinuity);
   }
 }

@@ -6,6 +6,7 @@ import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.rule.RuleBook;
+import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -167,6 +168,8 @@ public final class PartitionState {
           index, graph.getVersion(index), input, type == EntryType.RULE_DECISION ? 2 : 1, graph);
     } else if (graph != null && type == EntryType.HELD_VERSION) {
       new HistoryEntries(graph, change).applyHeldVersion(index, input, rules);
+    } else if (graph != null && type == EntryType.DEFERRED_JUMP) {
+      new HistoryEntries(graph, change).applyDeferredJump(index, Discontinuity.read(input));
     } else if (graph != null && type == EntryType.CHANGE_ACTIVATION) {
       new HistoryEntries(graph, change).prepareActivation(index, input);
       graph = change.activateEdit(graph, rules, index);

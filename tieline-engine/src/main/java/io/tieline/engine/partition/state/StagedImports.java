@@ -72,7 +72,7 @@ final class StagedImports {
         state.address,
         state,
         (staged, repeated) ->
-            repeated.version - staged.version >= VersionHistory.MIN_JUMP ? repeated : staged);
+            repeated.version - staged.version >= VersionJump.MIN_JUMP ? repeated : staged);
     importedFeeds.add(state.feedName);
   }
 

@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.link.HeldVersion;
 import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.WireReader;
@@ -13,15 +12,6 @@ import java.util.SequencedMap;
  * Discontinuity} starts a history; the first has the id 0. See docs/versions.md.
  */
 public final class VersionHistory {
-  /** The least jump without a usable clock. It covers the loss of this many entries. */
-  static final long MIN_JUMP = 1L << 20;
-
-  /** These bits of the id are added to a jump, so that two jumps from one state differ. */
-  private static final long RANDOM_JUMP_MASK = (1L << 18) - 1;
-
-  /** No jump goes above a higher version, which keeps versions exact as JSON numbers. */
-  private static final long MAX_JUMP_BASE = (1L << 53) - (1L << 48);
-
   private static final int MAX_FORMER_HISTORY_COUNT = 64;
 
   /** By id, oldest first. {@link Long#MAX_VALUE} once a loss in that history is recorded. */
@@ -29,6 +19,7 @@ public final class VersionHistory {
 
   private long id;
   private long firstVersion;
+  private long deferredVersion;
 
   /** From this version on, {@link #lastVersions} lists every former history of this log. */
   private long listedSinceVersion;
@@ -36,14 +27,6 @@ public final class VersionHistory {
   private long lossWallClockMs;
 
   VersionHistory() {}
-
-  /**
-   * Returns a version above all that any partition had before {@code discontinuity}, if the clocks
-   * are correct. Each topology change can add one margin to a version.
-   */
-  static long getClockFloor(Discontinuity discontinuity, long topologyVersion) {
-    return discontinuity.getClockFloor() + PartitionEdit.VERSION_MARGIN * topologyVersion;
-  }
 
   public long getId() {
     return id;
@@ -59,20 +42,18 @@ public final class VersionHistory {
     return lossWallClockMs;
   }
 
-  /**
-   * Ends this history at {@code lastVersion}, and returns the first version of the next. With
-   * correct clocks that is not ahead of {@code clockFloor}, so that a discontinuity which loses
-   * this one passes it, however soon it follows.
-   */
-  long startNext(long nextId, long lastVersion, long minimumVersion, long clockFloor) {
+  /** Returns the version that a deferred jump must exceed; 0 if no jump is deferred. */
+  public long getDeferredVersion() {
+    return deferredVersion;
+  }
+
+  /** Ends this history at {@code lastVersion}, and returns the first version of the next. */
+  long startNext(long nextId, long lastVersion, VersionJump jump) {
     addFormerHistory(id, lastVersion);
     id = nextId;
-    long knownVersion = Math.max(lastVersion, Math.min(minimumVersion, MAX_JUMP_BASE));
-    long clockVersion = Math.min(clockFloor, MAX_JUMP_BASE);
-    firstVersion =
-        clockVersion > knownVersion
-            ? clockVersion + 1
-            : knownVersion + MIN_JUMP + (nextId & RANDOM_JUMP_MASK);
+    firstVersion = jump.firstVersion();
+    long targetVersion = Math.min(Math.max(deferredVersion, jump.deferredVersion()), VersionJump.MAX_JUMP_BASE);
+    deferredVersion = targetVersion > firstVersion ? targetVersion : 0;
     return firstVersion;
   }
 
@@ -80,7 +61,7 @@ public final class VersionHistory {
   boolean conflictsWith(HeldVersion held) {
     return held.historyId() != id
         && held.version() >= firstVersion
-        && held.version() <= MAX_JUMP_BASE;
+        && held.version() <= VersionJump.MAX_JUMP_BASE;
   }
 
   /** Returns whether {@code held} shows a loss of committed entries that is not yet recorded. */
@@ -122,9 +103,10 @@ public final class VersionHistory {
     output.writeLong(id).writeVarLong(firstVersion).writeVarLong(listedSinceVersion);
     output.writeVarLong(lossWallClockMs).writeVarLong(lastVersions.size());
     lastVersions.forEach((formerId, version) -> output.writeLong(formerId).writeVarLong(version));
+    output.writeVarLong(deferredVersion);
   }
 
-  void restoreSnapshot(WireReader input) {
+  void restoreSnapshot(WireReader input, int formatVersion) {
     id = input.readLong();
     firstVersion = input.readVarLong();
     listedSinceVersion = input.readVarLong();
@@ -132,5 +114,6 @@ public final class VersionHistory {
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       lastVersions.put(input.readLong(), input.readVarLong());
     }
+    deferredVersion = formatVersion > 2 ? input.readVarLong() : 0;
   }
 }
