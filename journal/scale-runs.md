@@ -45,8 +45,7 @@ They stayed because no constant suits both kinds of machine: the budgets that on
 
 With two cores the same build has a p99 of 185 and 193 ms. The old budgets were not run there.
 
-Left open: a subscriber that is short of CPU lags by seconds. Its frames are so small that they never fill half of the credit
-window, so the window does not shrink and the frames queue. It reads as stale, correctly.
+A subscriber that was short of CPU lagged by seconds; see [known-55](bug-known-55-slow-subscriber-queue.md).
 
 ## Probes during a cut
 

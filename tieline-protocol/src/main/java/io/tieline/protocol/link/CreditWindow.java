@@ -16,13 +16,18 @@ import java.util.ArrayDeque;
  * <p>A round trip that stays equally long for three intervals may be a longer path and no queue.
  * The window then drops to a fifth, without growth, until that either shortens the round trip or
  * shows that it is the new base.
+ *
+ * <p>Small frames can queue for seconds at a slow subscriber without filling the window. A long
+ * queue therefore also shrinks a window that is not in use, down to four frames of their size.
  */
 final class CreditWindow {
   private static final int MIN_WINDOW_BYTES = 4 << 10;
+  private static final int MIN_WINDOW_FRAME_COUNT = 4;
   private static final int INITIAL_WINDOW_BYTES = 32 << 10;
   private static final long GROW_BELOW_DELAY_NS = 20_000_000L;
   private static final long TARGET_DELAY_NS = 30_000_000L;
   private static final long SHRINK_ABOVE_DELAY_NS = 45_000_000L;
+  private static final long LONG_QUEUE_DELAY_NS = 500_000_000L;
   private static final long INTERVAL_NS = 300_000_000L;
   private static final long BURST_GAP_NS = 1_000_000L;
   private static final long BURST_ALLOWANCE_NS = 120_000_000L;
@@ -45,6 +50,8 @@ final class CreditWindow {
   private final PublisherLimits limits;
   private final ArrayDeque<Request> requests = new ArrayDeque<>(4);
   private long windowBytes = INITIAL_WINDOW_BYTES;
+  private long minWindowBytes = MIN_WINDOW_BYTES;
+  private long averageFrameBytes;
   private long sentBytes;
   private long requestedBytes;
   private long creditedBytes;
@@ -68,6 +75,7 @@ final class CreditWindow {
   private int plateauIntervalCount;
   private boolean probing;
   private int congestedIntervalsAtMinimum;
+  private int longQueueIntervalCount;
 
   private long lastStallNs = Long.MIN_VALUE;
   private long lossyUntilNs = Long.MIN_VALUE;
@@ -100,12 +108,13 @@ final class CreditWindow {
   }
 
   int getFrameLimitBytes() {
-    return (int) Math.min(windowBytes / 4, 32 << 10);
+    return (int) Math.min(Math.max(windowBytes, MIN_WINDOW_BYTES) / 4, 32 << 10);
   }
 
   /** Accounts for a frame, and returns the credit request that it must carry, or 0. */
   long addFrame(int frameBytes, long nowNs) {
     sentBytes += frameBytes;
+    averageFrameBytes += (frameBytes - averageFrameBytes) / 4;
     if (sentBytes - requestedBytes < windowBytes / 4 && nowNs < nextRequestNs) {
       return 0;
     }
@@ -168,7 +177,14 @@ final class CreditWindow {
   }
 
   private void setWindow(long bytes) {
-    windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(limits.maxWindowBytes(), bytes));
+    windowBytes = Math.max(minWindowBytes, Math.min(limits.maxWindowBytes(), bytes));
+  }
+
+  /** The minimum falls only with a long queue, and rises again with the size of the frames. */
+  private void updateMinWindow(boolean hasLongQueue) {
+    long bytes = Math.min(MIN_WINDOW_BYTES, MIN_WINDOW_FRAME_COUNT * averageFrameBytes);
+    minWindowBytes = hasLongQueue ? bytes : Math.max(minWindowBytes, bytes);
+    setWindow(windowBytes);
   }
 
   private boolean isOnPlateau(long roundTripNs) {
@@ -184,6 +200,10 @@ final class CreditWindow {
 
   private void endInterval(long roundTripNs, long inFlightBytes) {
     long queuelessNs = getQueuelessRoundTripNs(burstBalance >= 0);
+    longQueueIntervalCount = roundTripNs > queuelessNs + LONG_QUEUE_DELAY_NS ? longQueueIntervalCount + 1 : 0;
+    // A single pause of the subscriber lengthens only one interval's round trip.
+    boolean hasLongQueue = longQueueIntervalCount > 1;
+    updateMinWindow(hasLongQueue);
     if (roundTripNs <= baseRoundTripNs + SHRINK_ABOVE_DELAY_NS) {
       plateauRoundTripNs = 0;
       probing = false;
@@ -198,7 +218,7 @@ final class CreditWindow {
     }
     plateauIntervalCount++;
     plateauInFlightBytes = Math.max(plateauInFlightBytes, inFlightBytes);
-    congestedIntervalsAtMinimum += windowBytes == MIN_WINDOW_BYTES ? 1 : 0;
+    congestedIntervalsAtMinimum += windowBytes == minWindowBytes ? 1 : 0;
     if (inFlightBytes * 3 <= plateauInFlightBytes
         || congestedIntervalsAtMinimum >= MAX_CONGESTED_INTERVALS_AT_MINIMUM) {
       adoptLongerPath(roundTripNs);
@@ -206,8 +226,8 @@ final class CreditWindow {
         && inFlightBytes >= windowBytes / 2) {
       probing = true;
       setWindow(Math.min(windowBytes, plateauInFlightBytes / 5));
-    } else if (roundTripNs > queuelessNs + SHRINK_ABOVE_DELAY_NS
-        && inFlightBytes >= windowBytes / 2) {
+    } else if (hasLongQueue || (roundTripNs > queuelessNs + SHRINK_ABOVE_DELAY_NS
+        && inFlightBytes >= windowBytes / 2)) {
       long targetNs = queuelessNs + TARGET_DELAY_NS;
       setWindow(Math.min(windowBytes, inFlightBytes) * targetNs / roundTripNs);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.ArrayList;
@@ -182,6 +183,28 @@ class LinkFlowControlTest {
     assertThat(cluster.getNode("a0").links.getServer().getSentRowCount()).isEqualTo(rowCount);
     client.loop().resume();
     cluster.waitUntil(() -> getMaxLagMs(readers) < 30, 100 * MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 30, 60, 100})
+  void subscriberThatIsShortOfCpuGetsNoQueueOfSmallFrames(int updateCostMs) {
+    ModelActor actor = cluster.addActors("transformer", "a0", 1).getFirst();
+    LinkTestCluster.Client client = cluster.startClient("a", true);
+    CheckedReader reader = cluster.subscribe(client, actor);
+    startTraffic(List.of(reader), 100);
+    cluster.runFor(SECOND);
+    ViewSubscription slowListener =
+        client.links().subscribe(actor.address, updated -> {
+          client.loop().pause();
+          cluster.world.schedule(updateCostMs * MS, client.loop()::resume);
+        });
+    cluster.world.runFor(40 * SECOND);
+
+    assertThat(measureMaximum(() -> reader.getLagNs() / MS, 60 * SECOND)).isLessThan(1_000);
+
+    slowListener.close();
+    cluster.runFor(2 * SECOND);
+    assertThat(measureMaximum(() -> reader.getLagNs() / MS, SECOND)).isLessThan(30);
   }
 
   @Test
