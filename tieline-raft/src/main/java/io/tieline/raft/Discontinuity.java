@@ -27,16 +27,20 @@ public record Discontinuity(long historyId, long wallClockMs, boolean format2) {
   private static final long RANDOM_TERM_JUMP_MASK = (1 << 16) - 1;
 
   public static Discontinuity create(RandomGenerator random, Replica replica) {
-    return new Discontinuity(random.nextLong(1, Long.MAX_VALUE), replica.getMedianWallClockMs(), false);
+    return new Discontinuity(
+        random.nextLong(1, Long.MAX_VALUE), replica.getMedianWallClockMs(), false);
   }
 
   public static Discontinuity read(WireReader input) {
     long encodedId = input.readLong();
-    return new Discontinuity(encodedId & ~FORMAT_3_FLAG, input.readVarLong(), (encodedId & FORMAT_3_FLAG) == 0);
+    return new Discontinuity(
+        encodedId & ~FORMAT_3_FLAG, input.readVarLong(), (encodedId & FORMAT_3_FLAG) == 0);
   }
 
   public WireWriter write(WireWriter output) {
-    return output.writeLong(format2 ? historyId : historyId | FORMAT_3_FLAG).writeVarLong(wallClockMs);
+    return output
+        .writeLong(format2 ? historyId : historyId | FORMAT_3_FLAG)
+        .writeVarLong(wallClockMs);
   }
 
   /**

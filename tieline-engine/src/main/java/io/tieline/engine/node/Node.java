@@ -20,7 +20,6 @@ import io.tieline.engine.topology.TopologyService;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
@@ -118,7 +117,7 @@ public final class Node {
     partitionHost.setRowTables(linkService);
 
     linkService.setFallbackSource(
-        new FallbackService(detourLoop, directory, controlServer, partitionHost));
+        new FallbackService(detourLoop, directory, controlServer, partitionHost, linkService));
     linkService.setReadinessCheck(() -> getReadinessProblem().isEmpty());
     linkService.setFailedLeaderCheck(replicationHost::hasFailedAsLeader);
     linkService.start();

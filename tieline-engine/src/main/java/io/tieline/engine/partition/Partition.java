@@ -385,8 +385,10 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private void proposeDeferredJump(ActorGraph graph) {
     if (!deferredJumpPending
         && graph.getHistory().getDeferredVersion() > 0
-        && new HistoryEntries(graph, state.getChange()).isDeferredJumpDue(replica.getMedianWallClockMs())) {
-      deferredJumpPending = replica.propose(HistoryEntries.encodeDeferredJump(createDiscontinuity())) >= 0;
+        && new HistoryEntries(graph, state.getChange())
+            .isDeferredJumpDue(replica.getMedianWallClockMs())) {
+      deferredJumpPending =
+          replica.propose(HistoryEntries.encodeDeferredJump(createDiscontinuity())) >= 0;
     }
   }
 

@@ -5,13 +5,17 @@ import io.tieline.api.ActorSchema;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.link.FallbackRows;
 import io.tieline.protocol.link.FallbackSource;
+import io.tieline.protocol.link.RelayLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
@@ -33,11 +37,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps, in every site, a row at most 5 s old of each view that another site owns and that is not
  * pinned. The rows are polled in pages and stay encoded, so a view that nobody reads costs no link
- * and no copy. See journal/fallback-rows.md.
+ * and no copy. A source has no page, but the nodes of a site share their copies of it. See
+ * journal/fallback-rows.md.
  */
 public final class FallbackService implements FallbackSource {
   /** Request: addresses. Reply: (position, partition id, row) for each that this node keeps. */
@@ -59,6 +66,7 @@ public final class FallbackService implements FallbackSource {
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final PartitionHost partitions;
+  private final LinkService links;
 
   /** Has connections of its own, so that pages delay no other control request. */
   private final ControlClient control;
@@ -71,10 +79,15 @@ public final class FallbackService implements FallbackSource {
   private final List<OwnedPage> recentPages = new ArrayList<>();
 
   public FallbackService(
-      EventLoop loop, NodeDirectory directory, ControlServer server, PartitionHost partitions) {
+      EventLoop loop,
+      NodeDirectory directory,
+      ControlServer server,
+      PartitionHost partitions,
+      LinkService links) {
     this.loop = loop;
     this.directory = directory;
     this.partitions = partitions;
+    this.links = links;
     control = new ControlClient(loop);
     server.register(FallbackPages.PAGE_METHOD, Role.NODE, this::handlePage);
     server.register(FIND_METHOD, Role.NODE, this::handleFind);
@@ -197,15 +210,35 @@ public final class FallbackService implements FallbackSource {
   private void handleFind(WireReader request, ControlCallback reply) {
     List<ActorAddress> views = readViews(request);
     WireWriter output = new WireWriter();
+    for (int index = 0; index < views.size(); index++) {
+      int position = index;
+      forEachRow(
+          views.get(index),
+          (row, partitionId) ->
+              row.write(output.writeVarLong(position).writeVarLong(partitionId), loop.getNowNs()));
+    }
+    reply.onSuccess(output);
+  }
+
+  /** Passes this node's rows of {@code view} from other sites, each with its partition id. */
+  private void forEachRow(ActorAddress view, ObjIntConsumer<FallbackRows> consumer) {
+    SiteMap site = findOwnSite();
+    if (site != null && isSource(view)) {
+      links.forEachCopy(
+          view,
+          (row, partitionId) -> {
+            if (!NodeRoutes.isHomeSite(site, partitionId)) {
+              consumer.accept(row, partitionId);
+            }
+          });
+      return;
+    }
     pagesByPartition.forEach((partitionId, pages) -> {
-      for (int position = 0; position < views.size(); position++) {
-        FallbackRows row = pages.findRow(views.get(position));
-        if (row != null) {
-          row.write(output.writeVarLong(position).writeVarLong(partitionId), loop.getNowNs());
-        }
+      FallbackRows row = pages.findRow(view);
+      if (row != null) {
+        consumer.accept(row, partitionId);
       }
     });
-    reply.onSuccess(output);
   }
 
   private void handleLocate(WireReader request, ControlCallback reply) {
@@ -231,7 +264,7 @@ public final class FallbackService implements FallbackSource {
         });
   }
 
-  /** Calls {@code callback} for each of {@code holders} that answers. */
+  /** Calls {@code callback} for each node of {@link #listSearchedNodes} that answers. */
   private void findRows(
       Collection<String> holders, List<ActorAddress> views, Consumer<List<Match>> callback) {
     long requestTimeNs = loop.getNowNs();
@@ -249,7 +282,7 @@ public final class FallbackService implements FallbackSource {
           }
           callback.accept(matches);
         };
-    for (String holder : holders) {
+    for (String holder : listSearchedNodes(holders, views)) {
       Endpoint endpoint = directory.findEndpoint(holder);
       if (endpoint != null) {
         control.call(
@@ -260,6 +293,33 @@ public final class FallbackService implements FallbackSource {
             ControlCallback.of(replyHandler, message -> {}));
       }
     }
+  }
+
+  /**
+   * A source's copy may be on any node, if its relay has restarted. In a large site only {@code
+   * holders} are asked, which limits a node's peers.
+   */
+  private Collection<String> listSearchedNodes(
+      Collection<String> holders, List<ActorAddress> views) {
+    SiteMap site = findOwnSite();
+    if (site == null
+        || holders.isEmpty()
+        || site.nodes().size() > RelayLayout.MAX_FULL_MESH_NODES
+        || views.stream().noneMatch(this::isSource)) {
+      return holders;
+    }
+    return site.nodes().stream().map(NodeInfo::name).toList();
+  }
+
+  private @Nullable SiteMap findOwnSite() {
+    ClusterMap map = directory.getMap();
+    return map == null ? null : new NodeRoutes(directory.getSelf()).findOwnSite(map);
+  }
+
+  private boolean isSource(ActorAddress address) {
+    ClusterSettings settings = Objects.requireNonNull(directory.getMap()).getSettings();
+    int typeIndex = settings.findTypeIndex(address.type());
+    return typeIndex >= 0 && settings.schemas().get(typeIndex).isSource();
   }
 
   private static List<ActorAddress> readViews(WireReader request) {

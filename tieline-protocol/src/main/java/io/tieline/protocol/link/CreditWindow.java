@@ -200,7 +200,8 @@ final class CreditWindow {
 
   private void endInterval(long roundTripNs, long inFlightBytes) {
     long queuelessNs = getQueuelessRoundTripNs(burstBalance >= 0);
-    longQueueIntervalCount = roundTripNs > queuelessNs + LONG_QUEUE_DELAY_NS ? longQueueIntervalCount + 1 : 0;
+    longQueueIntervalCount =
+        roundTripNs > queuelessNs + LONG_QUEUE_DELAY_NS ? longQueueIntervalCount + 1 : 0;
     // A single pause of the subscriber lengthens only one interval's round trip.
     boolean hasLongQueue = longQueueIntervalCount > 1;
     updateMinWindow(hasLongQueue);
@@ -226,8 +227,9 @@ final class CreditWindow {
         && inFlightBytes >= windowBytes / 2) {
       probing = true;
       setWindow(Math.min(windowBytes, plateauInFlightBytes / 5));
-    } else if (hasLongQueue || (roundTripNs > queuelessNs + SHRINK_ABOVE_DELAY_NS
-        && inFlightBytes >= windowBytes / 2)) {
+    } else if (hasLongQueue
+        || (roundTripNs > queuelessNs + SHRINK_ABOVE_DELAY_NS
+            && inFlightBytes >= windowBytes / 2)) {
       long targetNs = queuelessNs + TARGET_DELAY_NS;
       setWindow(Math.min(windowBytes, inFlightBytes) * targetNs / roundTripNs);
     }

@@ -11,7 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns to the site's {@link FallbackRows} for the views whose look-up or first row is overdue.
+ * Turns to the site's {@link FallbackRows} for the actors whose look-up or first row is overdue.
  * Both delays are longer than the usual path, so that a reachable owner's current row comes first,
  * and together shorter than {@link ViewSource#READ_TIMEOUT_NS}.
  */
@@ -37,14 +37,14 @@ final class FallbackReader {
 
   /** Call it when the look-up of a tracker starts. */
   void addTracker(ActorTracker tracker) {
-    if (tracker.copy == null && tracker.schema != null && FallbackRows.coversType(tracker.schema)) {
+    if (tracker.copy == null && tracker.schema != null && !tracker.schema.pinned()) {
       addEntry(trackers, tracker);
     }
   }
 
   /** Call it when a client subscribes to {@code copy}. */
   void addCopy(Copy copy, ActorSchema schema) {
-    if (isPending(copy) && FallbackRows.coversType(schema)) {
+    if (isPending(copy) && !schema.pinned()) {
       addEntry(copies, copy);
     }
   }

@@ -20,7 +20,7 @@ public final class FallbackRows {
   /** The limit on the rows of one message, which keeps the work near 1 ms. */
   public static final int MAX_ROW_COUNT = 1_024;
 
-  /** A lower bound on this loop's clock for the time at which the owner encoded the rows. */
+  /** A lower bound on this loop's clock for the time at which the rows were encoded. */
   private final long encodingTimeNs;
 
   private final byte[] bytes;
@@ -47,19 +47,31 @@ public final class FallbackRows {
     for (ActorAddress view : views) {
       int slot = ownedTable.acquire(view);
       if (ownedTable.getState(slot) == RowTable.State.PRESENT) {
-        int length = ownedTable.readRow(slot, row);
-        codec.writeEntry(
-            output,
-            new Entry(
-                view,
-                ownedTable.getHistoryId(),
-                ownedTable.getVersion(slot),
-                Arrays.copyOf(row, length),
-                ownedTable.getProof(ownedTable.getProofGroup(slot)).shiftTime(-nowNs)));
+        codec.writeEntry(output, readEntry(ownedTable, view, slot, row, nowNs));
       }
       ownedTable.release(slot);
     }
     return new FallbackRows(nowNs, output.toByteArray());
+  }
+
+  /** Encodes a present copy, without extending its lifetime. */
+  static FallbackRows encodeCopy(Copy copy, long nowNs) {
+    WireWriter output = new WireWriter();
+    long[] row = new long[RowLayout.MAX_LENGTH];
+    new FallbackCodec()
+        .writeEntry(output, readEntry(copy.table, copy.address, copy.slot, row, nowNs));
+    return new FallbackRows(nowNs, output.toByteArray());
+  }
+
+  private static Entry readEntry(
+      RowTable table, ActorAddress address, int slot, long[] rowBuffer, long nowNs) {
+    int length = table.readRow(slot, rowBuffer);
+    return new Entry(
+        address,
+        table.getRowHistoryId(slot),
+        table.getVersion(slot),
+        Arrays.copyOf(rowBuffer, length),
+        table.getProof(table.getProofGroup(slot)).shiftTime(-nowNs));
   }
 
   /** Reads the reply to a request that was sent at {@code requestTimeNs}. */

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +130,16 @@ public abstract class LinkCache implements RowTables, ViewSource {
 
   public void setFallbackSource(FallbackSource source) {
     fallbackReader.source = source;
+  }
+
+  /** Passes each present copy of {@code address} as a fallback row, with its partition id. */
+  public void forEachCopy(ActorAddress address, ObjIntConsumer<FallbackRows> consumer) {
+    for (CopyTable table : tables.values()) {
+      Copy copy = table.findCopy(address);
+      if (copy != null && copy.state == RowTable.State.PRESENT) {
+        consumer.accept(FallbackRows.encodeCopy(copy, loop.getNowNs()), table.partitionId);
+      }
+    }
   }
 
   public void unpinCopy(Copy copy) {

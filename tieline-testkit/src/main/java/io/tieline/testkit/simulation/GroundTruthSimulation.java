@@ -41,7 +41,8 @@ final class GroundTruthSimulation implements SeedRun {
             cluster,
             workload,
             clusterFaults.createSiteFaults(),
-            scenario.faultPhaseMs() * NS_PER_MS, rollsBackCommands);
+            scenario.faultPhaseMs() * NS_PER_MS,
+            rollsBackCommands);
   }
 
   @Override

@@ -48,7 +48,7 @@ public enum WorkloadKind {
           switch (this) {
             case HISTORY -> new Simulation(world, scenario);
             case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario, false);
- case ROLLED_BACK_COMMANDS -> new GroundTruthSimulation(world, scenario, true);
+            case ROLLED_BACK_COMMANDS -> new GroundTruthSimulation(world, scenario, true);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };

@@ -5,6 +5,7 @@ import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.operation.MembershipEditor;
@@ -18,6 +19,7 @@ import io.tieline.protocol.link.LinkClient;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
+import io.tieline.runtime.EventLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -56,8 +58,12 @@ final class FallbackRowTest {
   }
 
   private ViewSnapshot readView(ViewSource source, int transformerIndex) {
+    return readActor(source, transformers.get(transformerIndex).address());
+  }
+
+  private ViewSnapshot readActor(ViewSource source, ActorAddress address) {
     CompletableFuture<ViewSource.ReadResult> result = new CompletableFuture<>();
-    source.read(transformers.get(transformerIndex).address(), 0, result::complete);
+    source.read(address, 0, result::complete);
     return Objects.requireNonNull(fixture.cluster.waitForResult(result).snapshot(), "no copy");
   }
 
@@ -87,6 +93,50 @@ final class FallbackRowTest {
     fixture.cluster.getNetwork().heal();
     fixture.world.runFor(3 * SECOND);
     assertThat(readView(client.getLinkClient(), 1).getField("power_w")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyReaderOfTheSiteGetsAMeterThatOneNodeHolds(boolean restartsOtherNodes) {
+    postReadings(1);
+    List<ActorAddress> meters =
+        transformers.stream()
+            .limit(3)
+            .map(view -> new ActorAddress("meter", view.sourceIds().getFirst()))
+            .toList();
+    meters.forEach(meter -> nodes.getLast().getNode().getLinkService().subscribe(meter, _ -> {}));
+    fixture.world.runFor(2 * SECOND);
+    fixture.cluster.getNetwork().isolate("site-b");
+    long cutNs = fixture.world.getTimeNs();
+    postReadings(2);
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      if (restartsOtherNodes) {
+        node.kill();
+        node.start();
+      }
+      fixture.world.runFor(3 * SECOND);
+    }
+
+    List<ViewSource> sources =
+        List.of(
+            nodes.get(0).getNode().getLinkService(),
+            nodes.get(1).getNode().getLinkService(),
+            client.getLinkClient());
+    for (int index = 0; index < sources.size(); index++) {
+      ViewSnapshot snapshot = readActor(sources.get(index), meters.get(index));
+      long cutMs = (fixture.world.getTimeNs() - cutNs) / MS;
+      assertThat(snapshot.getField("power_w")).isEqualTo(1);
+      EventLoop loop = index < 2 ? nodes.get(index).getLoop() : client.getLoop();
+      Freshness freshness = snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs());
+      assertThat(freshness.reason()).isEqualTo(StaleReason.OWNER_UNREACHABLE);
+      assertThat(freshness.ageMs()).isBetween(cutMs, cutMs + 1_000);
+    }
+
+    fixture.cluster.getNetwork().heal();
+    fixture.world.runFor(3 * SECOND);
+    for (int index = 0; index < sources.size(); index++) {
+      assertThat(readActor(sources.get(index), meters.get(index)).getField("power_w")).isEqualTo(2);
+    }
   }
 
   @ParameterizedTest

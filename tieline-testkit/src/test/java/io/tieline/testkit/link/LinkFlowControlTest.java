@@ -194,10 +194,14 @@ class LinkFlowControlTest {
     startTraffic(List.of(reader), 100);
     cluster.runFor(SECOND);
     ViewSubscription slowListener =
-        client.links().subscribe(actor.address, updated -> {
-          client.loop().pause();
-          cluster.world.schedule(updateCostMs * MS, client.loop()::resume);
-        });
+        client
+            .links()
+            .subscribe(
+                actor.address,
+                updated -> {
+                  client.loop().pause();
+                  cluster.world.schedule(updateCostMs * MS, client.loop()::resume);
+                });
     cluster.world.runFor(40 * SECOND);
 
     assertThat(measureMaximum(() -> reader.getLagNs() / MS, 60 * SECOND)).isLessThan(1_000);

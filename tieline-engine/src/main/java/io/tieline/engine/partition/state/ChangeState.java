@@ -165,7 +165,8 @@ public final class ChangeState {
       EpochState next = EpochState.read(input);
       if (input.hasRemaining()) {
         Discontinuity loss = Discontinuity.read(input);
-        new HistoryEntries(graph, this).applyForcedRecovery(index, loss, loss.format2() ? input.readVarLong() : 0);
+        new HistoryEntries(graph, this)
+            .applyForcedRecovery(index, loss, loss.format2() ? input.readVarLong() : 0);
         rules.forgetActions(index, graph.getHistory().getId(), loss.wallClockMs());
       }
       epoch = next;

@@ -63,7 +63,8 @@ public final class HistoryEntries {
   }
 
   /** {@code format2TopologyVersion} is 0 unless the entry is of disk format 2. */
-  public void applyForcedRecovery(long index, Discontinuity discontinuity, long format2TopologyVersion) {
+  public void applyForcedRecovery(
+      long index, Discontinuity discontinuity, long format2TopologyVersion) {
     graph.startHistory(
         index, discontinuity.historyId(), createJump(discontinuity, 0, format2TopologyVersion));
     graph.getHistory().forgetFormerHistories();
@@ -109,7 +110,8 @@ public final class HistoryEntries {
     }
     VersionJump jump =
         discontinuity.format2()
-            ? VersionJump.createForFormat2(getKnownVersion(marginVersion), discontinuity, change.getStatus().version(), false)
+            ? VersionJump.createForFormat2(
+                getKnownVersion(marginVersion), discontinuity, change.getStatus().version(), false)
             : VersionJump.createWithMargin(
                 getKnownVersion(change.getMinimumVersion(VersionJump.INITIAL_IMPORT_MARGIN)),
                 getKnownVersion(marginVersion),

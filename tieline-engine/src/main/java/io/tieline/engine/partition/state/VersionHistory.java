@@ -52,7 +52,8 @@ public final class VersionHistory {
     addFormerHistory(id, lastVersion);
     id = nextId;
     firstVersion = jump.firstVersion();
-    long targetVersion = Math.min(Math.max(deferredVersion, jump.deferredVersion()), VersionJump.MAX_JUMP_BASE);
+    long targetVersion =
+        Math.min(Math.max(deferredVersion, jump.deferredVersion()), VersionJump.MAX_JUMP_BASE);
     deferredVersion = targetVersion > firstVersion ? targetVersion : 0;
     return firstVersion;
   }

@@ -13,7 +13,9 @@ record VersionJump(long firstVersion, long deferredVersion) {
   /** The least jump without a usable clock. It covers the loss of this many entries. */
   static final long MIN_JUMP = 1L << 20;
 
-  /** The part of {@link PartitionEdit#VERSION_MARGIN} that is never deferred: 250 ms of the clock. */
+  /**
+   * The part of {@link PartitionEdit#VERSION_MARGIN} that is never deferred: 250 ms of the clock.
+   */
   static final long INITIAL_IMPORT_MARGIN = 1L << 18;
 
   /** No jump goes above a higher version, which keeps versions exact as JSON numbers. */
@@ -39,9 +41,11 @@ record VersionJump(long firstVersion, long deferredVersion) {
    * stay below the actor's new owner.
    */
   static VersionJump createDuringExport(long knownVersion, Discontinuity discontinuity) {
-    boolean hasFullMargin = isDue(knownVersion + PartitionEdit.VERSION_MARGIN, discontinuity.wallClockMs());
+    boolean hasFullMargin =
+        isDue(knownVersion + PartitionEdit.VERSION_MARGIN, discontinuity.wallClockMs());
     return new VersionJump(
-        chooseFirstVersion(knownVersion, 0, hasFullMargin ? MIN_JUMP : PROVISIONAL_JUMP, discontinuity),
+        chooseFirstVersion(
+            knownVersion, 0, hasFullMargin ? MIN_JUMP : PROVISIONAL_JUMP, discontinuity),
         createAbove(knownVersion, discontinuity).firstVersion());
   }
 

@@ -44,7 +44,11 @@ public final class GroundTruthFaults {
 
   /** Schedules faults of a few random kinds. Those of the cluster end within {@code phaseNs}. */
   public GroundTruthFaults(
-      SimulatedCluster cluster, GroundTruthWorkload workload, SiteFaults siteFaults, long phaseNs, boolean rollsBackCommands) {
+      SimulatedCluster cluster,
+      GroundTruthWorkload workload,
+      SiteFaults siteFaults,
+      long phaseNs,
+      boolean rollsBackCommands) {
     this.cluster = cluster;
     this.workload = workload;
     this.siteFaults = siteFaults;
@@ -58,7 +62,10 @@ public final class GroundTruthFaults {
             ? List.of(Kind.SITE_ROLLBACK)
             : List.of(Kind.VIEW_MOVE, Kind.FEED_RETIREMENT));
     Collections.shuffle(allKinds, random);
-    List<Kind> kinds = rollsBackCommands ? List.of(Kind.SITE_ROLLBACK, Kind.VIEW_MOVE, Kind.FEED_RETIREMENT) : allKinds.subList(0, random.nextInt(1, 7));
+    List<Kind> kinds =
+        rollsBackCommands
+            ? List.of(Kind.SITE_ROLLBACK, Kind.VIEW_MOVE, Kind.FEED_RETIREMENT)
+            : allKinds.subList(0, random.nextInt(1, 7));
     for (int count = random.nextInt(2, 12); count > 0; count--) {
       Kind kind = pickElement(kinds);
       world.schedule(random.nextLong(phaseNs), () -> injectFault(kind));
