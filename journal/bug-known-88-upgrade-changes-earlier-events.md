@@ -8,15 +8,15 @@
 
 **Fix.** Each node saves its application's code in its data directory. While another version is active, it also applies the log with that code, and
 the activation's checkpoint comes from this state. If the former code throws, the new code continues from the last entry before the exception.
-A voter that has the former code leads the activation.
+A voter that has the former code leads the activation. If only a draining node has it, the leader fetches that node's state.
 
 Two designs were rejected. A checkpoint at a graceful stop misses a crash, and refusing to replay after one would let the crash of the last old node stop
 the partition. Logging each result would double the log, and put a second commit before each acknowledgement.
 
-**Still open.** If no voter with the new version has ever run the active one, nothing can compute its results. That is so if the upgrade replaces every machine,
+**Still open.** If no running voter has ever run the active version, nothing can compute its results. That is so if the upgrade replaces every machine and the last former one stops without a drain,
 and for data from before this fix. `upgradeWithoutTheFormerCodeKeepsTheEffectOfEarlierEvents` is the expected failure.
 
 **Cost.** Up to eight jars per node. While its version is inactive, a node holds a second state and a snapshot of each partition, and applies each event twice.
 
-**Tests.** In `ApplicationUpgradeTest`: `upgradeKeepsTheEffectOfEarlierEvents`, `oneVoterWithTheFormerCodeKeepsTheEffectOfEarlierEvents` and
+**Tests.** In `ApplicationUpgradeTest`: `lastNodeWithTheActiveVersionCanBeRemoved`, `upgradeKeepsTheEffectOfEarlierEvents`, `oneVoterWithTheFormerCodeKeepsTheEffectOfEarlierEvents` and
 `correctedVersionAppliesOnlyFromTheFailingEventOn`. `ApplicationVersionTest.archivedCodeOutlivesItsJar`. `operations/known_88_upgrade_changes_earlier_events.py`.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * stays. Otherwise the version of a majority of the voters succeeds it. The leader logs a
  * checkpoint if it has the chosen version, and else transfers the leadership to a voter that has
  * it. Voters with the {@linkplain VersionedState#hasOriginalState original state} take precedence.
+ * If only a voter with another version has that state, the leader fetches it.
  */
 final class ApplicationActivator {
   private static final long POLL_INTERVAL_NS = 100_000_000;
-  private static final int CHUNK_BYTES = 256 << 10;
+  static final int CHUNK_BYTES = 256 << 10;
   private static final int MAX_PENDING_BYTES = 4 << 20;
 
   private final EventLoop loop;
@@ -40,6 +42,12 @@ final class ApplicationActivator {
   private boolean closed;
   private @Nullable WireWriter checkpoint;
   private int proposedBytes;
+  private boolean fetching;
+
+  /**
+   * The index of an empty chunk, which makes followers apply all earlier entries; negative if none.
+   */
+  private long barrierIndex = -1;
 
   /** {@code activationProposer} gets the checkpoint's length once all its chunks are proposed. */
   ApplicationActivator(
@@ -87,7 +95,9 @@ final class ApplicationActivator {
               target.equals(VoterVersions.describeVersion(versioned))
                   && (preferred.isEmpty() || versioned.hasOriginalState())
                   && versioned.prepareSnapshot();
-          if (chosen) {
+          if (chosen && !versioned.hasOriginalState() && !originalStateVoters.isEmpty()) {
+            fetchCheckpoint(originalStateVoters.iterator().next());
+          } else if (chosen) {
             proposeCheckpoint();
           } else if (!target.isEmpty()) {
             (preferred.isEmpty() ? candidates : preferred)
@@ -96,6 +106,36 @@ final class ApplicationActivator {
                     .forEach(replica::transferLeadership);
           }
         });
+  }
+
+  /** After a failure, the next poll chooses again. */
+  private void fetchCheckpoint(String voter) {
+    WireWriter state = new WireWriter();
+    if (barrierIndex < 0) {
+      barrierIndex = replica.propose(VersionedState.encodeCheckpointChunk(state, 0, 0));
+    }
+    Consumer<Boolean> callback =
+        succeeded -> {
+          fetching = false;
+          chosen = succeeded && !closed;
+          if (chosen) {
+            checkpoint = state;
+            proposeCheckpoint();
+          } else if (!closed) {
+            pollTimer.scheduleBy(loop.getNowNs() + POLL_INTERVAL_NS);
+          }
+        };
+    fetching = true;
+    if (barrierIndex < 0) {
+      callback.accept(false);
+    } else {
+      voters.fetchState(
+          replica.getGroupId(), voter, barrierIndex, getChunkBytes(), state, callback);
+    }
+  }
+
+  private int getChunkBytes() {
+    return loop.varyConstant(CHUNK_BYTES, 64, 1024);
   }
 
   /** A draining voter counts only if the others allow no choice. */
@@ -130,6 +170,7 @@ final class ApplicationActivator {
    */
   void proposeCheckpoint() {
     if (chosen
+        && !fetching
         && checkpoint == null
         && replica.getPendingBytes() == 0
         && versioned.prepareSnapshot()) {
@@ -140,9 +181,7 @@ final class ApplicationActivator {
       return;
     }
     while (proposedBytes < checkpoint.getLength()) {
-      int length =
-          Math.min(
-              loop.varyConstant(CHUNK_BYTES, 64, 1024), checkpoint.getLength() - proposedBytes);
+      int length = Math.min(getChunkBytes(), checkpoint.getLength() - proposedBytes);
       if (replica.getPendingBytes() >= MAX_PENDING_BYTES
           || replica.propose(
                   VersionedState.encodeCheckpointChunk(checkpoint, proposedBytes, length))

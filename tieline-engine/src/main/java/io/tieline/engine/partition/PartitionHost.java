@@ -10,6 +10,7 @@ import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ApplicationArchive;
 import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleEvaluator;
 import io.tieline.engine.rule.ScanService;
@@ -158,9 +159,9 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
         : VoterVersions.describeVersion(partition.getRunner().versioned);
   }
 
-  boolean hasOriginalState(int partitionId) {
+  @Nullable VersionedState findVersionedState(int partitionId) {
     Partition partition = partitions.get(partitionId);
-    return partition != null && partition.getRunner().versioned.hasOriginalState();
+    return partition == null ? null : partition.getRunner().versioned;
   }
 
   @Nullable ActiveApplication findActiveApplication(int partitionId) {

@@ -8,9 +8,11 @@ import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class VoterVersions {
 
   private static final String METHOD = "partition.application-version";
   private static final String CHECKPOINT_METHOD = "partition.request-checkpoint";
+  private static final String STATE_METHOD = "partition.original-state";
 
   /**
    * Starts the answer of a voter that {@linkplain VersionedState#hasWithdrawnState has a withdrawn
@@ -50,11 +53,13 @@ public final class VoterVersions {
         Role.NODE,
         (request, reply) -> {
           int partitionId = request.readVarInt();
+          VersionedState versioned = host.findVersionedState(partitionId);
           reply.onSuccess(
               new WireWriter()
                   .writeString(stopping ? "" : host.findUsableVersion(partitionId))
-                  .writeBoolean(host.hasOriginalState(partitionId)));
+                  .writeBoolean(versioned != null && versioned.hasOriginalState()));
         });
+    server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
     server.register(
         CHECKPOINT_METHOD,
         Role.NODE,
@@ -77,6 +82,64 @@ public final class VoterVersions {
             reply.onSuccess(active.write(new WireWriter()));
           }
         });
+  }
+
+  private void handleStateRequest(WireReader request, ControlCallback reply) {
+    VersionedState versioned = host.findVersionedState(request.readVarInt());
+    long minIndex = request.readVarLong();
+    int offset = request.readVarInt();
+    int maxLength = Math.min(request.readVarInt(), ApplicationActivator.CHUNK_BYTES);
+    WireWriter state = null;
+    if (versioned != null) {
+      state =
+          offset == 0 ? versioned.exportCheckpoint(minIndex) : versioned.findExportedCheckpoint();
+    }
+    if (state == null || offset >= state.getLength()) {
+      reply.onFailure("this node has no original state with entry " + minIndex);
+    } else {
+      reply.onSuccess(
+          new WireWriter()
+              .writeVarLong(state.getLength())
+              .writeRaw(state.getArray(), offset, Math.min(maxLength, state.getLength() - offset)));
+    }
+  }
+
+  /**
+   * Completes {@code output} with the original state of {@code voter} after the entry {@code
+   * minIndex}. {@code callback} gets whether that succeeded.
+   */
+  void fetchState(
+      int partitionId,
+      String voter,
+      long minIndex,
+      int chunkBytes,
+      WireWriter output,
+      Consumer<Boolean> callback) {
+    Endpoint endpoint = endpoints.apply(voter);
+    if (endpoint == null) {
+      callback.accept(false);
+      return;
+    }
+    control.call(
+        endpoint,
+        STATE_METHOD,
+        new WireWriter()
+            .writeVarLong(partitionId)
+            .writeVarLong(minIndex)
+            .writeVarLong(output.getLength())
+            .writeVarLong(chunkBytes),
+        CALL_TIMEOUT_NS,
+        ControlCallback.of(
+            reply -> {
+              int length = reply.readVarInt();
+              output.writeRaw(reply.getArray(), reply.getPosition(), reply.getRemaining());
+              if (output.getLength() < length) {
+                fetchState(partitionId, voter, minIndex, chunkBytes, output, callback);
+              } else {
+                callback.accept(true);
+              }
+            },
+            message -> callback.accept(false)));
   }
 
   static String describeVersion(VersionedState versioned) {

@@ -104,12 +104,17 @@ final class ApplicationUpgradeTest {
         .isEqualTo(defect == Defect.NONDETERMINISTIC);
   }
 
-  @Test
-  void lastNodeWithTheActiveVersionCanBeRemoved() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lastNodeWithTheActiveVersionCanBeRemoved(boolean hasFormerCode) {
+    if (!hasFormerCode) {
+      cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
+    }
     restartNodes(List.of(cluster.getNode("b-2")), DOUBLING);
     restartNodes(List.of(cluster.getNode("b-3")), DOUBLING);
     SimulatedNode added = cluster.addNodes("b", 1).getFirst();
     added.kill();
+    added.clearApplicationArchive();
     added.setApplication(DOUBLING);
     added.start();
     MembershipEditor editor =
@@ -120,6 +125,7 @@ final class ApplicationUpgradeTest {
 
     cluster.waitForResult(editor.removeNode("b-1"));
     saveAmount("b", 1);
+    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(32);
     assertThat(getGroup(collectStatus()).applicationVersion()).isEqualTo(DOUBLING.getVersion());
   }
 

@@ -36,6 +36,11 @@ public final class VersionedState {
   private FormerSettings formerSettings = FormerSettings.EMPTY;
   private boolean divergent;
   private WireWriter checkpoint = new WireWriter(0);
+  private long appliedIndex;
+
+  /** The result of {@link #exportCheckpoint}, until the next entry. */
+  private @Nullable WireWriter exportedCheckpoint;
+
   private boolean skippedTopology;
   private String refusal = "";
 
@@ -83,7 +88,10 @@ public final class VersionedState {
   /** Returns whether the state of a checkpoint would give each entry its original effect. */
   public boolean hasOriginalState() {
     VersionedState source = getCheckpointSource();
-    return source.state.getGraph() != null && !source.divergent && !source.hasFailed();
+    return source.state.getGraph() != null
+        && !source.divergent
+        && !source.hasFailed()
+        && !hasFailed();
   }
 
   private VersionedState getCheckpointSource() {
@@ -125,6 +133,8 @@ public final class VersionedState {
 
   /** Like {@link PartitionState#applyEntry}, but an exception goes to the guard. */
   public String applyEntry(EntryType type, long index, WireReader input) {
+    appliedIndex = index;
+    exportedCheckpoint = null;
     if (type == EntryType.TOPOLOGY_ACTIVATION && state.getGraph() == null && !hasFailed()) {
       startReference(
           PartitionState.readDefiningVersion(input.createDuplicate()), index, this::encodeSnapshot);
@@ -267,6 +277,25 @@ public final class VersionedState {
     getCheckpointSource().state.writeSnapshot(output);
   }
 
+  /**
+   * Returns the original state as a checkpoint; null unless it includes the entry {@code minIndex}.
+   */
+  public @Nullable WireWriter exportCheckpoint(long minIndex) {
+    if (appliedIndex < minIndex || !prepareSnapshot() || !hasOriginalState()) {
+      return null;
+    }
+    if (exportedCheckpoint == null) {
+      exportedCheckpoint = new WireWriter();
+      writeCheckpoint(exportedCheckpoint);
+    }
+    return exportedCheckpoint;
+  }
+
+  /** Returns the last result of {@link #exportCheckpoint}, unless an entry has followed it. */
+  public @Nullable WireWriter findExportedCheckpoint() {
+    return exportedCheckpoint;
+  }
+
   public void writeSnapshot(WireWriter output) {
     writeCheckpoint(output);
     getCheckpointSource().writeVersionFields(output);
@@ -295,6 +324,8 @@ public final class VersionedState {
   }
 
   public void restoreSnapshot(long index, WireReader input) {
+    appliedIndex = index;
+    exportedCheckpoint = null;
     WireReader snapshot = input.createDuplicate();
     restoreOwnSnapshot(index, input);
     startReference(activeVersion, index, () -> snapshot.readRaw(snapshot.getRemaining()));
