@@ -12,6 +12,9 @@ An undeclared reading with an earlier timestamp is a conflict if the counter can
 when a gateway's timestamps replace it, which orders its delayed readings. A test of that found another fault: a slow counter that alternated with a gateway's timestamps was hidden,
 because an estimate from before the step made the two clocks look like one.
 
+That offset came from the counter's last timestamp, and had a margin of 6 s, so a reading with a delay of 14 s still replaced a newer one. It now comes from the source's
+clock, with a margin of 1 s. `doesNotShowADelayedSlowCounterOverGatewayTimestamps` covers single readings with delays from 6 s.
+
 **Indistinguishable histories.** An undeclared reading with a reachable sequence and an earlier timestamp can follow a step of the clock, or precede an unseen reset. It is
 shown, as held if it is over 6 s behind.
 

@@ -4,6 +4,7 @@
 A meter without sequences measures every 2 s. Its clock steps back by 50 s. docs/event-identity.md allows two
 acknowledged readings that are not shown. With --control the gateway posts every 2 s.
 With --same-grid, the partition has 17,000 meters and the timestamps repeat, so the readings are lost as duplicates.
+With --irregular, the gateway posts after 2 s and 6 s in turn. Three requests, with five readings, may be acknowledged.
 """
 import sys
 import time
@@ -21,6 +22,9 @@ def post_readings(cluster, readings, query=""):
 
 def run_test(is_control):
     post_interval_ms = 2000 if is_control else 3000
+    post_times_ms, max_hidden_count = range(0, 36001, post_interval_ms), 2
+    if "--irregular" in sys.argv:
+        post_times_ms, max_hidden_count = [time_ms for time_ms in range(0, 36001, 2000) if time_ms % 8000 <= 2000], 5
     meter_count, step_ms = (17_000, 56_000) if "--same-grid" in sys.argv else (1, 50_300)
     rows = [("M%d" % index, "T%d" % (index // 50), "S1", "R1", "site-a", "") for index in range(meter_count)]
     with Cluster(rows, nodes_per_site=1) as cluster:
@@ -29,7 +33,7 @@ def run_test(is_control):
         history_end_ms = get_unix_ms()
         post_readings(cluster, [{"meter_id": "M0", "timestamp_ms": history_end_ms + 2000 * index, "power_w": 100} for index in range(-100, 1)])
         start_ms, next_index, acknowledged_count = history_end_ms + 4000, 0, 0
-        for elapsed_ms in range(0, 36001, post_interval_ms):
+        for elapsed_ms in post_times_ms:
             time.sleep(max(0, start_ms + elapsed_ms - get_unix_ms()) / 1000)
             indexes = range(next_index, elapsed_ms // 2000 + 1)
             next_index = indexes.stop
@@ -37,7 +41,7 @@ def run_test(is_control):
             acknowledged_count += reply["saved_count"] + reply["duplicate_count"]
         value = cluster.get_view("meter/M0")["value"]
         log_message("%d of %d current readings were acknowledged" % (acknowledged_count, next_index), value)
-        if acknowledged_count > 2 and value["power_w"] != 9000:
+        if acknowledged_count > max_hidden_count and value["power_w"] != 9000:
             return "%d current readings were acknowledged and not shown" % acknowledged_count
         return None
 

@@ -277,7 +277,7 @@ final class EventOrder {
     return recent.hasOneClock()
         || (stepMs > 0
             && !recent.hasCurrentSeries()
-            && recent.precedesHead(maxClockMs + CLOCK_TOLERANCE_MS));
+            && recent.precedesHead(maxClockMs + MAX_JITTER_MS));
   }
 
   /**

@@ -195,7 +195,7 @@ final class HistoryEditor {
    * Returns the argument of {@link LateSeries#recordArrival} for an event missing in {@code steps}.
    */
   private long computeGapMs(History history, long sequence, long timestampMs, StepList steps) {
-    if (history.generation < source.getActiveHistory().generation) {
+    if (precedesActiveHistory(history.generation, sequence, timestampMs)) {
       return LateSeries.KNOWN_GAP;
     }
     if (recent.recordPrecedence(history.bounds.getRange(0).first)) {
@@ -208,6 +208,11 @@ final class HistoryEditor {
     return timestampMs > history.getHeadTimestampMs() ? LateSeries.NO_GAP : LateSeries.KNOWN_GAP;
   }
 
+  private boolean precedesActiveHistory(long generation, long sequence, long timestampMs) {
+    return generation < source.getActiveHistory().generation
+        || source.isInGapBetweenDomains(sequence, timestampMs);
+  }
+
   /** {@code foundIndex} is that of the event's history, or -1 if the event is its first. */
   private SequenceOutcome recordInactiveHead(
       int foundIndex, long generation, long sequence, long timestampMs) {
@@ -215,7 +220,7 @@ final class HistoryEditor {
     History found = foundIndex < 0 ? null : source.getHistory(foundIndex);
     SequenceOutcome outcome =
         order.compareWithActive(active, found, generation, sequence, timestampMs);
-    long gapMs = generation < active.generation ? LateSeries.KNOWN_GAP : LateSeries.NO_GAP;
+    long gapMs = precedesActiveHistory(generation, sequence, timestampMs) ? LateSeries.KNOWN_GAP : LateSeries.NO_GAP;
     if (outcome == SequenceOutcome.CONFLICT
         || (outcome == SequenceOutcome.LATE && recent.recordLateArrival(gapMs))) {
       return SequenceOutcome.CONFLICT;

@@ -23,17 +23,11 @@ final class LateSeries {
   /** Events that arrive within this time are one burst, and say nothing about the pace. */
   static final long MAX_BURST_MS = 900;
 
-  /** This many successive intervals at the pace of the timestamps are no coincidence. */
-  private static final int CURRENT_INTERVAL_COUNT = 2;
-
   /** A gateway that posts at another interval than its meter's is off by up to a third. */
   static final int PACE_TOLERANCE_PERCENT = 40;
 
-  /** A used counter with a fitting timestamp is most likely a resend, and needs a closer match. */
-  static final int USED_COUNTER_TOLERANCE_PERCENT = 25;
-
-  /** Events of a stopped clock that arrive more often than this are a backlog. */
-  private static final long MIN_STOPPED_INTERVAL_MS = 700;
+  /** The tolerance without batching. A used counter is most likely a resend, and gets no more. */
+  static final int JITTER_TOLERANCE_PERCENT = 25;
 
   /** The counter of a backlog or resend can skip readings that were lost or invalid. */
   private static final long MAX_SEQUENCE_STEP = 4;
@@ -55,15 +49,19 @@ final class LateSeries {
   /** The events since the last duplicate that provably differ from saved ones, up to a limit. */
   private int differentCount;
 
-  /** The first event of the latest burst, and its arrival time, or 0. */
-  private long burstWallClockMs;
+  /** The first events of the bursts have a constant delay if a gateway posts periodically. */
+  private final PaceCounter firstEvents = new PaceCounter();
 
-  private long burstSequence;
-  private long burstTimestampMs;
-  private int pacedIntervalCount;
+  /** The last ones have it at any posting times, but are known only when the next burst starts. */
+  private final PaceCounter lastEvents = new PaceCounter();
 
-  /** The longest step without room for a reading, at the latest interval of the series. */
-  private long maxGapMs;
+  /** The latest event of the latest burst. */
+  private long burstEndSequence;
+
+  private long burstEndTimestampMs;
+
+  /** The step before the latest burst; in a current series, the shorter of the last two. */
+  private long intervalMs;
 
   private SequenceOutcome lastOutcome = SequenceOutcome.NEWEST;
   private long lastSequence;
@@ -71,7 +69,7 @@ final class LateSeries {
 
   /** Returns the {@code gapMs} of a step between timestamps. */
   static long convertToGapMs(long stepMs, long usualStepMs) {
-    return stepMs - usualStepMs > usualStepMs / 2 ? KNOWN_GAP : stepMs;
+    return hasRoomForEvent(stepMs, usualStepMs) ? KNOWN_GAP : stepMs;
   }
 
   void clear() {
@@ -79,11 +77,11 @@ final class LateSeries {
     formerFirstSequence = 0;
     hasLaterBackfill = false;
     differentCount = 0;
-    burstWallClockMs = 0;
-    burstSequence = 0;
-    burstTimestampMs = 0;
-    pacedIntervalCount = 0;
-    maxGapMs = 0;
+    firstEvents.clear();
+    lastEvents.clear();
+    burstEndSequence = 0;
+    burstEndTimestampMs = 0;
+    intervalMs = 0;
     lastOutcome = SequenceOutcome.NEWEST;
     lastSequence = 0;
     lastWallClockMs = 0;
@@ -98,36 +96,43 @@ final class LateSeries {
    */
   boolean recordArrival(
       long sequence, long timestampMs, long gapMs, int tolerancePercent, long wallClockMs) {
-    long elapsedMs = wallClockMs - burstWallClockMs;
-    if (pacedIntervalCount < CURRENT_INTERVAL_COUNT && Math.abs(elapsedMs) > MAX_BURST_MS) {
-      long advanceMs = timestampMs - burstTimestampMs;
-      // The advance spans the whole previous burst, and so can exceed the gap of one reading.
-      long intervalMs =
-          sequence == timestampMs && lastSequence < sequence
-              ? Math.min(advanceMs, sequence - lastSequence)
-              : advanceMs;
-      boolean paced =
-          burstWallClockMs != 0
-              && sequence > burstSequence
-              && gapMs <= intervalMs + intervalMs / 2
-              && (advanceMs == 0
-                  ? sequence - burstSequence <= elapsedMs / MIN_STOPPED_INTERVAL_MS
-                  : Math.abs(advanceMs - elapsedMs) <= elapsedMs * tolerancePercent / 100);
-      maxGapMs = paced ? advanceMs + advanceMs / 2 : maxGapMs;
-      // A retry of the burst neither continues nor ends the series.
-      pacedIntervalCount =
-          paced ? pacedIntervalCount + 1 : sequence == burstSequence ? pacedIntervalCount : 0;
-      if (sequence != burstSequence || burstWallClockMs == 0) {
-        burstWallClockMs = wallClockMs;
-        burstSequence = sequence;
-        burstTimestampMs = timestampMs;
-      }
+    if (!isCurrent() && Math.abs(wallClockMs - firstEvents.wallClockMs) > MAX_BURST_MS) {
+      long stepMs = estimateIntervalMs(sequence, timestampMs);
+      boolean inGap = hasRoomForEvent(gapMs, stepMs);
+      intervalMs = Math.min(intervalMs, stepMs);
+      lastEvents.addSample(
+          burstEndSequence,
+          burstEndTimestampMs,
+          firstEvents.wallClockMs,
+          inGap,
+          intervalMs,
+          tolerancePercent);
+      firstEvents.addSample(sequence, timestampMs, wallClockMs, inGap, intervalMs, tolerancePercent);
+      intervalMs = isCurrent() ? intervalMs : stepMs;
     }
-    return isCurrent() && gapMs <= maxGapMs;
+    burstEndSequence = sequence;
+    burstEndTimestampMs = timestampMs;
+    return isCurrent() && !hasRoomForEvent(gapMs, intervalMs);
+  }
+
+  private static boolean hasRoomForEvent(long gapMs, long intervalMs) {
+    return gapMs - intervalMs > intervalMs / 2;
+  }
+
+  /** Returns the step from the nearest earlier event of the series, which may be a duplicate. */
+  private long estimateIntervalMs(long sequence, long timestampMs) {
+    long previousMs = Math.min(firstEvents.timestampMs, timestampMs);
+    if (burstEndTimestampMs < timestampMs) {
+      previousMs = Math.max(previousMs, burstEndTimestampMs);
+    }
+    if (sequence == timestampMs && lastSequence < sequence) {
+      previousMs = Math.max(previousMs, lastSequence);
+    }
+    return timestampMs - previousMs;
   }
 
   boolean isCurrent() {
-    return pacedIntervalCount >= CURRENT_INTERVAL_COUNT;
+    return firstEvents.isCurrent() || lastEvents.isCurrent();
   }
 
   /**
@@ -160,7 +165,7 @@ final class LateSeries {
   boolean continuesBacklog(long sequence, long timestampMs, long wallClockMs) {
     boolean fast =
         isInBurst(wallClockMs)
-            || 4 * (wallClockMs - burstWallClockMs) < timestampMs - burstTimestampMs;
+            || 4 * (wallClockMs - firstEvents.wallClockMs) < timestampMs - firstEvents.timestampMs;
     return lastOutcome == SequenceOutcome.LATE && isNear(sequence) && fast;
   }
 
@@ -189,15 +194,16 @@ final class LateSeries {
 
   void encode(WireWriter output) {
     output.writeVarLong(shownTimestampMs - NO_TIMESTAMP).writeVarLong(formerFirstSequence);
-    output
-        .writeByte(differentCount << 1 | (hasLaterBackfill ? 1 : 0))
-        .writeVarLong(burstWallClockMs)
-        .writeVarLong(burstSequence);
-    output.writeVarLong(burstTimestampMs).writeByte(pacedIntervalCount).writeVarLong(maxGapMs);
+    output.writeByte(differentCount << 1 | (hasLaterBackfill ? 1 : 0));
+    output.writeVarLong(intervalMs);
     output
         .writeByte(lastOutcome.ordinal())
         .writeVarLong(lastSequence)
         .writeVarLong(lastWallClockMs);
+    output.writeSignedVarLong(burstEndSequence - lastSequence);
+    output.writeSignedVarLong(burstEndTimestampMs - burstEndSequence);
+    firstEvents.encode(output, lastWallClockMs, burstEndSequence, burstEndTimestampMs);
+    lastEvents.encode(output, lastWallClockMs, burstEndSequence, burstEndTimestampMs);
   }
 
   void decode(WireReader input) {
@@ -206,13 +212,13 @@ final class LateSeries {
     int countAndFlag = input.readByte();
     differentCount = countAndFlag >> 1;
     hasLaterBackfill = (countAndFlag & 1) != 0;
-    burstWallClockMs = input.readVarLong();
-    burstSequence = input.readVarLong();
-    burstTimestampMs = input.readVarLong();
-    pacedIntervalCount = input.readByte();
-    maxGapMs = input.readVarLong();
+    intervalMs = input.readVarLong();
     lastOutcome = input.readEnum(OUTCOMES);
     lastSequence = input.readVarLong();
     lastWallClockMs = input.readVarLong();
+    burstEndSequence = lastSequence + input.readSignedVarLong();
+    burstEndTimestampMs = burstEndSequence + input.readSignedVarLong();
+    firstEvents.decode(input, lastWallClockMs, burstEndSequence, burstEndTimestampMs);
+    lastEvents.decode(input, lastWallClockMs, burstEndSequence, burstEndTimestampMs);
   }
 }

@@ -55,7 +55,7 @@ final class RecentEvents {
 
   /**
    * For a source whose counter was followed by a timestamp: the wall clock then, minus the
-   * timestamp of the counter's head. The counter's clock is behind by at most that.
+   * time that the counter's clock had reached. The counter's clock is behind by at most that.
    */
   private final RecordStore counterOffsets = new RecordStore();
 
@@ -354,7 +354,10 @@ final class RecentEvents {
               : isOnSourceClock(EventOrder.MAX_CURRENT_OFFSET_MS);
       flags = oneClock ? HAS_ONE_CLOCK : 0;
       if (sequence == timestampMs && headTimestampMs > 0 && !newGeneration) {
-        writeCounterOffsetMs(handle, wallClockMs - headTimestampMs);
+        // In a longer silence, the counter's clock may have stood still.
+        long headAgeMs = estimateHeadAgeMs();
+        long advanceMs = headAgeMs <= EventOrder.CLOCK_TOLERANCE_MS ? Math.max(0, headAgeMs) : 0;
+        writeCounterOffsetMs(handle, wallClockMs - headTimestampMs - advanceMs);
       } else {
         counterOffsets.resizeRecord(handle, 0);
       }

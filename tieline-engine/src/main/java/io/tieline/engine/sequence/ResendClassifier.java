@@ -50,7 +50,7 @@ final class ResendClassifier {
     } else {
       boolean shown = active && sequence == history.getHeadSequence() && !recent.hasHiddenHead();
       int tolerancePercent =
-          numbered ? LateSeries.USED_COUNTER_TOLERANCE_PERCENT : LateSeries.PACE_TOLERANCE_PERCENT;
+          numbered ? LateSeries.JITTER_TOLERANCE_PERCENT : LateSeries.PACE_TOLERANCE_PERCENT;
       boolean resend =
           recent.compareWithSaved() == Match.SAME
               || (shown

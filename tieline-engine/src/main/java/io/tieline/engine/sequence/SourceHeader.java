@@ -156,6 +156,24 @@ final class SourceHeader {
     return endMs >= 0 && endMs < timestampMs;
   }
 
+  /**
+   * Returns whether an event lies in the gap of the active counter that spans a boundary of the
+   * domains, by its sequence and its timestamp.
+   */
+  boolean isInGapBetweenDomains(long sequence, long timestampMs) {
+    History active = getActiveHistory();
+    TimestampBounds.Range upper = active.bounds.getRange(0);
+    return sequence != timestampMs
+        && !active.hasTimestampHead()
+        && sequence < upper.last
+        && timestampMs < upper.maxMs
+        && Arrays.stream(histories, 0, count)
+            .anyMatch(lower ->
+                lower.generation == active.generation
+                    && lower.getHeadSequence() < sequence
+                    && lower.getHeadTimestampMs() <= timestampMs);
+  }
+
   /** Adds the history of one event, and returns its index. */
   int addHistory(long generation, long sequence, long timestampMs) {
     histories[count].reset(generation, sequence, timestampMs);

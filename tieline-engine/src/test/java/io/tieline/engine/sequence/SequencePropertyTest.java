@@ -23,6 +23,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the tracker with exact models. {@code -Dseed=N -DseedCount=N} selects other seeds. */
 class SequencePropertyTest {
@@ -131,6 +133,12 @@ class SequencePropertyTest {
   @Test
   void savesAGapOfOneReadingInABacklogAtItsOriginalPace() {
     checkConsistentMeters(new SplittableRandom(140));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {76, 145, 252, 453, 1945, 2061, 2351, 2445})
+  void takesNoIrregularReplayForACurrentSeries(int seed) {
+    checkConsistentMeters(new SplittableRandom(seed));
   }
 
   private static void checkConsistentMeters(SplittableRandom random) {

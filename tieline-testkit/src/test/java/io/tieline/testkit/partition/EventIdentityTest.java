@@ -319,6 +319,30 @@ class EventIdentityTest {
   }
 
   @Test
+  void rejectsACurrentSeriesThatIsPostedAtIrregularIntervals() {
+    saveCurrentReadings(1, 3, false, 0);
+    for (int requestIndex = 0; requestIndex < 10; requestIndex++) {
+      List<Reading> request =
+          LongStream.range(0, requestIndex % 2 == 0 ? 1 : 3)
+              .mapToObj(index -> measureReading(NULL, -1_000_000, 9))
+              .toList();
+      assertThat(saveReadings(false, request))
+          .as("request %d", requestIndex)
+          .containsOnly(requestIndex < 3 ? SAVED : SEQUENCE_CONFLICT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8, 10, 12, 50})
+  void doesNotShowADelayedSlowCounterOverGatewayTimestamps(long lastNumber) {
+    saveCurrentReadings(1, 3, true, -HOUR_MS);
+    Reading delayed = measureReading(4, -HOUR_MS, 4);
+    saveCurrentReadings(5, lastNumber, false, 0);
+    assertThat(saveReading(delayed)).isEqualTo(SAVED);
+    assertTransformer(lastNumber, lastNumber);
+  }
+
+  @Test
   void rejectsCurrentReadingsOfAResetCounterAfterItsBackfill() {
     saveCurrentReadings(501, 504, true, 0);
     List<Reading> backlog =
