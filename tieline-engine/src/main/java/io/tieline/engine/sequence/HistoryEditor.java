@@ -220,7 +220,10 @@ final class HistoryEditor {
     History found = foundIndex < 0 ? null : source.getHistory(foundIndex);
     SequenceOutcome outcome =
         order.compareWithActive(active, found, generation, sequence, timestampMs);
-    long gapMs = precedesActiveHistory(generation, sequence, timestampMs) ? LateSeries.KNOWN_GAP : LateSeries.NO_GAP;
+    long gapMs =
+        precedesActiveHistory(generation, sequence, timestampMs)
+            ? LateSeries.KNOWN_GAP
+            : LateSeries.NO_GAP;
     if (outcome == SequenceOutcome.CONFLICT
         || (outcome == SequenceOutcome.LATE && recent.recordLateArrival(gapMs))) {
       return SequenceOutcome.CONFLICT;

@@ -107,7 +107,8 @@ final class LateSeries {
           inGap,
           intervalMs,
           tolerancePercent);
-      firstEvents.addSample(sequence, timestampMs, wallClockMs, inGap, intervalMs, tolerancePercent);
+      firstEvents.addSample(
+          sequence, timestampMs, wallClockMs, inGap, intervalMs, tolerancePercent);
       intervalMs = isCurrent() ? intervalMs : stepMs;
     }
     burstEndSequence = sequence;

@@ -54,8 +54,8 @@ final class RecentEvents {
   private final RecordStore seriesRecords = new RecordStore();
 
   /**
-   * For a source whose counter was followed by a timestamp: the wall clock then, minus the
-   * time that the counter's clock had reached. The counter's clock is behind by at most that.
+   * For a source whose counter was followed by a timestamp: the wall clock then, minus the time
+   * that the counter's clock had reached. The counter's clock is behind by at most that.
    */
   private final RecordStore counterOffsets = new RecordStore();
 

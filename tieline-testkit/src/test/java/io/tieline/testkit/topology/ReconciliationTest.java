@@ -329,6 +329,28 @@ final class ReconciliationTest {
     checkOwnersAndReapplyDraft(21);
   }
 
+  @Test
+  void theOtherMetersOfALostChangeGetTheirOwnersWhileGatewaysRun() {
+    MeterGateway gateway = topology.getGateway("c");
+    long initialCount = gateway.countAcknowledged(21, fixture.world.getTimeNs());
+    topology.draft.transformers[0] = 6;
+    topology.draft.transformers[21] = 2;
+
+    loseDraftAndMoveMeterWithoutSiteC(0);
+
+    // Site a acknowledged readings of M21 between the move and its destruction.
+    long maxLostCount = gateway.countAcknowledged(21, fixture.world.getTimeNs()) - initialCount;
+    fixture.world.runFor(15_000 * MS);
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).isNotEmpty();
+    checkOwnersAndReapplyDraft();
+    fixture.world.runFor(2_000 * MS);
+    topology.checkSaving(0, 21);
+    stopGateways();
+    long finalCount = gateway.countAcknowledged(21, fixture.world.getTimeNs());
+    assertThat(topology.getSnapshot("c", "meter/M21").getField("reading_count"))
+        .isBetween(finalCount - maxLostCount, finalCount);
+  }
+
   /** With {@code lostVersionIsHigher}, a version reveals the lost change. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
