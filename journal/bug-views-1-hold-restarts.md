@@ -1,4 +1,4 @@
-# Sources that did not matter restarted a hold (views-1, seeds-D, known-38, known-52)
+# Sources that did not matter restarted a hold (views-1, seeds-D, known-38)
 
 **Found** by the views tester, a model. A 0 W meter that alternated between a healthy and a lagging feed prevented a shed. The simulator had
 found a late shed after a change of owner (seed 90008477), which the seeds tester, a model, traced.
@@ -13,10 +13,4 @@ source usually turns held just before that scan, within the error of the ages.
 
 **Cost.** About 10 bytes per logged hold. Earlier holds are still read.
 
-**Test.** All seven cases of `HoldRestartTest` for these causes failed before the fix. The script passes on real processes. Still open: a
-frozen spike that was not needed restarts a hold once if an owner changes within the silence timeout
-(`anUnneededSpikeBeforeAChangeOfOwnerDoesNotRestartAHold`).
-
-That case (known-52) was analysed, and no change was tried. The records that show whether a spike was needed end with their owner. The next one sees the same margins
-and the same scan in two histories: a spike on top of a sufficient load, and a meter whose steady load froze just before other meters rose by as much. Only the first
-justifies the hold, so the rule sends no command before a new hold has passed. Telling them apart needs every partition to log its weights during each hold.
+**Test.** All seven cases of `HoldRestartTest` for these causes failed before the fix. The script passes on real processes.

@@ -46,6 +46,9 @@ final class Hold {
     /** The part of that weight which the last scan found, before its correction. */
     long scannedWeight;
 
+    /** Whether no source that turns held later was needed for the condition. */
+    boolean confirmed;
+
     Sample(long startMs, long endMs, long weightMargin, long countMargin) {
       this.startMs = startMs;
       this.endMs = endMs;
@@ -218,6 +221,16 @@ final class Hold {
                 values.oldCount + values.unverifiedCount);
   }
 
+  /** Marks the samples that {@code records} confirm, because those end with their owners. */
+  void markConfirmedSamples(RecordedWeights records) {
+    for (Sample sample : samples) {
+      sample.confirmed =
+          sample.confirmed
+              || (sample != samples.getLast()
+                  && records.isConfirmed(sample, Math.max(startMs, sample.provenMs)));
+    }
+  }
+
   /** Returns the held intervals of {@code values} that no earlier owner has subtracted. */
   FrozenValues removeInheritedSources(FrozenValues values, long scanMs) {
     return inheritedSources == null ? values : inheritedSources.removeFrom(values, scanMs);
@@ -282,6 +295,9 @@ final class Hold {
                   Math.max(startMs, sample.provenMs),
                   FrozenValues.addWeights(sample.heldWeight, addedWeight)));
       sample.heldCount = Math.max(sample.heldCount, sourceCount);
+      if (sample.confirmed) {
+        sample.heldWeight = Math.min(sample.heldWeight, Math.max(0, sample.weightMargin));
+      }
       if (sample.heldWeight > sample.weightMargin || sample.heldCount > sample.countMargin) {
         failureMs = sample.endMs;
       }
@@ -342,7 +358,9 @@ final class Hold {
           .getLast()
           .extendTo(
               sample.endMs,
-              sample.weightMargin - sample.heldWeight,
+              sample.confirmed
+                  ? FrozenValues.MAX_WEIGHT - 1
+                  : sample.weightMargin - sample.heldWeight,
               sample.countMargin - sample.heldCount);
     }
     output.writeVarLong(

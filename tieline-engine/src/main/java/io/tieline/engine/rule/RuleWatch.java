@@ -316,6 +316,7 @@ final class RuleWatch {
   private boolean needsScan(Hold current) {
     return heldChange != null
         || mayHaveOldValues
+        || (getCondition(action).isOnSum() && context.owner().getTimeMs() >= nextRecordingRequestMs)
         || current.getElapsedMs() >= holdMs
         || getCondition(action).kind() == Condition.Kind.LIVE_EXTREME;
   }

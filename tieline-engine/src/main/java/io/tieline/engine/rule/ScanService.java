@@ -113,7 +113,7 @@ public final class ScanService {
       WeightRecorder recorder = recorders.computeIfAbsent(key, _ -> startRecorder(key, scan));
       recorder.expiryNs = loop.getNowNs() + RECORDING_TIMEOUT_NS;
       recorder.recordScan(scan);
-      scan.values.histories.add(recorder.readHistory());
+      scan.values.histories.add(recorder.readHistory(scan));
     }
   }
 

@@ -49,6 +49,9 @@ final class ScanSubtractor {
         new RecordedWeights(condition, settings, values.histories, scanMs, nowMs);
     long failureMs =
         current.subtractHeldSources(heldValues, scanMs, pending, change != null, replaced, records);
+    if (condition.isOnSum() && values.hasOnlyCurrentValues()) {
+      current.markConfirmedSamples(records);
+    }
     current.subtractedSources = SubtractedSources.create(scan, settings);
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
       failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));

@@ -38,6 +38,17 @@ final class SourceScan implements GraphWalk.Visitor {
   /** A view that links no view, on one path from the rule's view. */
   record LeafView(int view, SourceWeigher weigher) {}
 
+  /**
+   * A live source whose last event, at the owner time {@code activityMs}, no other has followed.
+   */
+  record UnconfirmedSource(long activityMs, long version, long weight) {}
+
+  /** Only for a condition on a sum. */
+  final List<UnconfirmedSource> unconfirmedSources = new ArrayList<>();
+
+  /** Whether the condition depends on a {@link CarriedField} that some event has omitted. */
+  boolean hasCarriedValues;
+
   final FrozenValues values = new FrozenValues();
   final List<LeafView> leafViews = new ArrayList<>();
 
@@ -47,7 +58,7 @@ final class SourceScan implements GraphWalk.Visitor {
   /** Whether a {@link WeightRecorder} can compute the weight of the visited sources. */
   boolean recordable = true;
 
-  private final boolean visitsSources;
+  final boolean visitsSources;
   private final PartitionOwner owner;
   private final ActorGraph graph;
   private final Condition condition;
@@ -148,6 +159,9 @@ final class SourceScan implements GraphWalk.Visitor {
     long weight = weigher.computeWeight(type, row, sources.isSilent(handle));
     if (!held && weight > 0 && condition.kind() == Condition.Kind.LIVE_EXTREME) {
       matchingHandles.add(handle);
+    } else if (!held && weight > 0 && condition.isOnSum()) {
+      unconfirmedSources.add(
+          new UnconfirmedSource(sources.getActivityMs(handle), sources.getVersion(handle), weight));
     }
     boolean old =
         type.isHeldWhileSilent()
@@ -159,6 +173,7 @@ final class SourceScan implements GraphWalk.Visitor {
           || !weigher.dependsOnField(type, row, carried)) {
         continue;
       }
+      hasCarriedValues = true;
       if (carried.isCurrent(fields)) {
         frozenAgeMs = Math.max(frozenAgeMs, roundAge(eventAgeMs + ageMs));
       } else {

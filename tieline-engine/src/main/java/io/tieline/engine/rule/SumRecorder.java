@@ -98,15 +98,7 @@ final class SumRecorder extends WeightRecorder implements RowTable.Listener {
       return;
     }
     long frozenMs = Math.max(sources.getActivityMs(handle), restoredMsByHandle.remove(handle));
-    int firstIndex = findFirstStep(frozenMs);
-    // A step in the reading's millisecond can precede it. A late event also raises the source's
-    // version, so the version decides only for a short step.
-    if (firstIndex + 1 < steps.size()
-        && steps.get(firstIndex).timeMs == frozenMs
-        && steps.get(firstIndex).version < sources.getVersion(handle)
-        && steps.get(firstIndex + 1).timeMs <= frozenMs + getBucketMs(graph.getSettings())) {
-      firstIndex++;
-    }
+    int firstIndex = findFirstStep(frozenMs, sources.getVersion(handle));
     SourceType type = (SourceType) graph.getType(sources.getTypeIndex(handle));
     graph.readSourceRow(handle, row);
     for (LeafView parent : parents) {

@@ -94,6 +94,19 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
     return low;
   }
 
+  /** Returns the index of the first step that contains a source's event at {@code timeMs}. */
+  final int findFirstStep(long timeMs, long sourceVersion) {
+    int index = findFirstStep(timeMs);
+    // A step in the reading's millisecond can precede it. A late event also raises the source's
+    // version, so the version decides only for a short step.
+    boolean precedesEvent =
+        index + 1 < steps.size()
+            && steps.get(index).timeMs == timeMs
+            && steps.get(index).version < sourceVersion
+            && steps.get(index + 1).timeMs <= timeMs + getBucketMs(graph.getSettings());
+    return precedesEvent ? index + 1 : index;
+  }
+
   /** Subtracts {@code weight} from the steps that exist, from {@code firstIndex} on. */
   final void subtractWeight(int firstIndex, long weight) {
     if (firstIndex < steps.size()) {
@@ -115,16 +128,37 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
     hasFrozenWeights = false;
   }
 
+  /** Returns, for each step, the weight that may still turn out to have been frozen. */
+  private long[] sumUnconfirmedWeights(SourceScan scan) {
+    long[] weights = new long[steps.size() + 1];
+    weights[0] = scan.visitsSources && !scan.hasCarriedValues ? 0 : FrozenValues.MAX_WEIGHT;
+    for (SourceScan.UnconfirmedSource source : scan.unconfirmedSources) {
+      int index = findFirstStep(source.activityMs(), source.version());
+      weights[index] = FrozenValues.addWeights(weights[index], source.weight());
+    }
+    for (int index = 1; index < weights.length; index++) {
+      weights[index] = FrozenValues.addWeights(weights[index], weights[index - 1]);
+    }
+    return weights;
+  }
+
   /** Returns the completely recorded buckets. */
-  final WeightHistory readHistory() {
+  final WeightHistory readHistory(SourceScan scan) {
     applyFrozenWeights();
     long nowMs = owner.getTimeMs();
     long bucketMs = getBucketMs(graph.getSettings());
     WeightHistory history = new WeightHistory((int) ((nowMs - steps.getFirst().timeMs) / bucketMs));
     long firstBucket = 0;
-    for (Step step : steps.reversed()) {
+    long[] unconfirmedWeights = sumUnconfirmedWeights(scan);
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      Step step = steps.get(index);
       long lastBucket = (nowMs - step.timeMs) / bucketMs;
-      history.addWeights(firstBucket, lastBucket, step.weight, step.frozenWeight);
+      history.addWeights(
+          firstBucket,
+          lastBucket,
+          step.weight,
+          step.frozenWeight,
+          FrozenValues.clampWeight(step.weight - unconfirmedWeights[index]));
       firstBucket = lastBucket;
     }
     return history;

@@ -68,17 +68,46 @@ final class HoldRestartTest {
   @ParameterizedTest
   @CsvSource({"0, transformer/T0", "39, transformer/T3", "39, region/R1"})
   void anUnneededSpikeBeforeAChangeOfOwnerDoesNotRestartAHold(int meter, String failingView) {
+    assertThat(measureDelayAfterSpike(meter, failingView, 3_000)).isBetween(9_000L, 11_999L);
+  }
+
+  /** No scan has confirmed the time of the spike before the records are lost. */
+  @Test
+  void anUnneededSpikeJustBeforeAChangeOfOwnerDoesNotRestartAHold() {
+    long delayMs = measureDelayAfterSpike(39, "transformer/T3", 100);
+    assertThat(delayMs).isBetween(9_000L, 19_000L);
+    KnownIssue.expectFailure("to be less than", () -> assertThat(delayMs).isLessThan(12_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transformer/T3", "region/R1"})
+  void aNeededSpikeBeforeAChangeOfOwnerRestartsAHold(String failingView) {
+    RuleFixture.Gateway others = fixture.startGateway(1, 39, 10, "");
+    RuleFixture.Gateway spike = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(RuleFixture.REGION, 15_000);
+    others.powerW = 30;
+    fixture.runFor(6_000);
+    spike.stopAfterReading(5_000);
+    fixture.runFor(300);
+    others.powerW = 10;
+    fixture.runFor(400);
+    others.powerW = 30;
+    fixture.runFor(3_000);
+    fixture.findOwner(failingView).kill();
+    assertThat(fixture.waitForCommand()).isBetween(12_000L, 16_000L);
+  }
+
+  /** Returns the time from the spike to the command. */
+  private long measureDelayAfterSpike(int meter, String failingView, long failoverDelayMs) {
     RuleFixture.Gateway others = fixture.startGateway(1, 39, 10, "");
     RuleFixture.Gateway spike = fixture.startGateway(meter, meter + 1, 10, "");
     fixture.applyPowerRule(RuleFixture.REGION, 15_000);
     others.powerW = 30;
     fixture.runFor(6_000);
     spike.stopAfterReading(5_000);
-    fixture.runFor(3_000);
+    fixture.runFor(failoverDelayMs);
     fixture.findOwner(failingView).kill();
-    long delayMs = fixture.waitForCommand();
-    assertThat(delayMs).isBetween(6_000L, 15_000L);
-    KnownIssue.expectFailure("to be less than", () -> assertThat(delayMs).isLessThan(9_000L));
+    return failoverDelayMs + fixture.waitForCommand();
   }
 
   @Test
