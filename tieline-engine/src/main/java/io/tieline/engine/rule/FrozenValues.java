@@ -73,6 +73,9 @@ final class FrozenValues {
   /** Whether {@link #oldWeight} has the fields of views instead of the weights of their sources. */
   boolean hasOldViews;
 
+  /** Whether a live source is old because its timestamps exceed {@link Rule#maxClockLagMs}. */
+  boolean hasClockLag;
+
   /** The silence timeout of the partition that scanned first. */
   long silentAfterMs;
 
@@ -139,6 +142,7 @@ final class FrozenValues {
         .writeVarLong(unverifiedWeight)
         .writeVarLong(unverifiedCount)
         .writeBoolean(hasOldViews)
+        .writeBoolean(hasClockLag)
         .writeVarLong(silentAfterMs)
         .writeList(histories, (writer, history) -> history.write(writer))
         .writeList(
@@ -165,6 +169,7 @@ final class FrozenValues {
     unverifiedWeight = addWeights(unverifiedWeight, input.readVarLong());
     unverifiedCount += input.readVarLong();
     hasOldViews |= input.readBoolean();
+    hasClockLag |= input.readBoolean();
     if (input.readVarLong() != silentAfterMs) {
       // One partition is about to change its timeout, and with it the times of its held sources.
       oldWeight = MAX_WEIGHT;

@@ -50,8 +50,12 @@ public record RuleStatus(
     SCAN_FAILED,
     /** The rule is armed, and has not been applied since its cluster was restored. */
     RESTORED_FROM_BACKUP,
-    /** The condition needs values of live sources that are old, or may be delayed. */
-    DEPENDS_ON_OLD
+    /**
+     * The condition needs values of live sources that are old, or known zeros that may have ended.
+     */
+    DEPENDS_ON_OLD,
+    /** It needs sources whose timestamps are over {@link Rule#maxClockLagMs} behind. */
+    CLOCK_LAG
   }
 
   void write(WireWriter output) {

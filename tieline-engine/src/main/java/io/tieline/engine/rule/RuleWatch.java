@@ -429,7 +429,9 @@ final class RuleWatch {
     if (blockReason == Reason.NONE
         && hold != null
         && (needsOldValues || (needsUnverifiedValues && hold.getElapsedMs() >= holdMs))) {
-      return Reason.DEPENDS_ON_OLD;
+      return needsOldValues && confirmingValues.hasClockLag
+          ? Reason.CLOCK_LAG
+          : Reason.DEPENDS_ON_OLD;
     }
     return blockReason == Reason.NONE && scanFailed && hold != null && hold.getElapsedMs() >= holdMs
         ? Reason.SCAN_FAILED

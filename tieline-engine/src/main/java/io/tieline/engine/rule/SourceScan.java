@@ -163,9 +163,9 @@ final class SourceScan implements GraphWalk.Visitor {
       unconfirmedSources.add(
           new UnconfirmedSource(sources.getActivityMs(handle), sources.getVersion(handle), weight));
     }
-    boolean old =
-        type.isHeldWhileSilent()
-            && (mayBeDelayed(handle) || (!periodic && mayHaveLostEvents(handle)));
+    boolean lagging = type.isHeldWhileSilent() && mayBeDelayed(handle);
+    values.hasClockLag |= lagging && !held;
+    boolean old = lagging || (type.isHeldWhileSilent() && !periodic && mayHaveLostEvents(handle));
     for (CarriedField carried : type.getCarriedFields()) {
       long ageMs = fields.get(carried.ageField());
       if (ageMs == 0

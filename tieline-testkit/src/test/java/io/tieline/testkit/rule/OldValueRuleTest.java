@@ -7,6 +7,7 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.Arrays;
 import java.util.List;
@@ -147,7 +148,7 @@ final class OldValueRuleTest {
     fixture.cluster.waitForResult(fixture.startTopologyChange());
     fixture.runFor(10_000);
     assertThat(fixture.commands).isEmpty();
-    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
     gateway.timestampAgeMs = 0;
     assertThat(fixture.waitForCommand()).isBetween(2_800L, 4_500L);
   }
@@ -309,7 +310,7 @@ final class OldValueRuleTest {
     delayed.powerW = 2_000;
     fixture.runFor(5_000);
     assertThat(fixture.commands).isEmpty();
-    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
 
     delayed.timestampAgeMs = 0;
     assertThat(fixture.waitForCommand()).isLessThan(1_000);
@@ -367,7 +368,7 @@ final class OldValueRuleTest {
     fixture.applyPowerRule(RuleFixture.REGION, 1_000);
     fixture.runFor(4_000);
     assertThat(fixture.commands).isEmpty();
-    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
 
     fixture.maxClockLagMs = delayMs + 1_000;
     fixture.applyPowerRule(RuleFixture.REGION, 1_000);
@@ -385,7 +386,7 @@ final class OldValueRuleTest {
     gateway.powerW = 200;
     fixture.runFor(4_000);
     assertThat(fixture.commands).isEmpty();
-    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
   }
 
   @Test
@@ -396,7 +397,7 @@ final class OldValueRuleTest {
     sendOneRequest(gateway, 0, false);
     fixture.runFor(10_000);
     assertThat(fixture.commands).isEmpty();
-    assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
   }
 
   @Test
@@ -536,5 +537,32 @@ final class OldValueRuleTest {
     gateway.running = true;
     fixture.runFor(4_000);
     assertThat(listReasons()).containsExactly("DEPENDS_ON_OLD");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, 900_000})
+  void onlyTimelyCoarseClocksPassAHold(long tickMs) {
+    fixture.clockTickMs = tickMs;
+    RuleFixture.Gateway timely = fixture.startGateway(0, 30, 10, "");
+    RuleFixture.Gateway delayed = fixture.startGateway(30, 40, 10, "", true, DAY_MS);
+    timely.periodMs = 2_000;
+    delayed.periodMs = 2_000;
+    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    fixture.runFor(tickMs + 10_000);
+    delayed.powerW = 200;
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+    timely.powerW = 200;
+    assertThat(fixture.waitForCommand()).isBetween(3_000L, 7_500L);
+  }
+
+  /** Clocks that count from their boot, 2 hours ago, and readings that arrive an hour late. */
+  @Test
+  void aDelayThatTheClockHidesCausesNoCommand() {
+    long bootMs = fixture.findOwner(RuleFixture.REGION).getLoop().getWallClockMs() - 7_200_000;
+    fixture.startGateway(0, 40, 200, "", true, bootMs + 3_600_000);
+    fixture.applyPowerRule(RuleFixture.REGION, 1_000);
+    fixture.runFor(4_000);
+    KnownIssue.expectFailure("Expecting empty", () -> assertThat(fixture.commands).isEmpty());
   }
 }

@@ -46,6 +46,7 @@ final class RuleFixture {
   long ratingVa;
   int maxHeldPercent = Rule.DEFAULT_MAX_HELD_PERCENT;
   long maxClockLagMs = Rule.DEFAULT_MAX_CLOCK_LAG_MS;
+  long clockTickMs = 1;
   int removedMeter = -1;
   String webhookFailure = "";
   long retryAfterMs;
@@ -111,7 +112,7 @@ final class RuleFixture {
             "M" + meter,
             0,
             hasSequences ? sequence : ActorSchema.NULL,
-            client.getLoop().getWallClockMs() - timestampAgeMs,
+            (client.getLoop().getWallClockMs() - timestampAgeMs) / clockTickMs * clockTickMs,
             new long[] {
               powerW, sequence % voltageStride == 0 ? voltageMv : ActorSchema.NULL, energyWh
             },

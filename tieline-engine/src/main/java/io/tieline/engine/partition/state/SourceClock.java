@@ -160,7 +160,13 @@ final class SourceClock {
       provenErrorMs = 0;
       return;
     }
-    if (!delayed && hasStoodStill() && getLagMs() > MAX_LAG_MS && !isWithinCoarseTick(stepMs)) {
+    if (stepMs > 0 && tickMs > MAX_LAG_MS) {
+      // The clock seemed stopped until this tick.
+      provenErrorMs = 0;
+    } else if (!delayed
+        && hasStoodStill()
+        && getLagMs() > MAX_LAG_MS
+        && !isWithinCoarseTick(stepMs)) {
       provenErrorMs = ageMs;
     } else if (wasSetBack && baselineMs - formerBaselineMs > MAX_LAG_MS) {
       // The first event with the new offset was measured after the last current one.
