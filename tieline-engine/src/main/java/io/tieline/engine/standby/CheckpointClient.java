@@ -1,5 +1,9 @@
 package io.tieline.engine.standby;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;
@@ -40,6 +44,17 @@ public final class CheckpointClient {
                       CheckpointInfo::groupId, checkpoint -> report.node().endpoint())));
     }
 
+    boolean hasEndpoint(CheckpointInfo checkpoint) {
+      return endpoints.containsKey(checkpoint.groupId());
+    }
+
+    /** Returns the partitions' checkpoints that are taken from the previous copy. */
+    List<CheckpointInfo> listReusedCheckpoints() {
+      return copy.listPartitionCheckpoints().stream()
+          .filter(checkpoint -> !hasEndpoint(checkpoint))
+          .toList();
+    }
+
     public Endpoint getEndpoint(CheckpointInfo checkpoint) {
       return Objects.requireNonNull(endpoints.get(checkpoint.groupId()));
     }
@@ -76,7 +91,7 @@ public final class CheckpointClient {
    */
   public CompletableFuture<LocatedCopy> captureSite(
       int siteIndex, long pendingSeedId, int laneCount) {
-    return capturePartitions(siteIndex, pendingSeedId, laneCount)
+    return capturePartitions(siteIndex, pendingSeedId, laneCount, null)
         .thenCompose(located -> addArchive(siteIndex, pendingSeedId, located));
   }
 
@@ -94,10 +109,11 @@ public final class CheckpointClient {
             new LocatedCopy(located.copy().withArchive(Optional.of(archive)), endpoints));
   }
 
+  /** A partition without a reachable owner keeps its checkpoint of {@code previous}, if any. */
   CompletableFuture<LocatedCopy> capturePartitions(
-      int siteIndex, long pendingSeedId, int laneCount) {
+      int siteIndex, long pendingSeedId, int laneCount, @Nullable SiteCopy previous) {
     return capturePartitions(
-        siteIndex, loop.getRandom().nextLong() | 1, pendingSeedId, laneCount, MAX_CAPTURE_COUNT);
+        siteIndex, loop.getRandom().nextLong() | 1, pendingSeedId, laneCount, previous, MAX_CAPTURE_COUNT);
   }
 
   /**
@@ -106,24 +122,46 @@ public final class CheckpointClient {
    * before the first was created.
    */
   private CompletableFuture<LocatedCopy> capturePartitions(
-      int siteIndex, long copyId, long pendingSeedId, int laneCount, int remainingCount) {
+      int siteIndex, long copyId, long pendingSeedId, int laneCount, @Nullable SiteCopy previous, int remainingCount) {
     ClusterMap map = maps.get();
     SiteMap site = map.getSites().get(siteIndex);
     long startMs = Math.floorDiv(loop.getNowNs(), 1_000_000);
     long ownClockOffsetMs = loop.getWallClockMs() - startMs;
     Map<Integer, CheckpointInfo> checkpoints = new TreeMap<>();
     Map<Integer, Endpoint> endpoints = new HashMap<>();
-    return AdminClient.runInLanes(
-            site.partitions().iterator(),
-            laneCount,
-            partition ->
-                admin
-                    .retryStep(
-                        "create a checkpoint of partition " + partition.id(),
-                        attempt ->
-                            createCheckpoint(partition.id(), copyId, pendingSeedId, endpoints))
-                    .thenAccept(checkpoint -> checkpoints.put(partition.id(), checkpoint)))
+    Map<Integer, CompletableFuture<Boolean>> captures = new HashMap<>();
+    Function<PartitionInfo, CompletableFuture<Boolean>> captureOnce =
+        partition ->
+            captures.computeIfAbsent(
+                partition.id(),
+                id ->
+                    admin
+                        .retryStep(
+                            "create a checkpoint of partition " + id,
+                            attempt -> createCheckpoint(id, copyId, pendingSeedId, endpoints))
+                        .thenAccept(checkpoint -> checkpoints.put(id, checkpoint))
+                        .thenApply(ignored -> true));
+    return AdminClient.runInLanes(site.partitions().iterator(), laneCount, captureOnce::apply)
+        .exceptionallyCompose(failure ->
+            previous == null || previous.epoch() != site.epoch().number()
+                ? CompletableFuture.failedFuture(failure)
+                // The rest run at once, so that the timeouts of a cut do not add up.
+                : AdminClient.collectResults(site.partitions(), captureOnce)
+                    .thenCompose(ignored ->
+                        canReuseCheckpoints(site, previous, checkpoints)
+                            ? CompletableFuture.completedFuture(true)
+                            : CompletableFuture.failedFuture(failure)))
         .thenCompose(ignored -> {
+          if (previous != null && checkpoints.size() < site.partitions().size()) {
+            previous
+                .listPartitionCheckpoints()
+                .forEach(checkpoint -> checkpoints.putIfAbsent(checkpoint.groupId(), checkpoint));
+            return CompletableFuture.completedFuture(
+                new LocatedCopy(
+                    new SiteCopy(
+                        copyId, previous.epoch(), previous.completeUnixMs(), List.copyOf(checkpoints.values())),
+                    endpoints));
+          }
           // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs
           // old.
           long completeUnixMs =
@@ -153,8 +191,27 @@ public final class CheckpointClient {
                     + " attempts to copy it");
           }
           return capturePartitions(
-              siteIndex, copyId, 0, site.partitions().size(), remainingCount - 1);
+              siteIndex, copyId, 0, site.partitions().size(), previous, remainingCount - 1);
         });
+  }
+
+  /**
+   * Checkpoints of {@code previous} and {@code created} are consistent if no actor has moved between
+   * their partitions, so if no edit was in progress then or has reached {@code created} since.
+   */
+  private static boolean canReuseCheckpoints(
+      SiteMap site, SiteCopy previous, Map<Integer, CheckpointInfo> created) {
+    List<CheckpointInfo> reusable = previous.listPartitionCheckpoints();
+    return !created.isEmpty()
+        && reusable.stream()
+            .map(CheckpointInfo::groupId)
+            .collect(Collectors.toSet())
+            .equals(site.partitions().stream().map(PartitionInfo::id).collect(Collectors.toSet()))
+        && reusable.stream()
+            .allMatch(checkpoint ->
+                !checkpoint.changing()
+                    && created.getOrDefault(checkpoint.groupId(), checkpoint).editVersion()
+                        == checkpoint.editVersion());
   }
 
   private CompletableFuture<CheckpointInfo> createCheckpoint(
@@ -226,13 +283,13 @@ public final class CheckpointClient {
 
   static void verifyChecksum(Endpoint source, CheckpointInfo checkpoint, int checksum) {
     if (checksum != checkpoint.checksum()) {
-      throw new AdminException(
-          "the checkpoint of partition "
-              + checkpoint.groupId()
-              + " at "
-              + source
-              + " does not match its checksum");
+      throw new AdminException(describeChecksumMismatch(source, checkpoint));
     }
+  }
+
+  /** Returns the message with which a download of corrupt bytes from {@code source} fails. */
+  public static String describeChecksumMismatch(Endpoint source, CheckpointInfo checkpoint) {
+    return "the checkpoint of partition " + checkpoint.groupId() + " at " + source + " does not match its checksum";
   }
 
   /** Puts a checkpoint into the memory of {@code target}, from which it can then be staged. */

@@ -159,6 +159,14 @@ final class CheckpointStore {
         });
   }
 
+  /** Returns whether the file {@code name} starts with the bytes of {@code checkpoint}. */
+  CompletableFuture<Boolean> verifyFile(String name, CheckpointInfo checkpoint) {
+    return readFile(name, checkpoint.length())
+        .thenApply(bytes ->
+            bytes.length >= checkpoint.length()
+                && CheckpointInfo.computeChecksum(bytes, checkpoint.length()) == checkpoint.checksum());
+  }
+
   void deleteUnusedFiles() {
     List<String> names =
         copyIdsByFile.entrySet().stream()

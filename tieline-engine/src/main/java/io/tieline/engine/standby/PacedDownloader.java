@@ -47,10 +47,9 @@ final class PacedDownloader {
     loop = admin.getLoop();
   }
 
-  /** Completes once every checkpoint is durable. */
-  CompletableFuture<Boolean> downloadCopy(LocatedCopy located) {
+  /** Completes once {@code checkpoints}, which are among those of {@code located}, are durable. */
+  CompletableFuture<Boolean> downloadCheckpoints(LocatedCopy located, List<CheckpointInfo> checkpoints) {
     SiteCopy copy = located.copy();
-    List<CheckpointInfo> checkpoints = copy.checkpoints();
     int laneCount =
         (int)
             Math.max(

@@ -64,6 +64,11 @@ public record Seed(
     return "the disk of node " + nodeName + " is stalled";
   }
 
+  /** The same if a file does not match its checksum after the node has written it. */
+  public static String describeCorruptingDisk(String nodeName) {
+    return "the disk of node " + nodeName + " has corrupted a checkpoint";
+  }
+
   int getSiteIndex() {
     return PartitionInfo.getSiteIndex(checkpoint.groupId());
   }

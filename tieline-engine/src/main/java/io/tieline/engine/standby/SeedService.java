@@ -1,5 +1,6 @@
 package io.tieline.engine.standby;
 
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
@@ -174,6 +175,7 @@ final class SeedService implements EpochPolicy {
 
   private CompletableFuture<Boolean> stageSeed(
       Seed seed, long copyId, Endpoint source, long handoverNs) {
+    String fileName = CheckpointInfo.getFileName(seed.id(), seed.checkpoint().groupId());
     return client
         .downloadCheckpoint(source, copyId, seed.checkpoint())
         .thenApply(bytes ->
@@ -181,7 +183,12 @@ final class SeedService implements EpochPolicy {
                 ? runTrial(seed, bytes)
                 : bytes)
         .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes))
-        .thenCompose(ignored -> {
+        .thenCompose(ignored -> store.verifyFile(fileName, seed.checkpoint()))
+        .thenCompose(intact -> {
+          if (!intact) {
+            throw new AdminException(
+                Seed.describeCorruptingDisk(directory.getSelf().name()) + ": " + fileName);
+          }
           seeds.add(seed);
           ownSeeds.put(seed, handoverNs);
           List<Long> attemptIds =

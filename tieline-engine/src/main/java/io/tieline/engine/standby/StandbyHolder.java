@@ -1,5 +1,6 @@
 package io.tieline.engine.standby;
 
+import java.util.OptionalLong;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
@@ -30,18 +31,24 @@ import org.jspecify.annotations.Nullable;
  * This node's copy of one other site.
  *
  * <p>The first candidate that works copies from the owners, and the next from the first, so each
- * checkpoint crosses between the sites once. A copy replaces the previous one only when all of it
- * is durable. A node that is no longer needed keeps its copy until others have one that is as new.
+ * checkpoint crosses between the sites once. A candidate whose predecessors are late, for whatever
+ * reason, copies from the owners too. Neither kind of download waits for the other. A node that is
+ * no longer needed keeps its copy until others have one that is as new.
  */
 final class StandbyHolder {
-  static final String FILE_PREFIX = "standby-";
+  static final long CHECK_INTERVAL_NS = 1_000_000_000;
 
-  private static final int FILE_VERSION = 2;
-  private static final long CHECK_INTERVAL_NS = 1_000_000_000;
-  private static final long NEVER_NS = Long.MIN_VALUE / 2;
+  /** A predecessor is late if its next copy takes longer than this. */
+  private static final long COPY_TIMEOUT_MS = 1_500;
 
-  /** After a cut, links get the network for this long before copying resumes. */
-  private static final long RESUME_DELAY_NS = 2_000_000_000L;
+  /** The further time that a copy may take from a predecessor to this node. */
+  private static final long PEER_COPY_TIMEOUT_MS = 4_000;
+
+  /** How long a redundant copy from the owners extends {@link #COPY_TIMEOUT_MS}. */
+  private static final long TIMEOUT_EXTENSION_NS = 120_000_000_000L;
+
+  /** A new holder has this long for its first copy, before its lag counts as infinite. */
+  private static final long FIRST_COPY_TIMEOUT_NS = 60_000_000_000L;
 
   /** After this long, a preparation that no move has followed ends. */
   private static final long PREPARATION_TIMEOUT_NS = 120_000_000_000L;
@@ -52,32 +59,17 @@ final class StandbyHolder {
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final AdminClient admin;
-  private final CheckpointClient client;
   private final CheckpointStore store;
-  private final AtomicFile manifest;
   private final int siteIndex;
   private final Timer timer;
-  private final PacedDownloader downloader;
+  private final StoredCopy stored;
+  private final OwnerCopier ownerCopier;
+  private final PacedDownloader peerDownloader;
   private final Set<NodeInfo> offeringNodes = new LinkedHashSet<>();
-  private @Nullable SiteCopy copy;
-
-  /**
-   * {@link SiteCopy#completeUnixMs} on the monotonic clock; without a copy, since when one is
-   * missing.
-   */
-  private long completeNs;
-
-  /** The part of the lag that is estimated from the wall clock; 0 only if there is none. */
-  private long estimatedLagMs;
-
-  private @Nullable SiteCopy incomingCopy;
-  private long lastCaptureNs = NEVER_NS;
-
-  /** The value of {@link #lastCaptureNs} at the last warning, so that an outage is logged once. */
-  private long warnedCaptureNs = Long.MIN_VALUE;
-
-  private long resumeNs;
-  private boolean failing;
+  private final long creationNs;
+  private long timeoutExtensionEndNs;
+  private boolean copyingFromPeer;
+  private boolean peerCopyFailed;
   private boolean needed;
   private boolean checking;
   private @Nullable Preparation preparation;
@@ -95,66 +87,38 @@ final class StandbyHolder {
     this.store = store;
     this.siteIndex = siteIndex;
     loop = admin.getLoop();
-    client = new CheckpointClient(admin, () -> Objects.requireNonNull(directory.getMap()));
-    downloader = new PacedDownloader(admin, client, store);
-    manifest = new AtomicFile(loop, disk, FILE_PREFIX + siteIndex, FILE_VERSION);
-    WireReader saved = hasFile ? manifest.read() : null;
-    copy = saved == null || !saved.hasRemaining() ? null : SiteCopy.read(saved);
-    estimatedLagMs = copy == null ? 0 : Math.max(1, loop.getWallClockMs() - copy.completeUnixMs());
-    completeNs = loop.getNowNs() - estimatedLagMs * 1_000_000;
-    resumeNs = loop.getNowNs();
-    store.addRetainer(id -> hasFile(incomingCopy, id) || hasFile(copy, id));
+    CheckpointClient client =
+        new CheckpointClient(admin, () -> Objects.requireNonNull(directory.getMap()));
+    stored = new StoredCopy(loop, disk, directory, store, siteIndex, hasFile);
+    ownerCopier = new OwnerCopier(admin, client, store, stored);
+    peerDownloader = new PacedDownloader(admin, client, store);
+    creationNs = loop.getNowNs();
+    timeoutExtensionEndNs = creationNs;
     timer = loop.createTimer(this::checkCopy);
     timer.scheduleBy(loop.getNowNs() + CHECK_INTERVAL_NS);
   }
 
-  private static boolean hasFile(@Nullable SiteCopy held, long fileId) {
-    return held != null
-        && held.checkpoints().stream()
-            .anyMatch(checkpoint -> checkpoint.getFileIdIn(held.id()) == fileId);
-  }
-
   StandbyReport createReport() {
-    long lagMs = Math.ceilDiv(loop.getNowNs() - completeNs, 1_000_000);
-    return new StandbyReport(directory.getSelf(), copy, lagMs, lagMs - estimatedLagMs, failing);
+    return stored.createReport(ownerCopier.isFailing());
   }
 
   /** Reads every file of the copy, and forgets the copy if one is damaged. */
   CompletableFuture<StandbyReport> verifyCopy() {
-    SiteCopy verified = copy;
-    if (verified == null) {
-      return CompletableFuture.completedFuture(createReport());
-    }
-    return AdminClient.runInLanes(
-            verified.checkpoints().iterator(),
-            1,
-            checkpoint -> {
-              String name = checkpoint.getFileNameIn(verified.id());
-              return store
-                  .readFile(name, checkpoint.length())
-                  .thenAccept(bytes -> {
-                    if (verified.equals(copy)
-                        && !checkpoint.matchesBytes(Arrays.copyOf(bytes, checkpoint.length()))) {
-                      loop.getLog()
-                          .logWarning(
-                              "discarded a standby's copy: the file "
-                                  + name
-                                  + " is missing or corrupt");
-                      copy = null;
-                    }
-                  });
-            })
-        .thenApply(ignored -> createReport());
+    return stored.verifyCopy().thenApply(ignored -> createReport());
+  }
+
+  boolean isDiskCorrupting() {
+    return stored.isDiskCorrupting();
   }
 
   /** Implements {@link StandbyService#PREPARE_METHOD}. */
   boolean prepareCopy(long epochSum, List<NodeInfo> candidates, long maxLagMs) {
     preparation = new Preparation(epochSum, candidates, loop.getNowNs() + PREPARATION_TIMEOUT_NS);
-    if (copy != null && createReport().lagMs() <= maxLagMs) {
+    if (stored.getCopy() != null && createReport().lagMs() <= maxLagMs) {
       return true;
     }
-    if (!checking) {
-      lastCaptureNs = NEVER_NS;
+    if (!checking && !isCopying()) {
+      ownerCopier.expireInterval();
       timer.scheduleBy(loop.getNowNs());
     }
     return false;
@@ -182,9 +146,18 @@ final class StandbyHolder {
         : null;
   }
 
-  /** Returns whether this node is one of those that must keep a copy. */
-  boolean isNeeded() {
-    return needed;
+  /** Implements {@link StandbyService#listLagsMs}. */
+  OptionalLong findLagMs() {
+    if (needed && stored.getCopy() != null) {
+      return OptionalLong.of(createReport().lagMs());
+    }
+    return needed && loop.getNowNs() - creationNs > FIRST_COPY_TIMEOUT_NS
+        ? OptionalLong.of(Long.MAX_VALUE)
+        : OptionalLong.empty();
+  }
+
+  private boolean isCopying() {
+    return copyingFromPeer || ownerCopier.isCopying();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -198,6 +171,7 @@ final class StandbyHolder {
     }
     SiteMap site = map.getSites().get(siteIndex);
     checking = true;
+    stored.verifyCopyIfDue();
     Preparation prepared = findPreparation(map);
     List<NodeInfo> candidates =
         prepared == null ? StandbyLayout.listCandidates(map, site) : prepared.candidates();
@@ -206,7 +180,7 @@ final class StandbyHolder {
             .takeWhile(node -> !node.name().equals(directory.getSelf().name()))
             .toList();
     long requestNs = loop.getNowNs();
-    boolean idle = copy == null && predecessors.size() == candidates.size();
+    boolean idle = stored.getCopy() == null && predecessors.size() == candidates.size();
     StandbyReport.collectReports(admin, idle ? List.of() : predecessors, site)
         .thenCompose(reports -> {
           needed =
@@ -216,7 +190,7 @@ final class StandbyHolder {
           if (!needed) {
             return discardIfSuperseded(reports, predecessors.size());
           }
-          if (copy == null) {
+          if (stored.getCopy() == null) {
             // An attempt to copy a lost site takes seconds to fail, so the other candidates come
             // first.
             offeringNodes.addAll(candidates.subList(predecessors.size() + 1, candidates.size()));
@@ -224,146 +198,93 @@ final class StandbyHolder {
           List<NodeInfo> offerers = List.copyOf(offeringNodes);
           offeringNodes.clear();
           return StandbyReport.collectReports(admin, offerers, site)
-              .thenCompose(offers -> renewCopy(map, site, reports, offers, requestNs));
+              .thenAccept(offers -> renewCopy(map, site, reports, offers, requestNs))
+.thenApply(ignored -> true);
         })
         .whenComplete((result, failure) -> {
           checking = false;
-          incomingCopy = null;
           store.deleteUnusedFiles();
           // Whole intervals keep the checks of a node in one wake-up.
           timer.scheduleBy((loop.getNowNs() / CHECK_INTERVAL_NS + 1) * CHECK_INTERVAL_NS);
         });
   }
 
-  private CompletableFuture<Boolean> renewCopy(
+  private void renewCopy(
       ClusterMap map,
       SiteMap site,
       List<StandbyReport> reports,
       List<StandbyReport> offers,
       long requestNs) {
+    if (stored.isInBackoff()) {
+      return;
+    }
+    // If the link between the sites is the bottleneck, a second copy only delays the first.
+    long timeoutMs =
+        COPY_TIMEOUT_MS
+            + (loop.getNowNs() < timeoutExtensionEndNs
+                ? ownerCopier.getLastDurationNs() / 1_000_000
+                : 0);
+    List<StandbyReport> working = reports.stream().filter(report -> !report.failing()).toList();
     Optional<StandbyReport> newer =
         StandbyReport.findNewest(Stream.concat(reports.stream(), offers.stream()).toList())
             .filter(report -> report.hasNewerCopyThan(createReport()));
-    if (newer.isPresent()) {
-      return downloadCopy(
-          CheckpointClient.LocatedCopy.create(newer.get()),
-          requestNs - newer.get().lagMs() * 1_000_000,
-          newer.get().lagMs() - newer.get().minLagMs());
+    boolean startsPeerCopy = newer.isPresent() && !copyingFromPeer;
+    if (startsPeerCopy) {
+      if (ownerCopier.isCopying()) {
+        timeoutExtensionEndNs = loop.getNowNs() + TIMEOUT_EXTENSION_NS;
+      }
+      startPeerCopy(site, newer.orElseThrow(), requestNs);
     }
-    long nowNs = loop.getNowNs();
-    if (!reports.stream().allMatch(StandbyReport::failing)
-        || nowNs < resumeNs
-        || (copy != null
-            && copy.epoch() >= site.epoch().number()
-            && nowNs - lastCaptureNs
-                < map.getStandbyIntervalMs() * 1_000_000 - CHECK_INTERVAL_NS / 2)) {
-      return CompletableFuture.completedFuture(true);
+    if (peerCopyFailed
+        || working.stream().allMatch(report -> isLate(map, report, timeoutMs))
+        || (!startsPeerCopy && isLate(map, createReport(), timeoutMs + PEER_COPY_TIMEOUT_MS))) {
+      ownerCopier.startCopyIfDue(map, site, reports.isEmpty() ? 0 : timeoutMs * 1_000_000);
     }
-    if (failing) {
-      return admin
-          .findOwner(map, site.partitions().getFirst())
-          .thenApply(owner -> {
-            failing = false;
-            resumeNs = loop.getNowNs() + RESUME_DELAY_NS;
-            return true;
-          });
-    }
-    return client
-        .capturePartitions(
-            siteIndex,
-            0,
-            Math.ceilDiv(site.partitions().size(), PacedDownloader.PARTITIONS_PER_LANE))
-        .thenCompose(this::addArchive)
-        .thenCompose(located ->
-            downloadCopy(located, nowNs - map.getSettings().staleAfterMs() * 1_000_000, 0))
+  }
+
+  /** Returns whether the node of {@code report} has been due a copy for over {@code timeoutMs}. */
+  private static boolean isLate(ClusterMap map, StandbyReport report, long timeoutMs) {
+    return report.lagMs() - timeoutMs
+        > (report.copy() == null
+            ? CHECK_INTERVAL_NS / 1_000_000
+            : map.getStandbyIntervalMs() + map.getSettings().staleAfterMs());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startPeerCopy(SiteMap site, StandbyReport source, long requestNs) {
+    copyingFromPeer = true;
+    stored
+        .downloadCopy(
+            peerDownloader,
+            CheckpointClient.LocatedCopy.create(source),
+            requestNs - source.lagMs() * 1_000_000,
+            source.lagMs() - source.minLagMs())
         .whenComplete((result, failure) -> {
-          failing = failure != null;
-          if (failure == null) {
-            lastCaptureNs = nowNs;
-          } else if (warnedCaptureNs != lastCaptureNs) {
-            warnedCaptureNs = lastCaptureNs;
-            loop.getLog()
-                .logWarning(
-                    "could not copy site "
-                        + site.name()
-                        + " for its standby: "
-                        + AdminClient.unwrapFailure(failure).getMessage());
+          copyingFromPeer = false;
+          peerCopyFailed = failure != null;
+          if (peerCopyFailed) {
+            // The source stops reporting its copy if that is damaged.
+            StandbyReport.collectVerifiedReports(admin, List.of(source.node()), site);
           }
         });
   }
 
-  /**
-   * Partitions save events while their catalog is down, so the copy then keeps the last archive.
-   */
-  private CompletableFuture<CheckpointClient.LocatedCopy> addArchive(
-      CheckpointClient.LocatedCopy located) {
-    return client
-        .addArchive(siteIndex, 0, located)
-        .exceptionallyCompose(failure ->
-            findIntactArchive()
-                .thenApply(archive ->
-                    new CheckpointClient.LocatedCopy(
-                        located.copy().withArchive(archive), located.endpoints())));
-  }
-
-  private CompletableFuture<Optional<CheckpointInfo>> findIntactArchive() {
-    SiteCopy held = copy;
-    Optional<CheckpointInfo> archive = held == null ? Optional.empty() : held.findArchive();
-    return held == null || archive.isEmpty()
-        ? CompletableFuture.completedFuture(archive)
-        : store
-            .readFile(archive.get().getFileNameIn(held.id()), archive.get().length())
-            .thenApply(bytes -> archive.filter(checkpoint -> checkpoint.matchesBytes(bytes)));
-  }
-
-  private CompletableFuture<Boolean> downloadCopy(
-      CheckpointClient.LocatedCopy located, long newCompleteNs, long newEstimatedLagMs) {
-    SiteCopy incoming = located.copy();
-    incomingCopy = incoming;
-    return findIntactArchive()
-        .thenCompose(archive ->
-            downloader.downloadCopy(
-                archive.equals(incoming.findArchive())
-                    ? new CheckpointClient.LocatedCopy(
-                        incoming.withArchive(Optional.empty()), located.endpoints())
-                    : located))
-        .thenCompose(ignored -> replaceCopy(incoming, newCompleteNs, newEstimatedLagMs));
-  }
-
   private CompletableFuture<Boolean> discardIfSuperseded(
       List<StandbyReport> reports, int candidateCount) {
-    if (copy == null) {
-      completeNs = loop.getNowNs();
-      estimatedLagMs = 0;
-    }
+    stored.markUnneeded();
     long successorCount =
         reports.stream().filter(report -> !createReport().hasNewerCopyThan(report)).count();
-    return copy == null
+    return stored.getCopy() == null
+            || isCopying()
             || isMoveExpected()
             || successorCount < Math.clamp(candidateCount, 1, StandbyLayout.HOLDER_COUNT)
         ? CompletableFuture.completedFuture(true)
-        : replaceCopy(null, loop.getNowNs(), 0);
+        : stored.discardCopy();
   }
 
   private boolean isMoveExpected() {
     ClusterMap map = Objects.requireNonNull(directory.getMap());
     return findPreparation(map) != null
         || map.getSites().get(siteIndex).epoch().pendingMove() != null;
-  }
-
-  private CompletableFuture<Boolean> replaceCopy(
-      @Nullable SiteCopy newCopy, long newCompleteNs, long newEstimatedLagMs) {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    manifest.write(
-        newCopy == null ? new WireWriter(0) : newCopy.write(new WireWriter()),
-        store.backlog.addJob(
-            0,
-            () -> {
-              copy = newCopy;
-              completeNs = newCompleteNs;
-              estimatedLagMs = newEstimatedLagMs;
-              result.complete(true);
-            }));
-    return result;
   }
 }

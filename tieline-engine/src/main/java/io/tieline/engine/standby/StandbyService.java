@@ -74,8 +74,8 @@ public final class StandbyService {
     store = new CheckpointStore(loop, disk, server, partitions, catalogs, replication);
     new SeedService(disk, directory, admin, server, store, partitions, catalogs, replication);
     for (String name : disk.getBlockingOperations().listFiles()) {
-      if (name.matches(StandbyHolder.FILE_PREFIX + "[0-9]{1,4}")) {
-        addHolder(Integer.parseInt(name.substring(StandbyHolder.FILE_PREFIX.length())), true);
+      if (name.matches(StoredCopy.FILE_PREFIX + "[0-9]{1,4}")) {
+        addHolder(Integer.parseInt(name.substring(StoredCopy.FILE_PREFIX.length())), true);
       }
     }
     directory.addMapListener(this::addAssignedHolders);
@@ -89,6 +89,10 @@ public final class StandbyService {
             return;
           }
           StandbyHolder holder = holdersBySite.get(request.readVarInt());
+          if (holder != null && holder.isDiskCorrupting()) {
+            reply.onFailure(Seed.describeCorruptingDisk(directory.getSelf().name()));
+            return;
+          }
           reply.onSuccess(
               (holder == null ? createEmptyReport() : holder.createReport())
                   .write(new WireWriter()));
@@ -158,16 +162,13 @@ public final class StandbyService {
     }
   }
 
-  /** Returns the lag of each copy that this node must keep, by the name of its site. */
+  /** Returns the lag of each copy that this node must keep, by the name of its site. It is {@link Long#MAX_VALUE} without a usable copy. */
   public Map<String, Long> listLagsMs() {
     Map<String, Long> lagsMs = new TreeMap<>();
-    holdersBySite.forEach((siteIndex, holder) -> {
-      if (holder.isNeeded()) {
-        lagsMs.put(
-            Objects.requireNonNull(directory.getMap()).getSites().get(siteIndex).name(),
-            holder.createReport().lagMs());
-      }
-    });
+    holdersBySite.forEach((siteIndex, holder) ->
+        holder.findLagMs().ifPresent(lagMs ->
+            lagsMs.put(
+                Objects.requireNonNull(directory.getMap()).getSites().get(siteIndex).name(), lagMs)));
     return lagsMs;
   }
 

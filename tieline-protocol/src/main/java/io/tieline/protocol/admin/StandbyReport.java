@@ -75,6 +75,10 @@ public record StandbyReport(
     if (copy.epoch() != other.copy.epoch() || copy.id() == other.copy.id()) {
       return copy.epoch() > other.copy.epoch();
     }
+    // Copies that reuse a checkpoint of the same copy have its time and its lag.
+    if (copy.completeUnixMs() == other.copy.completeUnixMs()) {
+      return copy.sumIndexes() > other.copy.sumIndexes();
+    }
     return isMeasurablyNewerThan(other)
         || (!other.isMeasurablyNewerThan(this) && copy.sumIndexes() > other.copy.sumIndexes());
   }

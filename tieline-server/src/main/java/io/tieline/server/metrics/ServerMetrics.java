@@ -205,11 +205,11 @@ public final class ServerMetrics {
         counts -> counts.maxAgeNs() / 1e9);
     addLabelledGauge(
         "tieline.standby.lag.seconds",
-        "The age of this node's copy of another site; without one, how long it has been missing",
+        "The age of this node's copy of another site; +Inf without a usable one",
         "owner_site",
         state ->
             state.standbyLagsMs().entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue() / 1e3)));
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue() == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : entry.getValue() / 1e3)));
     NodeSecurity security = configuration.security();
     if (security != null) {
       addGauge(

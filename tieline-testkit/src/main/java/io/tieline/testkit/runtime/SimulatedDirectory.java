@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class SimulatedDirectory implements FileOperations {
   final TreeMap<String, SimulatedFile> files = new TreeMap<>();
   boolean full;
   boolean failsNextSync;
+  Predicate<String> corruptsFile = name -> false;
 
   private final TreeMap<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
@@ -45,6 +47,9 @@ final class SimulatedDirectory implements FileOperations {
     file.write(
         (int) position,
         length == data.length ? data : Arrays.copyOfRange(data, offset, offset + length));
+    if (length > 0 && corruptsFile.test(name)) {
+      file.write((int) position, new byte[] {(byte) (data[offset] ^ 1)});
+    }
   }
 
   @Override

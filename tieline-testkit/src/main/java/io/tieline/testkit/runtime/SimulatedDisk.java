@@ -1,5 +1,6 @@
 package io.tieline.testkit.runtime;
 
+import java.util.function.Predicate;
 import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.FileOperations;
@@ -92,6 +93,11 @@ public final class SimulatedDisk {
   /** Sets whether the next sync of a file fails, and leaves its data only in the page cache. */
   public void setFailsNextSync(boolean fails) {
     directory.failsNextSync = fails;
+  }
+
+  /** Flips one bit of each later write to a file whose name {@code selector} accepts. */
+  public void corruptWrites(Predicate<String> selector) {
+    directory.corruptsFile = selector;
   }
 
   /** Sets whether writes that extend a file fail. */

@@ -100,7 +100,7 @@ public final class SiteMove {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     usableNodes =
-        seeder.omitStalledNodes(
+        seeder.omitFaultyNodes(
             survey.listUsableNodes(ClusterSurvey.getSite(map, destinationName)),
             countRequiredNodes());
     checkDestination();

@@ -1,5 +1,6 @@
 package io.tieline.engine.standby.operation;
 
+import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.standby.Seed;
 import io.tieline.protocol.admin.AdminClient;
@@ -43,8 +44,11 @@ final class SiteSeeder {
    */
   private static final int GROUPS_PER_NODE = 6;
 
+  /** The nodes on which a takeover or a restore starts a site that has at least as many. */
+  static final int MIN_RECOVERY_NODE_COUNT = 2;
+
   private final AdminClient admin;
-  private final Set<String> stalledNodes = new HashSet<>();
+  private final Set<String> faultyNodes = new HashSet<>();
 
   /** Whether concurrent checkpoints may have evicted each other from a node's memory. */
   private boolean stagesSerially;
@@ -57,18 +61,21 @@ final class SiteSeeder {
    * Omits the nodes whose disks have failed an attempt, unless fewer than {@code requiredCount}
    * would remain.
    */
-  List<NodeInfo> omitStalledNodes(List<NodeInfo> nodes, int requiredCount) {
+  List<NodeInfo> omitFaultyNodes(List<NodeInfo> nodes, int requiredCount) {
     List<NodeInfo> others =
-        nodes.stream().filter(node -> !stalledNodes.contains(node.name())).toList();
+        nodes.stream().filter(node -> !faultyNodes.contains(node.name())).toList();
     return others.size() < requiredCount ? nodes : others;
   }
 
-  private void recordFailure(List<String> voters, @Nullable Throwable failure) {
+  private void recordFailure(List<String> voters, Endpoint firstVoter, CheckpointInfo checkpoint, @Nullable Throwable failure) {
     String message = failure == null ? "" : String.valueOf(failure.getMessage());
     stagesSerially |= message.contains(Seed.MISSING_BYTES_PREFIX);
     voters.stream()
-        .filter(name -> message.contains(Seed.describeStalledDisk(name)))
-        .forEach(stalledNodes::add);
+        .filter(name -> message.contains(Seed.describeStalledDisk(name)) || message.contains(Seed.describeCorruptingDisk(name)))
+        .forEach(faultyNodes::add);
+    if (message.contains(CheckpointClient.describeChecksumMismatch(firstVoter, checkpoint))) {
+      faultyNodes.add(voters.getFirst());
+    }
   }
 
   long createSeedId() {
@@ -141,7 +148,7 @@ final class SiteSeeder {
                       voter ->
                           seed.stageOn(
                               admin, voter, seed.id(), first, source.getAgeNs(checkpoint))))
-              .whenComplete((staged, failure) -> recordFailure(group.replicas(), failure));
+              .whenComplete((staged, failure) -> recordFailure(group.replicas(), first, checkpoint, failure));
         });
   }
 

@@ -312,9 +312,9 @@ public final class SiteTakeover {
               + move.destinationSite()
               + ", which are unreachable and may be running it");
     }
-    int requiredCount = Math.min(2, host.nodes().size());
+    int requiredCount = Math.min(SiteSeeder.MIN_RECOVERY_NODE_COUNT, host.nodes().size());
     List<NodeInfo> usableNodes =
-        seeder.omitStalledNodes(survey.listUsableNodes(host), requiredCount);
+        seeder.omitFaultyNodes(survey.listUsableNodes(host), requiredCount);
     if (usableNodes.size() < requiredCount) {
       throw new AdminException(
           "site " + host.name() + " has " + usableNodes.size() + " ready nodes");

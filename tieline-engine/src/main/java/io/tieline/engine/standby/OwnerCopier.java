@@ -1,0 +1,172 @@
+package io.tieline.engine.standby;
+
+import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Renews a {@link StoredCopy} from the owners of its site, once in each standby interval. */
+final class OwnerCopier {
+  private static final long NEVER_NS = Long.MIN_VALUE / 2;
+
+  /** After a cut, links get the network for this long before copying resumes. */
+  private static final long RESUME_DELAY_NS = 2_000_000_000L;
+
+  private final EventLoop loop;
+  private final AdminClient admin;
+  private final CheckpointClient client;
+  private final StoredCopy stored;
+  private final PacedDownloader downloader;
+  private long lastCaptureNs = NEVER_NS;
+  private long lastDurationNs;
+  private long resumeNs = NEVER_NS;
+  private boolean copying;
+  private boolean probing;
+  private boolean failing;
+
+  /** Whether the last attempt failed, and no owner has answered since. */
+  private boolean unreachable;
+
+  /** The partitions whose previous checkpoints the last copy has reused. */
+  private List<Integer> omittedPartitionIds = List.of();
+
+  OwnerCopier(
+      AdminClient admin, CheckpointClient client, CheckpointStore store, StoredCopy stored) {
+    this.admin = admin;
+    this.client = client;
+    this.stored = stored;
+    loop = admin.getLoop();
+    downloader = new PacedDownloader(admin, client, store);
+  }
+
+  /** Returns whether the last attempt failed for any partition. */
+  boolean isFailing() {
+    return failing;
+  }
+
+  boolean isCopying() {
+    return copying;
+  }
+
+  /** Returns the duration of the last successful copy. */
+  long getLastDurationNs() {
+    return lastDurationNs;
+  }
+
+  /** Makes the next copy due, unless one is running. */
+  void expireInterval() {
+    lastCaptureNs = NEVER_NS;
+  }
+
+  /** Starts a copy if one is due. After a failure it resumes {@code extraDelayNs} later. */
+  void startCopyIfDue(ClusterMap map, SiteMap site, long extraDelayNs) {
+    if (copying) {
+      return;
+    }
+    probeOwners(
+        map,
+        site.partitions().stream()
+            .filter(partition -> unreachable || omittedPartitionIds.contains(partition.id()))
+            .toList());
+    SiteCopy copy = stored.getCopy();
+    if (!unreachable
+        && loop.getNowNs() >= resumeNs + extraDelayNs
+        && (copy == null
+            || copy.epoch() < site.epoch().number()
+            || loop.getNowNs() - lastCaptureNs
+                >= map.getStandbyIntervalMs() * 1_000_000 - StandbyHolder.CHECK_INTERVAL_NS / 2)) {
+      startCopy(map, site);
+    }
+  }
+
+  /** Schedules a copy once any of {@code partitions} has a reachable owner. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void probeOwners(ClusterMap map, List<PartitionInfo> partitions) {
+    if (probing || partitions.isEmpty()) {
+      return;
+    }
+    probing = true;
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    AdminClient.collectResults(
+            partitions,
+            partition -> admin.findOwner(map, partition).thenApply(owner -> result.complete(true)))
+        .thenRun(() -> result.complete(false));
+    result.thenAccept(found -> {
+      probing = false;
+      if (found) {
+        unreachable = false;
+        omittedPartitionIds = List.of();
+        resumeNs = loop.getNowNs() + RESUME_DELAY_NS;
+        expireInterval();
+      }
+    });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startCopy(ClusterMap map, SiteMap site) {
+    copying = true;
+    long startNs = loop.getNowNs();
+    long formerCompleteNs = stored.getCompleteNs();
+    long formerEstimatedLagMs = stored.getEstimatedLagMs();
+    client
+        .capturePartitions(
+            site.getIndex(),
+            0,
+            Math.ceilDiv(site.partitions().size(), PacedDownloader.PARTITIONS_PER_LANE),
+            stored.getCopy())
+        .thenCompose(located -> addArchive(site, located))
+        .thenCompose(located ->
+            (located.listReusedCheckpoints().isEmpty()
+                    ? stored.downloadCopy(
+                        downloader, located, startNs - map.getSettings().staleAfterMs() * 1_000_000, 0)
+                    : stored.downloadCopy(downloader, located, formerCompleteNs, formerEstimatedLagMs))
+                .thenApply(ignored -> located.listReusedCheckpoints()))
+        .whenComplete((reused, failure) -> {
+          copying = false;
+          unreachable = failure != null;
+          if (failure != null) {
+            recordFailure(site, String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
+            return;
+          }
+          lastCaptureNs = startNs;
+          lastDurationNs = loop.getNowNs() - startNs;
+          omittedPartitionIds = reused.stream().map(CheckpointInfo::groupId).toList();
+          if (reused.isEmpty()) {
+            failing = false;
+          } else {
+            recordFailure(
+                site,
+                "the partitions "
+                    + omittedPartitionIds
+                    + " have no reachable owner, so only the others are copied");
+          }
+        });
+  }
+
+  /** Logs once for each outage. */
+  private void recordFailure(SiteMap site, String reason) {
+    if (!failing) {
+      loop.getLog().logWarning("could not copy site " + site.name() + " for its standby: " + reason);
+    }
+    failing = true;
+  }
+
+  /**
+   * Partitions save events while their catalog is down, so the copy then keeps the last archive.
+   */
+  private CompletableFuture<LocatedCopy> addArchive(SiteMap site, LocatedCopy located) {
+    return client
+        .addArchive(site.getIndex(), 0, located)
+        .exceptionallyCompose(failure ->
+            stored
+                .findIntactArchive()
+                .thenApply(archive ->
+                    new LocatedCopy(located.copy().withArchive(archive), located.endpoints())));
+  }
+}

@@ -1,0 +1,268 @@
+package io.tieline.engine.standby;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.admin.StandbyReport;
+import io.tieline.raft.storage.AtomicFile;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copy of one other site on this node's disk. A copy replaces the previous one only when all of
+ * it is durable and has been read back intact.
+ */
+final class StoredCopy {
+  static final String FILE_PREFIX = "standby-";
+
+  private static final int FILE_VERSION = 2;
+  private static final long VERIFICATION_INTERVAL_NS = 30_000_000_000L;
+
+  /** The delay after the second and each further consecutive copy that the disk has corrupted. */
+  private static final long CORRUPTION_BACKOFF_NS = 30_000_000_000L;
+
+  private final EventLoop loop;
+  private final NodeDirectory directory;
+  private final CheckpointStore store;
+  private final AtomicFile manifest;
+  private final List<SiteCopy> incomingCopies = new ArrayList<>();
+  private @Nullable SiteCopy copy;
+
+  /**
+   * {@link SiteCopy#completeUnixMs} on the monotonic clock; without a copy, since when one is
+   * missing.
+   */
+  private long completeNs;
+
+  /** The part of the lag that is estimated from the wall clock; 0 only if there is none. */
+  private long estimatedLagMs;
+
+  private long nextVerificationNs;
+  private long backoffEndNs;
+  private int corruptCopyCount;
+
+  /** Serializes the replacements of concurrent downloads. */
+  private CompletableFuture<Boolean> lastReplacement = CompletableFuture.completedFuture(true);
+
+  /** Reads the disk if {@code hasFile}. */
+  StoredCopy(
+      EventLoop loop,
+      Disk disk,
+      NodeDirectory directory,
+      CheckpointStore store,
+      int siteIndex,
+      boolean hasFile) {
+    this.loop = loop;
+    this.directory = directory;
+    this.store = store;
+    manifest = new AtomicFile(loop, disk, FILE_PREFIX + siteIndex, FILE_VERSION);
+    WireReader saved = hasFile ? manifest.read() : null;
+    copy = saved == null || !saved.hasRemaining() ? null : SiteCopy.read(saved);
+    estimatedLagMs = copy == null ? 0 : Math.max(1, loop.getWallClockMs() - copy.completeUnixMs());
+    completeNs = loop.getNowNs() - estimatedLagMs * 1_000_000;
+    nextVerificationNs = loop.getNowNs();
+    backoffEndNs = loop.getNowNs();
+    store.addRetainer(id ->
+        hasFile(copy, id) || incomingCopies.stream().anyMatch(incoming -> hasFile(incoming, id)));
+  }
+
+  private static boolean hasFile(@Nullable SiteCopy held, long fileId) {
+    return held != null
+        && held.checkpoints().stream()
+            .anyMatch(checkpoint -> checkpoint.getFileIdIn(held.id()) == fileId);
+  }
+
+  @Nullable SiteCopy getCopy() {
+    return copy;
+  }
+
+  long getCompleteNs() {
+    return completeNs;
+  }
+
+  long getEstimatedLagMs() {
+    return estimatedLagMs;
+  }
+
+  /** Returns whether the last download was corrupt when it was read back. */
+  boolean isDiskCorrupting() {
+    return corruptCopyCount > 0;
+  }
+
+  boolean isInBackoff() {
+    return loop.getNowNs() < backoffEndNs;
+  }
+
+  /** Call while this node needs no copy. */
+  void markUnneeded() {
+    corruptCopyCount = 0;
+    if (copy == null) {
+      forgetCopy();
+    }
+  }
+
+  private void forgetCopy() {
+    copy = null;
+    completeNs = loop.getNowNs();
+    estimatedLagMs = 0;
+  }
+
+  StandbyReport createReport(boolean failing) {
+    return createReport(copy, completeNs, estimatedLagMs, failing);
+  }
+
+  private StandbyReport createReport(
+      @Nullable SiteCopy reported, long reportedCompleteNs, long estimateMs, boolean failing) {
+    long lagMs = Math.ceilDiv(loop.getNowNs() - reportedCompleteNs, 1_000_000);
+    return new StandbyReport(directory.getSelf(), reported, lagMs, lagMs - estimateMs, failing);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void verifyCopyIfDue() {
+    if (loop.getNowNs() >= nextVerificationNs) {
+      verifyCopy();
+    }
+  }
+
+  /** Reads every file of the copy, and forgets the copy if one is damaged. */
+  CompletableFuture<?> verifyCopy() {
+    nextVerificationNs = loop.getNowNs() + VERIFICATION_INTERVAL_NS;
+    SiteCopy verified = copy;
+    if (verified == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return listDamagedFiles(verified)
+        .thenAccept(names -> {
+          if (!names.isEmpty() && verified.equals(copy)) {
+            loop.getLog()
+                .logWarning(
+                    "discarded a standby's copy: the file "
+                        + names.getFirst()
+                        + " is missing or corrupt");
+            forgetCopy();
+          }
+        });
+  }
+
+  private CompletableFuture<List<String>> listDamagedFiles(SiteCopy verified) {
+    List<String> names = new ArrayList<>();
+    return AdminClient.runInLanes(
+            verified.checkpoints().iterator(),
+            1,
+            checkpoint -> {
+              String name = checkpoint.getFileNameIn(verified.id());
+              return store.verifyFile(name, checkpoint).thenApply(intact -> intact || names.add(name));
+            })
+        .thenApply(ignored -> names);
+  }
+
+  CompletableFuture<Optional<CheckpointInfo>> findIntactArchive() {
+    SiteCopy held = copy;
+    Optional<CheckpointInfo> archive = held == null ? Optional.empty() : held.findArchive();
+    return held == null || archive.isEmpty()
+        ? CompletableFuture.completedFuture(archive)
+        : store
+            .verifyFile(archive.get().getFileNameIn(held.id()), archive.get())
+            .thenApply(intact -> archive.filter(checkpoint -> intact));
+  }
+
+  /**
+   * Makes {@code located} this node's copy, unless a newer one arrives meanwhile. A checkpoint
+   * without an endpoint is taken from the present copy.
+   */
+  CompletableFuture<Boolean> downloadCopy(
+      PacedDownloader downloader, LocatedCopy located, long newCompleteNs, long newEstimatedLagMs) {
+    SiteCopy incoming = located.copy();
+    SiteCopy former = copy;
+    incomingCopies.add(incoming);
+    return AdminClient.runInLanes(
+            located.listReusedCheckpoints().iterator(),
+            1,
+            checkpoint -> copyFile(checkpoint, Objects.requireNonNull(former).id(), incoming.id()))
+        .thenCompose(ignored -> findIntactArchive())
+        .thenCompose(archive ->
+            downloader.downloadCheckpoints(
+                located,
+                incoming.checkpoints().stream()
+                    .filter(located::hasEndpoint)
+                    .filter(checkpoint -> !archive.equals(Optional.of(checkpoint)))
+                    .toList()))
+        .thenCompose(ignored -> listDamagedFiles(incoming))
+        .thenCompose(damagedNames -> {
+          corruptCopyCount = damagedNames.isEmpty() ? 0 : corruptCopyCount + 1;
+          if (corruptCopyCount > 0) {
+            throw reportCorruption(damagedNames.getFirst());
+          }
+          lastReplacement =
+              lastReplacement.thenCompose(ignored ->
+                  !Objects.equals(copy, former)
+                          && createReport(false)
+                              .hasNewerCopyThan(
+                                  createReport(incoming, newCompleteNs, newEstimatedLagMs, false))
+                      ? CompletableFuture.completedFuture(true)
+                      : writeManifest(incoming, newCompleteNs, newEstimatedLagMs));
+          return lastReplacement;
+        })
+        .whenComplete((result, failure) -> {
+          incomingCopies.remove(incoming);
+          store.deleteUnusedFiles();
+        });
+  }
+
+  private CompletableFuture<Boolean> copyFile(
+      CheckpointInfo checkpoint, long sourceCopyId, long targetCopyId) {
+    return store
+        .readFile(checkpoint.getFileNameIn(sourceCopyId), checkpoint.length())
+        .thenCompose(bytes ->
+            checkpoint.matchesBytes(bytes)
+                ? store.writeFile(targetCopyId, checkpoint.groupId(), 0, bytes)
+                : CompletableFuture.failedFuture(
+                    new AdminException(
+                        "the file "
+                            + checkpoint.getFileNameIn(sourceCopyId)
+                            + " is missing or corrupt")));
+  }
+
+  private AdminException reportCorruption(String fileName) {
+    if (corruptCopyCount > 1) {
+      backoffEndNs = loop.getNowNs() + CORRUPTION_BACKOFF_NS;
+    }
+    String message = Seed.describeCorruptingDisk(directory.getSelf().name()) + ": " + fileName;
+    loop.getLog().logWarning("rejected a standby's new copy: " + message);
+    return new AdminException(message);
+  }
+
+  /** Call only while no download runs. */
+  CompletableFuture<Boolean> discardCopy() {
+    lastReplacement = writeManifest(null, loop.getNowNs(), 0);
+    return lastReplacement;
+  }
+
+  private CompletableFuture<Boolean> writeManifest(
+      @Nullable SiteCopy newCopy, long newCompleteNs, long newEstimatedLagMs) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    manifest.write(
+        newCopy == null ? new WireWriter(0) : newCopy.write(new WireWriter()),
+        store.backlog.addJob(
+            0,
+            () -> {
+              copy = newCopy;
+              completeNs = newCompleteNs;
+              estimatedLagMs = newEstimatedLagMs;
+              nextVerificationNs = loop.getNowNs() + VERIFICATION_INTERVAL_NS;
+              result.complete(true);
+            }));
+    return result;
+  }
+}
