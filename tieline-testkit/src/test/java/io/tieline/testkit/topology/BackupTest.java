@@ -103,6 +103,20 @@ final class BackupTest {
   }
 
   @Test
+  void aRestoreOmitsANodeWhoseDiskCorruptsItsSeeds() {
+    Backup backup = fixture.writeBackup(new HashMap<>());
+    SimulatedCluster restored = createEmptyCluster();
+    restored.addNodes("a", 2);
+    restored.getNode("a-2").getDisk().corruptWrites(CheckpointInfo.FILE_NAME.asMatchPredicate());
+    List<NodeInfo> nodes = restored.listNodes().stream().map(SimulatedNode::getInfo).toList();
+    ClusterMap map =
+        restored.waitForResult(
+            new ClusterRestorer(restored.createAdminClient("a"), backup, nodes).restoreCluster());
+    assertThat(map.getSites().getFirst().listGroups())
+        .allSatisfy(group -> assertThat(group.replicas()).containsOnly("a-1", "a-3"));
+  }
+
+  @Test
   void aRestoreIsNotRepeatedOnceItsClusterHasChanged() {
     Backup backup = fixture.writeBackup(new HashMap<>());
     SimulatedCluster restored = createEmptyCluster();

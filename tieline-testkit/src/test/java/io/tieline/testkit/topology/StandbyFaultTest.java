@@ -3,6 +3,16 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.standby.operation.SiteMove;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import java.util.Map;
+import java.util.HashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.SiteCopy;
@@ -19,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * Stalled disks and wrong clocks at the nodes and commands that copy site a. Node b-2 is its first
+ * Faulty disks, slow paths and wrong clocks at the nodes and commands that copy site a. Node b-2 is its first
  * holder.
  */
 final class StandbyFaultTest {
@@ -30,10 +40,135 @@ final class StandbyFaultTest {
   @Test
   void anotherNodeCopiesWhileTheDiskOfTheFirstHolderIsStalled() {
     holder.getDisk().stallSyncs(100_000 * MS);
-    for (int second = 0; second < 22; second++) {
-      fixture.world.runFor(1_000 * MS);
-      assertThat(getLagMs()).isLessThan(15_000);
+    checkLagForSeconds(22);
+  }
+
+  @Test
+  void aTakeoverHasTheReportedLagWhileTheFirstHolderCorruptsItsCopies() {
+    corruptCheckpoints(holder);
+    checkLagForSeconds(30);
+    long lossUnixMs = getUnixMs();
+    long lagMs = Objects.requireNonNull(getLagMs());
+    fixture.destroySite("a");
+    holder.getDisk().corruptWrites(name -> false);
+    assertThat(cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs())
+        .isGreaterThan(lossUnixMs - lagMs - 500);
+  }
+
+  @Test
+  void theLagOfANodeWithoutAUsableCopyIsInfinite() {
+    fixture.world.runFor(3_000 * MS);
+    fixture.destroySite("a");
+    for (SimulatedNode node : cluster.listNodes("b")) {
+      var files = node.getDisk().attach(node.getLoop()).getBlockingOperations();
+      files.listFiles().stream()
+          .filter(CheckpointInfo.FILE_NAME.asMatchPredicate())
+          .forEach(files::deleteFile);
     }
+    fixture.world.runFor(60_000 * MS);
+    assertThat(getLagMs()).isNull();
+    assertThat(holder.getNode().getStandbyService().listLagsMs())
+        .containsEntry("a", Long.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {900, 1_500})
+  void theSecondHolderCopiesFromTheOwnersWhileTheFirstIsSlow(int delayMs) {
+    fixture.world.runFor(3_000 * MS);
+    cluster
+        .getNetwork()
+        .addRule(
+            SimulatedNetwork.selectPaths(List.of("b-2"), GridDraft.SITES),
+            conditions -> PathConditions.withDelay(delayMs * MS));
+    checkLagForSeconds(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a-1", "a-2", "a-3"})
+  void theSecondHolderCopiesFromTheOwnersWhileTheFirstIsCutFromOneNode(String nodeName) {
+    cluster.getNetwork().block(SimulatedNetwork.selectPaths(List.of("b-2"), List.of(nodeName)));
+    checkLagForSeconds(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aPartitionWithoutAnOwnerDoesNotStopTheCopiesOfTheOthers(int partitionIndex) {
+    fixture.world.runFor(8_000 * MS);
+    List<PartitionInfo> partitions = fixture.getMap().getSites().getFirst().partitions();
+    int lostId = partitions.get(partitionIndex).id();
+    int servingId = partitions.get(1 - partitionIndex).id();
+    fixture.topology.checksCounts = false;
+    long outageUnixMs = getUnixMs();
+    cluster.listNodes("a").forEach(node -> node.getNode().getReplicationHost().discardReplica(lostId));
+    fixture.world.runFor(15_000 * MS);
+    long expectedIndex =
+        Objects.requireNonNull(
+                Objects.requireNonNull(cluster.findOwner(servingId))
+                    .getNode()
+                    .getReplicationHost()
+                    .findStatus(servingId))
+            .appliedIndex();
+    fixture.world.runFor(15_000 * MS);
+    assertThat(cluster.findOwner(lostId)).isNull();
+    assertThat(getLagMs()).isGreaterThan(30_000);
+    fixture.destroySite("a");
+    assertThat(Objects.requireNonNull(getReport(holder).copy()).checkpoints())
+        .filteredOn(checkpoint -> checkpoint.groupId() == servingId)
+        .singleElement()
+        .satisfies(checkpoint -> assertThat(checkpoint.index()).isGreaterThanOrEqualTo(expectedIndex));
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    assertThat(completeUnixMs).isLessThan(outageUnixMs);
+    fixture.waitUntilFresh(10_000);
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b-1", "b-2", "b-3"})
+  void aTakeoverOmitsANodeWhoseDiskCorruptsItsSeeds(String nodeName) {
+    fixture.world.runFor(3_000 * MS);
+    fixture.destroySite("a");
+    corruptCheckpoints(cluster.getNode(nodeName));
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    fixture.waitUntilFresh(10_000);
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  @Test
+  void aMoveOmitsANodeWhoseDiskCorruptsItsSeedsOnceThreeOthersExist() {
+    corruptCheckpoints(holder);
+    assertThatThrownBy(() -> cluster.waitForResult(
+        new SiteMove(cluster.createAdminClient("c", 10_000 * MS), fixture.getMap(), "a", "b").moveSite()))
+        .hasStackTraceContaining("the disk of node b-2 has corrupted a checkpoint");
+    cluster.waitForResult(
+        fixture
+            .createMembershipEditor()
+            .addNodes(cluster.addNodes("b", 1).stream().map(SimulatedNode::getInfo).toList()));
+    assertThat(cluster.waitForResult(fixture.startMove("a", "b")).getSites().getFirst().listGroups())
+        .allSatisfy(group -> assertThat(group.replicas()).containsOnly("b-1", "b-3", "b-4"));
+    fixture.topology.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_500})
+  void theHoldersRenewTheirCopiesAfterARollbackOfTheirDisks(int cutMs) {
+    Map<SimulatedNode, Map<String, byte[]>> images = new HashMap<>();
+    cluster.listNodes("b").forEach(node -> images.put(node, node.getDisk().captureImage()));
+    fixture.world.runFor(16_000 * MS);
+    fixture.topology.checksUpdates = false;
+    fixture.topology.stopRepeatedReadings();
+    var cut = cluster.getNetwork().isolate("b");
+    for (SimulatedNode node : cluster.listNodes("b")) {
+      node.kill();
+      node.getDisk().restoreImage(Objects.requireNonNull(images.get(node)));
+      node.start();
+    }
+    fixture.world.runFor(cutMs * MS);
+    cut.remove();
+    long t0 = fixture.world.getTimeNs();
+    cluster.waitUntil("the copy is renewed", 15_000 * MS, () ->
+        holder.getNode().getStandbyService().listLagsMs().getOrDefault("a", Long.MAX_VALUE) < 5_000);
+    System.out.println("RENEW " + cutMs + " " + (fixture.world.getTimeNs() - t0) / MS);
+    checkLagForSeconds(20);
   }
 
   @Test
@@ -100,16 +235,28 @@ final class StandbyFaultTest {
     secondHolder.getDisk().erase();
     secondHolder.start();
     fixture.world.runFor(15_000 * MS);
-    assertThat(
-            cluster
-                .waitForResult(
-                    StandbyReport.collectReports(
-                        cluster.createAdminClient("b"),
-                        List.of(secondHolder.getInfo()),
-                        fixture.getMap().getSites().getFirst()))
-                .getFirst()
-                .copy())
-        .isNotNull();
+    assertThat(getReport(secondHolder).copy()).isNotNull();
+  }
+
+  private StandbyReport getReport(SimulatedNode node) {
+    return cluster
+        .waitForResult(
+            StandbyReport.collectReports(
+                cluster.createAdminClient("b"),
+                List.of(node.getInfo()),
+                fixture.getMap().getSites().getFirst()))
+        .getFirst();
+  }
+
+  private static void corruptCheckpoints(SimulatedNode node) {
+    node.getDisk().corruptWrites(CheckpointInfo.FILE_NAME.asMatchPredicate());
+  }
+
+  private void checkLagForSeconds(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      fixture.world.runFor(1_000 * MS);
+      assertThat(getLagMs()).isLessThan(15_000);
+    }
   }
 
   /** To a holder that starts, a later time in its file is the same as a slow clock. */
