@@ -5,8 +5,7 @@ Found by the record tester, a model. A takeover lost 45 s. Another ran past its 
 **Cause.** The stalled node still reported as a working holder, and staging polled it without a deadline.
 
 **Fix.** `DiskBacklog` times the disk jobs of checkpoints. A node whose disk is 2 s behind does not report, so the other candidates replace
-it. Staging fails with the node's name, and the next attempt omits it. A slow network at only the first holder is not covered: further
-copies over a slow link would raise the lag.
+it. Staging fails with the node's name, and the next attempt omits it. A slow network is [platform-4](bug-platform-2-faulty-standby-holder.md).
 
 **Cost.** A takeover can start with one replica fewer.
 

@@ -1,9 +1,5 @@
 package io.tieline.engine.standby;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Function;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;
@@ -25,9 +21,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates checkpoints at their owners, and transfers checkpoints from and to nodes. */
 public final class CheckpointClient {
@@ -63,6 +61,9 @@ public final class CheckpointClient {
   private static final int CHUNK_BYTES = 512 << 10;
   private static final int PARALLEL_CHUNK_COUNT = 8;
   private static final int MAX_CAPTURE_COUNT = 4;
+
+  /** How long the other partitions wait for the second capture of one that has failed. */
+  private static final long RECAPTURE_TIMEOUT_NS = 1_000_000_000;
 
   private final AdminClient admin;
   private final EventLoop loop;
@@ -113,7 +114,12 @@ public final class CheckpointClient {
   CompletableFuture<LocatedCopy> capturePartitions(
       int siteIndex, long pendingSeedId, int laneCount, @Nullable SiteCopy previous) {
     return capturePartitions(
-        siteIndex, loop.getRandom().nextLong() | 1, pendingSeedId, laneCount, previous, MAX_CAPTURE_COUNT);
+        siteIndex,
+        loop.getRandom().nextLong() | 1,
+        pendingSeedId,
+        laneCount,
+        previous,
+        MAX_CAPTURE_COUNT);
   }
 
   /**
@@ -122,31 +128,35 @@ public final class CheckpointClient {
    * before the first was created.
    */
   private CompletableFuture<LocatedCopy> capturePartitions(
-      int siteIndex, long copyId, long pendingSeedId, int laneCount, @Nullable SiteCopy previous, int remainingCount) {
+      int siteIndex,
+      long copyId,
+      long pendingSeedId,
+      int laneCount,
+      @Nullable SiteCopy previous,
+      int remainingCount) {
     ClusterMap map = maps.get();
     SiteMap site = map.getSites().get(siteIndex);
     long startMs = Math.floorDiv(loop.getNowNs(), 1_000_000);
     long ownClockOffsetMs = loop.getWallClockMs() - startMs;
     Map<Integer, CheckpointInfo> checkpoints = new TreeMap<>();
     Map<Integer, Endpoint> endpoints = new HashMap<>();
-    Map<Integer, CompletableFuture<Boolean>> captures = new HashMap<>();
-    Function<PartitionInfo, CompletableFuture<Boolean>> captureOnce =
+    Map<PartitionInfo, CompletableFuture<Boolean>> captures = new HashMap<>();
+    Function<PartitionInfo, CompletableFuture<Boolean>> capture =
         partition ->
-            captures.computeIfAbsent(
-                partition.id(),
-                id ->
-                    admin
-                        .retryStep(
-                            "create a checkpoint of partition " + id,
-                            attempt -> createCheckpoint(id, copyId, pendingSeedId, endpoints))
-                        .thenAccept(checkpoint -> checkpoints.put(id, checkpoint))
-                        .thenApply(ignored -> true));
-    return AdminClient.runInLanes(site.partitions().iterator(), laneCount, captureOnce::apply)
+            admin
+                .retryStep(
+                    "create a checkpoint of partition " + partition.id(),
+                    attempt -> createCheckpoint(partition.id(), copyId, pendingSeedId, endpoints))
+                .thenAccept(checkpoint -> checkpoints.put(partition.id(), checkpoint))
+                .thenApply(ignored -> true);
+    return AdminClient.runInLanes(
+            site.partitions().iterator(),
+            laneCount,
+            partition -> captures.computeIfAbsent(partition, capture))
         .exceptionallyCompose(failure ->
             previous == null || previous.epoch() != site.epoch().number()
                 ? CompletableFuture.failedFuture(failure)
-                // The rest run at once, so that the timeouts of a cut do not add up.
-                : AdminClient.collectResults(site.partitions(), captureOnce)
+                : captureRemainingPartitions(site, captures, capture)
                     .thenCompose(ignored ->
                         canReuseCheckpoints(site, previous, checkpoints)
                             ? CompletableFuture.completedFuture(true)
@@ -159,8 +169,11 @@ public final class CheckpointClient {
             return CompletableFuture.completedFuture(
                 new LocatedCopy(
                     new SiteCopy(
-                        copyId, previous.epoch(), previous.completeUnixMs(), List.copyOf(checkpoints.values())),
-                    endpoints));
+                        copyId,
+                        previous.epoch(),
+                        previous.completeUnixMs(),
+                        List.copyOf(checkpoints.values())),
+                    Map.copyOf(endpoints)));
           }
           // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs
           // old.
@@ -196,8 +209,29 @@ public final class CheckpointClient {
   }
 
   /**
-   * Checkpoints of {@code previous} and {@code created} are consistent if no actor has moved between
-   * their partitions, so if no edit was in progress then or has reached {@code created} since.
+   * Runs the captures that have not succeeded all at once, so that the timeouts of a cut do not add
+   * up, and ignores their failures.
+   */
+  private CompletableFuture<?> captureRemainingPartitions(
+      SiteMap site,
+      Map<PartitionInfo, CompletableFuture<Boolean>> captures,
+      Function<PartitionInfo, CompletableFuture<Boolean>> capture) {
+    return AdminClient.collectResults(
+        site.partitions(),
+        partition -> {
+          CompletableFuture<Boolean> first = captures.computeIfAbsent(partition, capture);
+          return first.isCompletedExceptionally()
+              ? capture
+                  .apply(partition)
+                  .applyToEither(admin.waitForDuration(RECAPTURE_TIMEOUT_NS), done -> done)
+              : first;
+        });
+  }
+
+  /**
+   * Checkpoints of {@code previous} and {@code created} are consistent if no actor has moved
+   * between their partitions, so if no edit was in progress then or has reached {@code created}
+   * since.
    */
   private static boolean canReuseCheckpoints(
       SiteMap site, SiteCopy previous, Map<Integer, CheckpointInfo> created) {
@@ -289,7 +323,11 @@ public final class CheckpointClient {
 
   /** Returns the message with which a download of corrupt bytes from {@code source} fails. */
   public static String describeChecksumMismatch(Endpoint source, CheckpointInfo checkpoint) {
-    return "the checkpoint of partition " + checkpoint.groupId() + " at " + source + " does not match its checksum";
+    return "the checkpoint of partition "
+        + checkpoint.groupId()
+        + " at "
+        + source
+        + " does not match its checksum";
   }
 
   /** Puts a checkpoint into the memory of {@code target}, from which it can then be staged. */

@@ -164,7 +164,8 @@ final class CheckpointStore {
     return readFile(name, checkpoint.length())
         .thenApply(bytes ->
             bytes.length >= checkpoint.length()
-                && CheckpointInfo.computeChecksum(bytes, checkpoint.length()) == checkpoint.checksum());
+                && CheckpointInfo.computeChecksum(bytes, checkpoint.length())
+                    == checkpoint.checksum());
   }
 
   void deleteUnusedFiles() {

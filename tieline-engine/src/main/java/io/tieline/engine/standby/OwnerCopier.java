@@ -15,8 +15,13 @@ import java.util.concurrent.CompletableFuture;
 final class OwnerCopier {
   private static final long NEVER_NS = Long.MIN_VALUE / 2;
 
-  /** After a cut, links get the network for this long before copying resumes. */
+  /** After a long outage, links get the network for this long before copying resumes. */
   private static final long RESUME_DELAY_NS = 2_000_000_000L;
+
+  /**
+   * Copying resumes at once after a shorter outage, which links need little time to recover from.
+   */
+  private static final long LONG_OUTAGE_NS = 10_000_000_000L;
 
   private final EventLoop loop;
   private final AdminClient admin;
@@ -25,12 +30,13 @@ final class OwnerCopier {
   private final PacedDownloader downloader;
   private long lastCaptureNs = NEVER_NS;
   private long lastDurationNs;
+  private long outageStartNs;
   private long resumeNs = NEVER_NS;
   private boolean copying;
   private boolean probing;
   private boolean failing;
 
-  /** Whether the last attempt failed, and no owner has answered since. */
+  /** Whether the last attempt failed in a long outage, and no owner has answered since. */
   private boolean unreachable;
 
   /** The partitions whose previous checkpoints the last copy has reused. */
@@ -64,7 +70,14 @@ final class OwnerCopier {
     lastCaptureNs = NEVER_NS;
   }
 
-  /** Starts a copy if one is due. After a failure it resumes {@code extraDelayNs} later. */
+  /** Call when a predecessor's copies show that the owners are reachable. */
+  void clearOutage() {
+    failing = false;
+    unreachable = false;
+    omittedPartitionIds = List.of();
+  }
+
+  /** Starts a copy if one is due. After a long outage it resumes {@code extraDelayNs} later. */
   void startCopyIfDue(ClusterMap map, SiteMap site, long extraDelayNs) {
     if (copying) {
       return;
@@ -102,7 +115,9 @@ final class OwnerCopier {
       if (found) {
         unreachable = false;
         omittedPartitionIds = List.of();
-        resumeNs = loop.getNowNs() + RESUME_DELAY_NS;
+        if (isOutageLong()) {
+          resumeNs = loop.getNowNs() + RESUME_DELAY_NS;
+        }
         expireInterval();
       }
     });
@@ -112,6 +127,7 @@ final class OwnerCopier {
   private void startCopy(ClusterMap map, SiteMap site) {
     copying = true;
     long startNs = loop.getNowNs();
+    outageStartNs = failing ? outageStartNs : startNs;
     long formerCompleteNs = stored.getCompleteNs();
     long formerEstimatedLagMs = stored.getEstimatedLagMs();
     client
@@ -124,12 +140,16 @@ final class OwnerCopier {
         .thenCompose(located ->
             (located.listReusedCheckpoints().isEmpty()
                     ? stored.downloadCopy(
-                        downloader, located, startNs - map.getSettings().staleAfterMs() * 1_000_000, 0)
-                    : stored.downloadCopy(downloader, located, formerCompleteNs, formerEstimatedLagMs))
+                        downloader,
+                        located,
+                        startNs - map.getSettings().staleAfterMs() * 1_000_000,
+                        0)
+                    : stored.downloadCopy(
+                        downloader, located, formerCompleteNs, formerEstimatedLagMs))
                 .thenApply(ignored -> located.listReusedCheckpoints()))
         .whenComplete((reused, failure) -> {
           copying = false;
-          unreachable = failure != null;
+          unreachable = failure != null && isOutageLong();
           if (failure != null) {
             recordFailure(site, String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
             return;
@@ -149,10 +169,15 @@ final class OwnerCopier {
         });
   }
 
+  private boolean isOutageLong() {
+    return loop.getNowNs() - outageStartNs >= LONG_OUTAGE_NS;
+  }
+
   /** Logs once for each outage. */
   private void recordFailure(SiteMap site, String reason) {
     if (!failing) {
-      loop.getLog().logWarning("could not copy site " + site.name() + " for its standby: " + reason);
+      loop.getLog()
+          .logWarning("could not copy site " + site.name() + " for its standby: " + reason);
     }
     failing = true;
   }

@@ -48,7 +48,8 @@ final class PacedDownloader {
   }
 
   /** Completes once {@code checkpoints}, which are among those of {@code located}, are durable. */
-  CompletableFuture<Boolean> downloadCheckpoints(LocatedCopy located, List<CheckpointInfo> checkpoints) {
+  CompletableFuture<Boolean> downloadCheckpoints(
+      LocatedCopy located, List<CheckpointInfo> checkpoints) {
     SiteCopy copy = located.copy();
     int laneCount =
         (int)

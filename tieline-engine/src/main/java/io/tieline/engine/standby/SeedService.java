@@ -1,11 +1,11 @@
 package io.tieline.engine.standby;
 
-import io.tieline.protocol.admin.AdminException;
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;

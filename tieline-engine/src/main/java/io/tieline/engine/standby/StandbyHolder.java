@@ -1,27 +1,22 @@
 package io.tieline.engine.standby;
 
-import java.util.OptionalLong;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.AdminClient;
-import io.tieline.protocol.admin.CheckpointInfo;
-import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.raft.storage.AtomicFile;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.disk.Disk;
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -199,7 +194,7 @@ final class StandbyHolder {
           offeringNodes.clear();
           return StandbyReport.collectReports(admin, offerers, site)
               .thenAccept(offers -> renewCopy(map, site, reports, offers, requestNs))
-.thenApply(ignored -> true);
+              .thenApply(ignored -> true);
         })
         .whenComplete((result, failure) -> {
           checking = false;
@@ -239,6 +234,8 @@ final class StandbyHolder {
         || working.stream().allMatch(report -> isLate(map, report, timeoutMs))
         || (!startsPeerCopy && isLate(map, createReport(), timeoutMs + PEER_COPY_TIMEOUT_MS))) {
       ownerCopier.startCopyIfDue(map, site, reports.isEmpty() ? 0 : timeoutMs * 1_000_000);
+    } else {
+      ownerCopier.clearOutage();
     }
   }
 

@@ -162,13 +162,19 @@ public final class StandbyService {
     }
   }
 
-  /** Returns the lag of each copy that this node must keep, by the name of its site. It is {@link Long#MAX_VALUE} without a usable copy. */
+  /**
+   * Returns the lag of each copy that this node must keep, by the name of its site. It is {@link
+   * Long#MAX_VALUE} without a usable copy.
+   */
   public Map<String, Long> listLagsMs() {
     Map<String, Long> lagsMs = new TreeMap<>();
     holdersBySite.forEach((siteIndex, holder) ->
-        holder.findLagMs().ifPresent(lagMs ->
-            lagsMs.put(
-                Objects.requireNonNull(directory.getMap()).getSites().get(siteIndex).name(), lagMs)));
+        holder
+            .findLagMs()
+            .ifPresent(lagMs ->
+                lagsMs.put(
+                    Objects.requireNonNull(directory.getMap()).getSites().get(siteIndex).name(),
+                    lagMs)));
     return lagsMs;
   }
 

@@ -162,7 +162,9 @@ final class StoredCopy {
             1,
             checkpoint -> {
               String name = checkpoint.getFileNameIn(verified.id());
-              return store.verifyFile(name, checkpoint).thenApply(intact -> intact || names.add(name));
+              return store
+                  .verifyFile(name, checkpoint)
+                  .thenApply(intact -> intact || names.add(name));
             })
         .thenApply(ignored -> names);
   }

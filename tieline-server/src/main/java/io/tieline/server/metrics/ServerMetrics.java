@@ -209,7 +209,13 @@ public final class ServerMetrics {
         "owner_site",
         state ->
             state.standbyLagsMs().entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue() == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : entry.getValue() / 1e3)));
+                .collect(
+                    Collectors.toMap(
+                        Map.Entry::getKey,
+                        entry ->
+                            entry.getValue() == Long.MAX_VALUE
+                                ? Double.POSITIVE_INFINITY
+                                : entry.getValue() / 1e3)));
     NodeSecurity security = configuration.security();
     if (security != null) {
       addGauge(

@@ -1,6 +1,5 @@
 package io.tieline.testkit.runtime;
 
-import java.util.function.Predicate;
 import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.FileOperations;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**

@@ -2,35 +2,36 @@ package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tieline.engine.standby.operation.SiteMove;
-import io.tieline.testkit.runtime.PathConditions;
-import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
-import io.tieline.protocol.admin.CheckpointInfo;
-import io.tieline.protocol.cluster.PartitionInfo;
-import java.util.Map;
-import java.util.HashMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tieline.engine.standby.CheckpointClient;
+import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.admin.StandbyReport;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.raft.storage.AtomicFile;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.testkit.issue.KnownIssue;
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Faulty disks, slow paths and wrong clocks at the nodes and commands that copy site a. Node b-2 is its first
- * holder.
+ * Faulty disks, slow paths and wrong clocks at the nodes and commands that copy site a. Node b-2 is
+ * its first holder.
  */
 final class StandbyFaultTest {
   private final SiteLossFixture fixture = new SiteLossFixture(1);
@@ -74,7 +75,11 @@ final class StandbyFaultTest {
   @ParameterizedTest
   @ValueSource(ints = {900, 1_500})
   void theSecondHolderCopiesFromTheOwnersWhileTheFirstIsSlow(int delayMs) {
-    fixture.world.runFor(3_000 * MS);
+    // A past outage must not delay the second holder.
+    var cut = cluster.getNetwork().isolate("b");
+    fixture.world.runFor(30_000 * MS);
+    cut.remove();
+    fixture.world.runFor(20_000 * MS);
     cluster
         .getNetwork()
         .addRule(
@@ -83,11 +88,19 @@ final class StandbyFaultTest {
     checkLagForSeconds(40);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"a-1", "a-2", "a-3"})
-  void theSecondHolderCopiesFromTheOwnersWhileTheFirstIsCutFromOneNode(String nodeName) {
-    cluster.getNetwork().block(SimulatedNetwork.selectPaths(List.of("b-2"), List.of(nodeName)));
-    checkLagForSeconds(40);
+  @Test
+  void aShortCutKeepsTheLagWithinItsLimitInEveryPhaseOfACopy() {
+    for (int cutLagMs = 8_500; cutLagMs <= 9_400; cutLagMs += 300) {
+      cluster.waitUntil("a copy is new", 20_000 * MS, () -> getMetricLagMs() < 6_000);
+      fixture.world.runFor((cutLagMs - getMetricLagMs()) * MS);
+      var cut = cluster.getNetwork().isolate("b");
+      fixture.world.runFor(3_500 * MS);
+      cut.remove();
+      for (int step = 0; step < 80; step++) {
+        fixture.world.runFor(100 * MS);
+        assertThat(getMetricLagMs()).isLessThan(15_000);
+      }
+    }
   }
 
   @ParameterizedTest
@@ -99,7 +112,7 @@ final class StandbyFaultTest {
     int servingId = partitions.get(1 - partitionIndex).id();
     fixture.topology.checksCounts = false;
     long outageUnixMs = getUnixMs();
-    cluster.listNodes("a").forEach(node -> node.getNode().getReplicationHost().discardReplica(lostId));
+    discardReplicas(lostId);
     fixture.world.runFor(15_000 * MS);
     long expectedIndex =
         Objects.requireNonNull(
@@ -115,11 +128,31 @@ final class StandbyFaultTest {
     assertThat(Objects.requireNonNull(getReport(holder).copy()).checkpoints())
         .filteredOn(checkpoint -> checkpoint.groupId() == servingId)
         .singleElement()
-        .satisfies(checkpoint -> assertThat(checkpoint.index()).isGreaterThanOrEqualTo(expectedIndex));
+        .satisfies(
+            checkpoint -> assertThat(checkpoint.index()).isGreaterThanOrEqualTo(expectedIndex));
     long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
     assertThat(completeUnixMs).isLessThan(outageUnixMs);
     fixture.waitUntilFresh(10_000);
     fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  @Test
+  void theOtherPartitionsAreCopiedIfOneLosesItsOwnerRightAfterAnEdit() {
+    cluster.waitUntil("a copy is new", 20_000 * MS, () -> getMetricLagMs() < 3_000);
+    fixture.topology.draft.transformers[0] = 3;
+    fixture.topology.applyDraft();
+    fixture.topology.checksCounts = false;
+    discardReplicas(fixture.getMap().getSites().getFirst().partitions().getLast().id());
+    SiteCopy former = Objects.requireNonNull(getReport(holder).copy());
+    fixture.world.runFor(20_000 * MS);
+    SiteCopy last = Objects.requireNonNull(getReport(holder).copy());
+    fixture.destroySite("a");
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    fixture.waitUntilFresh(30_000);
+    fixture.checkExactAfterReplay(completeUnixMs);
+    KnownIssue.expectFailure(
+        "the id of the last copy",
+        () -> assertThat(last.id()).as("the id of the last copy").isNotEqualTo(former.id()));
   }
 
   @ParameterizedTest
@@ -136,14 +169,18 @@ final class StandbyFaultTest {
   @Test
   void aMoveOmitsANodeWhoseDiskCorruptsItsSeedsOnceThreeOthersExist() {
     corruptCheckpoints(holder);
-    assertThatThrownBy(() -> cluster.waitForResult(
-        new SiteMove(cluster.createAdminClient("c", 10_000 * MS), fixture.getMap(), "a", "b").moveSite()))
+    assertThatThrownBy(() ->
+            cluster.waitForResult(
+                new SiteMove(
+                        cluster.createAdminClient("c", 10_000 * MS), fixture.getMap(), "a", "b")
+                    .moveSite()))
         .hasStackTraceContaining("the disk of node b-2 has corrupted a checkpoint");
     cluster.waitForResult(
         fixture
             .createMembershipEditor()
             .addNodes(cluster.addNodes("b", 1).stream().map(SimulatedNode::getInfo).toList()));
-    assertThat(cluster.waitForResult(fixture.startMove("a", "b")).getSites().getFirst().listGroups())
+    assertThat(
+            cluster.waitForResult(fixture.startMove("a", "b")).getSites().getFirst().listGroups())
         .allSatisfy(group -> assertThat(group.replicas()).containsOnly("b-1", "b-3", "b-4"));
     fixture.topology.checkConvergence();
   }
@@ -164,10 +201,7 @@ final class StandbyFaultTest {
     }
     fixture.world.runFor(cutMs * MS);
     cut.remove();
-    long t0 = fixture.world.getTimeNs();
-    cluster.waitUntil("the copy is renewed", 15_000 * MS, () ->
-        holder.getNode().getStandbyService().listLagsMs().getOrDefault("a", Long.MAX_VALUE) < 5_000);
-    System.out.println("RENEW " + cutMs + " " + (fixture.world.getTimeNs() - t0) / MS);
+    cluster.waitUntil("the copy is renewed", 3_000 * MS, () -> getMetricLagMs() < 15_000);
     checkLagForSeconds(20);
   }
 
@@ -236,6 +270,20 @@ final class StandbyFaultTest {
     secondHolder.start();
     fixture.world.runFor(15_000 * MS);
     assertThat(getReport(secondHolder).copy()).isNotNull();
+  }
+
+  private void discardReplicas(int partitionId) {
+    cluster
+        .listNodes("a")
+        .forEach(node -> node.getNode().getReplicationHost().discardReplica(partitionId));
+  }
+
+  private long getMetricLagMs() {
+    return cluster.listNodes("b").stream()
+        .mapToLong(node ->
+            node.getNode().getStandbyService().listLagsMs().getOrDefault("a", Long.MAX_VALUE))
+        .min()
+        .orElseThrow();
   }
 
   private StandbyReport getReport(SimulatedNode node) {

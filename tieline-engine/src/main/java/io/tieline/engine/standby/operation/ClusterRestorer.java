@@ -145,7 +145,12 @@ public final class ClusterRestorer {
                         .mapToLong(SiteMap::topologyVersion)
                         .max()
                         .orElseThrow()));
-    SiteMap placed = SiteSeeder.placeGroups(site, epoch, siteNodes, seeder.omitFaultyNodes(siteNodes, SiteSeeder.MIN_RECOVERY_NODE_COUNT));
+    SiteMap placed =
+        SiteSeeder.placeGroups(
+            site,
+            epoch,
+            siteNodes,
+            seeder.omitFaultyNodes(siteNodes, SiteSeeder.MIN_RECOVERY_NODE_COUNT));
     return seeder
         .stageSeeds(placed, copy, false, backup.createSource(admin, copy))
         .thenApply(ignored -> placed);

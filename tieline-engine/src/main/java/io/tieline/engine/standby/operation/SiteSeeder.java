@@ -1,7 +1,7 @@
 package io.tieline.engine.standby.operation;
 
-import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
+import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.Seed;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -67,11 +67,17 @@ final class SiteSeeder {
     return others.size() < requiredCount ? nodes : others;
   }
 
-  private void recordFailure(List<String> voters, Endpoint firstVoter, CheckpointInfo checkpoint, @Nullable Throwable failure) {
+  private void recordFailure(
+      List<String> voters,
+      Endpoint firstVoter,
+      CheckpointInfo checkpoint,
+      @Nullable Throwable failure) {
     String message = failure == null ? "" : String.valueOf(failure.getMessage());
     stagesSerially |= message.contains(Seed.MISSING_BYTES_PREFIX);
     voters.stream()
-        .filter(name -> message.contains(Seed.describeStalledDisk(name)) || message.contains(Seed.describeCorruptingDisk(name)))
+        .filter(name ->
+            message.contains(Seed.describeStalledDisk(name))
+                || message.contains(Seed.describeCorruptingDisk(name)))
         .forEach(faultyNodes::add);
     if (message.contains(CheckpointClient.describeChecksumMismatch(firstVoter, checkpoint))) {
       faultyNodes.add(voters.getFirst());
@@ -148,7 +154,8 @@ final class SiteSeeder {
                       voter ->
                           seed.stageOn(
                               admin, voter, seed.id(), first, source.getAgeNs(checkpoint))))
-              .whenComplete((staged, failure) -> recordFailure(group.replicas(), first, checkpoint, failure));
+              .whenComplete(
+                  (staged, failure) -> recordFailure(group.replicas(), first, checkpoint, failure));
         });
   }
 
