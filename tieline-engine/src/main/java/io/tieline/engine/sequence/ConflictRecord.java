@@ -10,12 +10,7 @@ import io.tieline.runtime.wire.WireWriter;
 final class ConflictRecord {
   private static final long NONE = -1;
 
-  /** Bounds on all the conflicts. */
-  private long minSequence;
-
-  private long maxSequence;
-  private long minTimestampMs;
-  private long maxTimestampMs;
+  private final RejectionBounds bounds = new RejectionBounds();
 
   /**
    * The head at the latest <i>restart</i>, a series of conflicts that may come from one reset of
@@ -32,10 +27,7 @@ final class ConflictRecord {
   private long restartSequence;
 
   void clear() {
-    minSequence = Long.MAX_VALUE;
-    maxSequence = NONE;
-    minTimestampMs = Long.MAX_VALUE;
-    maxTimestampMs = NONE;
+    bounds.clear();
     restartHeadTimestampMs = 0;
     restartTimestampMs = 0;
     restartSequence = 0;
@@ -48,7 +40,7 @@ final class ConflictRecord {
   }
 
   boolean isEmpty() {
-    return maxSequence == NONE;
+    return bounds.isEmpty();
   }
 
   /** {@code history} is this record's, with its head loaded. */
@@ -63,15 +55,12 @@ final class ConflictRecord {
       restartSequence = sequence;
     }
     restartSequence = Math.max(restartSequence, sequence);
-    extendBounds(sequence, timestampMs);
+    bounds.addEvent(sequence, timestampMs, true);
   }
 
   /** Adds a rejected event that is no sign of a restarted counter. */
-  void extendBounds(long sequence, long timestampMs) {
-    minSequence = Math.min(minSequence, sequence);
-    maxSequence = Math.max(maxSequence, sequence);
-    minTimestampMs = Math.min(minTimestampMs, timestampMs);
-    maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+  void addRejection(long sequence, long timestampMs, boolean continuesSeries) {
+    bounds.addEvent(sequence, timestampMs, continuesSeries);
   }
 
   /** Call this for each late event, so that its resends stay duplicates. */
@@ -83,10 +72,7 @@ final class ConflictRecord {
 
   /** Returns whether an event can be a resend of a conflicting one. */
   boolean mayIncludeEvent(long sequence, long timestampMs) {
-    return sequence >= minSequence
-        && sequence <= maxSequence
-        && timestampMs >= minTimestampMs
-        && timestampMs <= maxTimestampMs;
+    return bounds.mayIncludeEvent(sequence, timestampMs);
   }
 
   /** Returns whether an event at or below the head can come from the restarted counter. */
@@ -114,17 +100,13 @@ final class ConflictRecord {
 
   /** The record must not be empty. */
   void encode(WireWriter output) {
-    output.writeVarLong(minSequence).writeVarLong(maxSequence);
-    output.writeVarLong(minTimestampMs).writeVarLong(maxTimestampMs);
+    bounds.encode(output);
     output.writeVarLong(restartHeadSequence - NONE).writeVarLong(restartHeadTimestampMs);
     output.writeVarLong(restartTimestampMs).writeVarLong(restartSequence);
   }
 
   void decode(WireReader input) {
-    minSequence = input.readVarLong();
-    maxSequence = input.readVarLong();
-    minTimestampMs = input.readVarLong();
-    maxTimestampMs = input.readVarLong();
+    bounds.decode(input);
     restartHeadSequence = input.readVarLong() + NONE;
     restartHeadTimestampMs = input.readVarLong();
     restartTimestampMs = input.readVarLong();

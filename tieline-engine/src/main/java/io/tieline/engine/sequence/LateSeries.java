@@ -180,6 +180,10 @@ final class LateSeries {
     return numbered ? isNear(sequence) : isInBurst(wallClockMs);
   }
 
+  boolean endsWithExpiredEvent() {
+    return lastOutcome == SequenceOutcome.EXPIRED;
+  }
+
   boolean continuesAcknowledgedBurst(long wallClockMs) {
     return (lastOutcome == SequenceOutcome.LATE || lastOutcome == SequenceOutcome.DUPLICATE)
         && isInBurst(wallClockMs);

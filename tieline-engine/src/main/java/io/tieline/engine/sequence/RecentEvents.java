@@ -265,6 +265,11 @@ final class RecentEvents {
     return series.continuesDifferentEvents(sequence, sequence != timestampMs, wallClockMs);
   }
 
+  /** Returns whether the source's previous event was expired, or it had a recent conflict. */
+  boolean followsRejection() {
+    return hasRejections(handle) || series.endsWithExpiredEvent();
+  }
+
   boolean continuesResend() {
     return series.continuesResend(sequence, sequence != timestampMs, wallClockMs);
   }

@@ -73,7 +73,7 @@ final class ResendClassifier {
                 && hasAmbiguousTimestamp(range, sequence, timestampMs)))) {
       history.conflicts.addConflict(history, sequence, timestampMs);
     } else if (recent.isEnabled()) {
-      history.conflicts.extendBounds(sequence, timestampMs);
+      history.conflicts.addRejection(sequence, timestampMs, recent.followsRejection());
     }
     return outcome;
   }

@@ -88,6 +88,32 @@ class ResendTest {
   }
 
   @Test
+  void acknowledgesResendsBetweenSeparateCorrections() {
+    recordFleetCycles(1, 2000);
+    long lastSequence = 400 * (RejectionBounds.MAX_RANGE_COUNT + 1L);
+    for (long sequence = 400; sequence <= lastSequence + 400; sequence += 400) {
+      sources.wallClockMs = START_MS + 2000 * sequence;
+      sources.value = 0;
+      assertThat(recordCounters(sequence - 399, sequence, START_MS, 2000)).containsOnly(NEWEST);
+      sources.value = 1;
+      if (sequence <= lastSequence) {
+        assertThat(recordCounters(sequence, sequence, START_MS, 2000)).containsOnly(CONFLICT);
+      }
+    }
+    recordCounters(lastSequence + 401, lastSequence + 2000, START_MS, 2000);
+    sources = sources.restoreCopy();
+    for (long sequence = 400; sequence <= lastSequence; sequence += 400) {
+      assertThat(recordCounters(sequence, sequence, START_MS, 2000)).isSubsetOf(EXPIRED, CONFLICT);
+    }
+    sources.value = 0;
+    // The ranges of the first two corrections have been merged.
+    for (long sequence = 800; sequence <= lastSequence; sequence += 400) {
+      assertThat(recordCounters(sequence + 1, sequence + 399, START_MS, 2000))
+          .containsOnly(DUPLICATE);
+    }
+  }
+
+  @Test
   void keepsMoreDigestsOfAStoppedClockInAFleet() {
     recordFleetCycles(1, 2000);
     recordCounters(1, 5000, START_MS, 0);
