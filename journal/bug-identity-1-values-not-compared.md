@@ -27,6 +27,10 @@ The last row remains a loss. An owner with b bits of state per meter has equal s
 the one history corrects the other, and gets the same answer. Answering `expired` without a digest was tried: 36 tests failed, among them a file that is sent twice, and a replay of
 over 7 readings in a large partition. Rejecting the first reading after any step back was not tried. The views would be the same, and a valid late reading would not be counted.
 
+`IndistinguishableHistoriesTest.comparesValuesUntilTheStateNoLongerDependsOnThem` shows that the bound is tight: two histories that differ in reading 500 have equal snapshots
+767 readings later, when reading 501 is still compared. A checksum over many readings decides none that is resent alone. Keeping every digest takes 3 B per reading, or 259 GB
+a day for each copy at 1M readings/s. `countsAReadingAfterAStepBackOrFromBeforeTheFirstOne` runs both histories of the first row: the readings are counted, and do not delay the meter's silence.
+
 **Cost.** 72 B of memory and about 35 B of snapshot per meter, and up to 8 MiB per partition for each of two tables. Events have a new log entry type, and the sequence state version 3.
 `ApplyBenchmark` with batches of 500, two runs each on shared, busy cores: counters took 428 and 402 ns before, and 462 and 637 ns after; timestamps 328 and 343, then 603 and 512.
 With all fixes of this release, mostly this one, 2M meters cost (medians of 3): a backup 124 MB instead of 44, cross-site traffic 133 Mbit/s instead of 57, a standby lag of up to

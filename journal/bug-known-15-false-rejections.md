@@ -15,6 +15,9 @@ Found by the ground-truth simulation, whose oracle then excused them; a model's 
 - A reading inside a usual step that is over 16 steps old, and older than its meter's digests, is a first attempt or a resend. It gets `expired`.
 - An undeclared reading whose delay equals its clock's lead is also the first one of a corrected clock. It gets `sequence_conflict`, which is true, and is saved as backfill.
 
+`IndistinguishableHistoriesTest.answersExpiredToAFirstAttemptOrAResendThatLeftNoGap` and `rejectsAReadingOfACorrectedClockOrWithTheDelayOfItsLead` run both pairs.
+Saving the reading would count it twice in the first pair, and hide a current one in the second.
+
 **Cost.** A sub-second source without sequences took 462 B of snapshot after 200 readings, where the test allowed 16 B of growth. The main job reports every 2 s and is not affected;
 `bench capacity --sequences timestamp` is, and was not measured.
 

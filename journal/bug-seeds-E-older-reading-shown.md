@@ -12,11 +12,17 @@ An undeclared reading with an earlier timestamp is a conflict if the counter can
 when a gateway's timestamps replace it, which orders its delayed readings. A test of that found another fault: a slow counter that alternated with a gateway's timestamps was hidden,
 because an estimate from before the step made the two clocks look like one.
 
-That offset came from the counter's last timestamp, and had a margin of 6 s, so a reading with a delay of 14 s still replaced a newer one. It now comes from the source's
-clock, with a margin of 1 s. `doesNotShowADelayedSlowCounterOverGatewayTimestamps` covers single readings with delays from 6 s.
+That offset came from the counter's last timestamp, and had a margin of 6 s, so a reading with a delay of 16 s still replaced a newer one. It now comes from the source's
+clock, with a margin of 1 s. `doesNotShowADelayedSlowCounterOverGatewayTimestamps` covers single readings with delays from 4 s.
+One with a delay of 2 s is still shown: a current reading of a clock that stood still for 2 s has the same sequence, timestamp and arrival time.
+`doesNotShowASlowCounterThatOneGatewayTimestampOvertook` is that expected failure.
 
 **Indistinguishable histories.** An undeclared reading with a reachable sequence and an earlier timestamp can follow a step of the clock, or precede an unseen reset. It is
-shown, as held if it is over 6 s behind.
+shown, as held if it is over 6 s behind. `IndistinguishableHistoriesTest.holdsAReadingAfterAStepBackOrFromBeforeAReset` runs both, and
+`EventIdentityTest.doesNotShowAReachableSequenceFromBeforeAnUnseenReset` is the expected failure.
+
+An unreachable sequence, such as 9 directly after 6, was formerly saved, and is now a conflict (`savesAnUndeclaredReadingFromBeforeAnUnseenReset`, an expected failure).
+The restarted counter will use that identity too, so one of the two readings must be rejected. Saving the old one rejected the current 7, 8 and 9.
 
 **Cost.** After such backfill the meter gets conflicts until its counter passes that sequence, or `generation` rises.
 A counter that jumps while its clock steps back gets conflicts for up to a minute.

@@ -10,3 +10,4 @@ so the 4 s began again at the meter's return. That rule is the same on a99bac65.
 The error is on the safe side, and ends with the first reading that is 4 s after the return. The oracle is unchanged, so such a seed still fails.
 
 **Test.** `CurrentEventTest.wrongClockIsLiveAfterAnInitialBacklogAndAnOutage` is the expected failure.
+`IndistinguishableHistoriesTest.holdsASlowClockAfterABacklogOrABacklogThatContinues` runs both histories.

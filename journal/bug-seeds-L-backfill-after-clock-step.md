@@ -12,3 +12,4 @@ current readings. The meter's next current reading ends the error. The oracle is
 
 **Tests.** `EventIdentityTest.showsTheNextSequenceAsBackfillAfterTheClockSteppedBack`. `showsBackfillAfterAStepBackBeyondTheFirstReading` is the expected failure, and
 `doesNotShowBackfillWithTheNextSequenceFromBeforeAnUnseenReset` is the other history.
+`IndistinguishableHistoriesTest.countsBackfillAfterAStepBackOrFromBeforeAReset` runs both with equal requests.

@@ -18,3 +18,4 @@ current at once, since no delay causes that; it was held for 4 s.
 
 **Tests.** `CurrentEventTest.clockWithAnyTickStaysLive`, `clockWithAnyTickIsHeldOnlyDuringItsBacklog`, `fastClockThatIsCorrectedStaysLive`; the expected failure
 `clockThatIsSetBackToAWrongTimeStaysLive`. `views/views-10-coarse-clock-held.py` passes.
+`IndistinguishableHistoriesTest.holdsAReadingAfterAStepBackOrFromBeforeAReset` runs the first pair of histories.

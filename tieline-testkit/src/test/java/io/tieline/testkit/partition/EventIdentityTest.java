@@ -333,7 +333,7 @@ class EventIdentityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {7, 8, 10, 12, 50})
+  @ValueSource(longs = {6, 7, 8, 10, 12, 50})
   void doesNotShowADelayedSlowCounterOverGatewayTimestamps(long lastNumber) {
     saveCurrentReadings(1, 3, true, -HOUR_MS);
     Reading delayed = measureReading(4, -HOUR_MS, 4);
@@ -513,6 +513,43 @@ class EventIdentityTest {
     saveCurrentReadings(7, 10, true, clockErrorMs);
     assertTransformer(10, 11);
     assertThat(cluster.read("transformer/T").value()).containsEntry("held_meter_count", 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, HOUR_MS})
+  void savesAnUndeclaredReadingFromBeforeAnUnseenReset(long clockErrorMs) {
+    Reading beforeReset = measureReading(9, clockErrorMs, 99);
+    saveCurrentReadings(0, 6, true, clockErrorMs);
+    EventResult result = saveReading(beforeReset);
+    assertThat(saveReadings(true, List.of(beforeReset)).getFirst().isAcknowledged()).isTrue();
+    assertTransformer(6, 8);
+    KnownIssue.expectFailure("SEQUENCE_CONFLICT", () -> assertThat(result).isEqualTo(SAVED));
+  }
+
+  @Test
+  void showsACurrentReadingThatSkipsTwoSequencesAfterAStepBack() {
+    saveCurrentReadings(0, 6, true, 0);
+    saveCurrentReadings(9, 9, true, -16_000);
+    assertTransformer(9, 8);
+  }
+
+  @Test
+  void doesNotShowAReachableSequenceFromBeforeAnUnseenReset() {
+    Reading beforeReset = measureReading(7, 0, 99);
+    saveCurrentReadings(0, 6, true, 0);
+    cluster.runForMs(INTERVAL_MS);
+    assertThat(saveReading(beforeReset)).isEqualTo(SAVED);
+    KnownIssue.expectFailure("power_w", () -> assertTransformer(6, 8));
+    assertThat(cluster.read("transformer/T").value()).containsEntry("held_meter_count", 1L);
+  }
+
+  @Test
+  void doesNotShowASlowCounterThatOneGatewayTimestampOvertook() {
+    saveCurrentReadings(1, 3, true, -HOUR_MS);
+    Reading delayed = measureReading(4, -HOUR_MS, 4);
+    saveCurrentReadings(5, 5, false, 0);
+    assertThat(saveReading(delayed)).isEqualTo(SAVED);
+    KnownIssue.expectFailure("power_w", () -> assertTransformer(5, 5));
   }
 
   @Test
