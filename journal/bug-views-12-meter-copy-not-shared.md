@@ -11,3 +11,4 @@ relay that restarted during the cut has lost its copies.
 A site of over 16 nodes asks only the first two relays of each partition, so there a restart of the relay during the cut still gives 503.
 
 **Tests.** `FallbackRowTest.everyReaderOfTheSiteGetsAMeterThatOneNodeHolds`, and `views/views-12-meter-copy-not-shared.py` on real processes.
+`aLargeSiteSharesAMeterWhoseRelayHasRestarted` is expected to fail.

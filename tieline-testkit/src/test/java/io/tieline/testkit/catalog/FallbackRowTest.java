@@ -16,12 +16,15 @@ import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.LinkClient;
+import io.tieline.protocol.link.RelayLayout;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
 import io.tieline.runtime.EventLoop;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -152,6 +155,49 @@ final class FallbackRowTest {
     grid.cluster.getNetwork().isolate(HOME);
     grid.world.runFor(2 * SECOND);
     checkRows(grid, HOME, grid.cluster.listNodes("site-b").getFirst());
+  }
+
+  @Test
+  void aLargeSiteSharesAMeterWhoseRelayHasRestarted() {
+    GridFixture grid = new GridFixture(1, 2, RelayLayout.MAX_FULL_MESH_NODES + 1, 400).initialize();
+    ActorAddress meter =
+        grid.graph.views().stream()
+            .filter(view -> view.site().equals("site-b") && !view.sourceIds().isEmpty())
+            .map(view -> new ActorAddress("meter", view.sourceIds().getFirst()))
+            .findFirst()
+            .orElseThrow();
+    List<String> relayNames =
+        RelayLayout.listRelays(
+            grid.getMap(),
+            Objects.requireNonNull(
+                grid.getMap().findPartition(grid.cluster.locatePartition(meter))),
+            Objects.requireNonNull(grid.getMap().findSite(HOME)));
+    List<ViewSource> readers =
+        grid.cluster.listNodes(HOME).stream()
+            .filter(node -> !relayNames.contains(node.getName()))
+            .<ViewSource>map(node -> node.getNode().getLinkService())
+            .toList();
+    readers.getFirst().subscribe(meter, _ -> {});
+    grid.world.runFor(2 * SECOND);
+    grid.cluster.getNetwork().isolate("site-b");
+    grid.world.runFor(2 * SECOND);
+    CompletableFuture<ViewSource.ReadResult> beforeRestart = new CompletableFuture<>();
+    readers.get(1).read(meter, 0, beforeRestart::complete);
+    assertThat(grid.cluster.waitForResult(beforeRestart).snapshot()).isNotNull();
+
+    for (String name : relayNames) {
+      grid.cluster.getNode(name).kill();
+      grid.cluster.getNode(name).start();
+      grid.world.runFor(2 * SECOND);
+    }
+    List<ViewSource.ReadResult> results = new ArrayList<>();
+    readers.forEach(reader -> reader.read(meter, 0, results::add));
+    grid.world.runFor(2 * SECOND);
+
+    assertThat(results).hasSameSizeAs(readers);
+    KnownIssue.expectFailure(
+        "no copy",
+        () -> assertThat(results).as("no copy").allMatch(result -> result.snapshot() != null));
   }
 
   @Test
