@@ -88,6 +88,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 
 Each page has the finder, the symptom, the cause, the attempts and the test. The [README](../README.md#known-issues) lists those that are open.
 
+- [audit-1](bug-audit-1-second-election-silences-meters.md): Two quick elections made every meter silent (audit-1)
 - [audit-2](bug-audit-2-archived-meter-loses-feed.md): A meter from the change archive lost its feed
 - [backups-3](bug-backups-3-silence-timeout-in-hold.md): Lowering the silence timeout during a hold caused an early shed
 - [backups-4](bug-backups-4-setting-during-backup.md): A restored partition ignored `cluster set`
@@ -164,6 +165,8 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [identity-1](bug-identity-1-values-not-compared.md): identity-1, known-75, known-76: other values were acknowledged as duplicates
 - [identity-2](bug-identity-2-backlog-after-clock-correction.md): identity-2: a backlog was rejected after a clock correction
 - [identity-3](bug-identity-3-generator-resends-other-values.md): identity-3: the load generator resent readings with other values
+- [identity-4](bug-identity-4-pace-of-a-series.md): The pace of a late series was misjudged
+- [identity-5](bug-identity-5-resends-between-corrections.md): Resends between two corrections were expired
 - [known-4](bug-known-4-discarded-readings.md): A reconciliation discarded acknowledged readings without a report
 - [known-7](bug-known-7-isolated-former-nodes.md): What former nodes acknowledged in isolation was lost silently
 - [known-15](bug-known-15-false-rejections.md): known-15, known-16, known-17: rejections that were not true, or not necessary
@@ -171,6 +174,9 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [known-23](bug-known-23-name-in-two-sites.md): One node name could enter two sites
 - [known-27](bug-known-27-lost-standby-copies.md): The last copies of an unreachable site were lost
 - [known-29](bug-known-29-oversized-frame.md): A frame above 4 MiB stopped its sender
+- [known-31](bug-known-31-rollback-lowers-versions.md): A client stayed stale after a rollback of topology changes (known-31)
+- [known-52](bug-known-52-spike-before-failover.md): An unneeded spike restarted a hold after a change of owner (known-52)
+- [known-55](bug-known-55-slow-subscriber-queue.md): Frames queued at a subscriber that was short of CPU (known-55)
 - [known-74](bug-known-74-constant-delay.md): Old numbered readings at their original pace passed a hold
 - [known-78](bug-known-78-plain-gateway-and-suspended-server.md): Two promises were weaker than the 2 s bound
 - [known-83](bug-known-83-resume-without-history.md): A resume without a history took an equal version for the same row
@@ -203,13 +209,18 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [peers-5](bug-peers-5-dns-cache.md): A host name with a new IP address was unready for 28 s
 - [lead](bug-peers-lead-demoted-voters-after-upgrade.md): Voters that a99bac65 had demoted lacked the protection of storage-2
 - [platform-1](bug-platform-1-stop-timeout.md): SIGTERM dropped an upload after 10 s
+- [platform-2](bug-platform-2-faulty-standby-holder.md): One faulty holder kept every standby copy behind (platform-2, platform-4)
 - [platform-3](bug-platform-3-stale-metric.md): The metric of stale views ignored lost feeds
+- [platform-5](bug-platform-5-corrupt-seed.md): One corrupting disk failed every takeover, move and restore (platform-5)
 - [platform-6](bug-platform-6-healthy-during-split.md): The status was healthy during a split
+- [platform-7](bug-platform-7-undelivered-after-move.md): A move hid an expired command (platform-7)
 - [platform-8](bug-platform-8-console-names-a-cut.md): The console named a cut where there was none
 - [readings-1](bug-readings-1-to-8-identity-fixes.md): readings-1 to readings-8: faults in the fixes of event identity
 - [lead](bug-readings-lead-backfill-after-last-gasp.md): Backfill after a reboot left a last gasp a known zero
 - [recheck-1](bug-recheck-1-pending-relink.md): A takeover was never reconciled while a relink was pending (recheck-1)
+- [recheck-2](bug-recheck-2-replay-after-restore.md): After a restore, a re-added meter got its former device's readings
 - [recheck-4](bug-recheck-4-merge-counts-twice.md): Fresh views counted a transformer twice after a merge (recheck-4)
+- [recheck-5](bug-recheck-5-replay-after-reconciled-removal.md): A Kafka replay ignored a removal that had been lost and reconciled
 - [record-1](bug-record-1-stalled-standby-disk.md): One stalled disk stopped all standby copies, and hung a takeover
 - [record-2](bug-record-2-holder-clock.md): A holder's slow clock made its old copy the newest
 - [record-3](bug-record-3-backup-clock.md): A backup was dated by the command's clock alone
@@ -251,6 +262,9 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [seeds-J](bug-seeds-J-held-after-backlog-and-outage.md): A timely meter stays held after a backlog and an outage
 - [seeds-K](bug-seeds-K-cached-damaged-archive.md): A standby's second holder never got a copy after a damaged file
 - [seeds-L](bug-seeds-L-backfill-after-clock-step.md): Backfill just after a clock's step back is not shown
+- [lead](bug-seeds-M-coarse-clock-set-back.md): A coarse clock that was set back stayed held (seeds-M)
+- [standby-1](bug-standby-1-ownerless-partition.md): One partition without an owner stopped the standby copies of its whole site (standby-1)
+- [standby-2](bug-standby-2-short-cut.md): A cut of 3.5 s raised the standby's lag to 18 s (standby-2)
 - [storage-1](bug-storage-1-stalled-follower-memory.md): A follower with a stalled disk buffered the log without a limit
 - [storage-2](bug-storage-2-second-owner-after-recovery.md): Nodes that returned after a forced recovery elected a second owner
 - [storage-3](bug-storage-3-stalled-snapshot-receiver.md): One stalled disk kept another node from recovering
@@ -273,6 +287,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [views-9](bug-views-9-cut-between-owners.md): A cut between two nodes blocked a justified shed
 - [views-10](bug-views-10-coarse-clock-held.md): views-10, known-20, known-81: timely meters were held
 - [views-11](bug-views-11-unknown-parameters.md): Five operations ignored unknown parameters
+- [views-12](bug-views-12-meter-copy-not-shared.md): A site's copy of a meter was not shared during a cut (views-12)
 - [views-13](bug-views-13-rules-with-ca-file.md): A partition refused 1,000 rules with a CA file
 - [views-14](bug-views-14-query-waits-twice.md): Lists waited for two timeouts during a cut
 - [views-15](bug-views-15-early-expiry.md): A pending command expired early after a restart
