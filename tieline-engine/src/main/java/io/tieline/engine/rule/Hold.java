@@ -46,6 +46,9 @@ final class Hold {
     /** The part of that weight which the last scan found, before its correction. */
     long scannedWeight;
 
+    /** The weight of the old values in the scans around the sample. */
+    long oldWeight;
+
     /** Whether no source that turns held later was needed for the condition. */
     boolean confirmed;
 
@@ -98,6 +101,7 @@ final class Hold {
   private long pausedMs;
 
   private long resumedMs;
+  private long lastOldWeight;
 
   Hold(Action action, long startMs) {
     this.action = action;
@@ -231,6 +235,22 @@ final class Hold {
     }
   }
 
+  /**
+   * Gives the samples that end after {@code timeMs} the old weight of the previous scan, and those
+   * that end after {@code includedMs} also {@code oldWeight}. Later scans find later values.
+   */
+  void recordOldWeight(long oldWeight, long timeMs, long includedMs) {
+    for (Sample sample : samples) {
+      if (sample.endMs > timeMs) {
+        sample.oldWeight = Math.max(sample.oldWeight, lastOldWeight);
+      }
+      if (sample.endMs > includedMs) {
+        sample.oldWeight = Math.max(sample.oldWeight, oldWeight);
+      }
+    }
+    lastOldWeight = oldWeight;
+  }
+
   /** Returns the held intervals of {@code values} that no earlier owner has subtracted. */
   FrozenValues removeInheritedSources(FrozenValues values, long scanMs) {
     return inheritedSources == null ? values : inheritedSources.removeFrom(values, scanMs);
@@ -298,7 +318,9 @@ final class Hold {
       if (sample.confirmed) {
         sample.heldWeight = Math.min(sample.heldWeight, Math.max(0, sample.weightMargin));
       }
-      if (sample.heldWeight > sample.weightMargin || sample.heldCount > sample.countMargin) {
+      long oldWeight = sample.heldWeight > 0 ? sample.oldWeight : 0;
+      if (sample.heldWeight > sample.weightMargin - oldWeight
+          || sample.heldCount > sample.countMargin) {
         failureMs = sample.endMs;
       }
     }
@@ -338,7 +360,9 @@ final class Hold {
     for (Sample sample : samples) {
       if ((sample.endMs > fromMs || sample.startMs == fromMs)
           && sample.startMs <= endMs
-          && sample.needsSources(weight, sourceCount)) {
+          && sample.needsSources(
+              FrozenValues.addWeights(weight, Math.max(0, sample.oldWeight - values.oldWeight)),
+              sourceCount)) {
         return false;
       }
     }

@@ -372,9 +372,9 @@ final class RuleWatch {
         current, subtractor.subtractScan(current, getCondition(current.action), deltas, scan));
     boolean neededOldValues = needsOldValues;
     // The samples before a change of the held sources may not contain the old values.
-    needsOldValues =
-        current.needsOldValues(
-            values, mayHaveOldValues && change == null ? confirmingScanMs : NEVER);
+    long includedMs = mayHaveOldValues && change == null ? confirmingScanMs : NEVER;
+    needsOldValues = current.needsOldValues(values, includedMs);
+    current.recordOldWeight(values.oldWeight, confirmingScanMs, includedMs);
     needsUnverifiedValues = values.unverifiedCount > 0 && current.needsUnverifiedValues(values);
     mayHaveOldValues = values.hasOldValues();
     if (needsOldValues || neededOldValues) {

@@ -565,4 +565,21 @@ final class OldValueRuleTest {
     fixture.runFor(4_000);
     KnownIssue.expectFailure("Expecting empty", () -> assertThat(fixture.commands).isEmpty());
   }
+
+  /** Without the spike and the delayed meter, the load is 380 W. */
+  @Test
+  void aFrozenSpikeAndAnEarlierDelayedValueDoNotPassAHoldTogether() {
+    fixture.startGateway(2, 39, 10, "");
+    RuleFixture.Gateway firstSpike = fixture.startGateway(0, 1, 10, "");
+    RuleFixture.Gateway secondSpike = fixture.startGateway(1, 2, 10, "");
+    RuleFixture.Gateway delayed = fixture.startGateway(39, 40, 10, "", true, DAY_MS);
+    fixture.applyPowerRule(RuleFixture.REGION, 2_000);
+    firstSpike.stopAfterReading(5_000);
+    delayed.powerW = 2_000;
+    fixture.runFor(5_000);
+    secondSpike.stopAfterReading(5_000);
+    delayed.powerW = 10;
+    fixture.runFor(10_000);
+    assertThat(fixture.commands).isEmpty();
+  }
 }
