@@ -25,7 +25,8 @@ After two readings with provably other values, the following ones without a dige
 
 The last row remains a loss. An owner with b bits of state per meter has equal states for two histories of more than b readings that differ in a value. A request that resends
 the one history corrects the other, and gets the same answer. Answering `expired` without a digest was tried: 36 tests failed, among them a file that is sent twice, and a replay of
-over 7 readings in a large partition. Rejecting the first reading after any step back was not tried. The views would be the same, and a valid late reading would not be counted.
+over 7 readings in a large partition. Doing so only for a resend that is no backfill and follows no duplicate failed 30 other tests, because every replay starts with one.
+Rejecting the first reading after any step back was tried too. It rejected two valid backlogs: one from before the meter's first reading, and one at its original pace.
 
 `IndistinguishableHistoriesTest.comparesValuesUntilTheStateNoLongerDependsOnThem` shows that the bound is tight: two histories that differ in reading 500 have equal snapshots
 767 readings later, when reading 501 is still compared. A checksum over many readings decides none that is resent alone. Keeping every digest takes 3 B per reading, or 259 GB

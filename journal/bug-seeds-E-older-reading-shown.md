@@ -12,7 +12,7 @@ An undeclared reading with an earlier timestamp is a conflict if the counter can
 when a gateway's timestamps replace it, which orders its delayed readings. A test of that found another fault: a slow counter that alternated with a gateway's timestamps was hidden,
 because an estimate from before the step made the two clocks look like one.
 
-That offset came from the counter's last timestamp, and had a margin of 6 s, so a reading with a delay of 16 s still replaced a newer one. It now comes from the source's
+That offset came from the counter's last timestamp, and had a margin of 6 s, so a reading with a delay of 12 s still replaced a newer one. It now comes from the source's
 clock, with a margin of 1 s. `doesNotShowADelayedSlowCounterOverGatewayTimestamps` covers single readings with delays from 4 s.
 One with a delay of 2 s is still shown: a current reading of a clock that stood still for 2 s has the same sequence, timestamp and arrival time.
 `doesNotShowASlowCounterThatOneGatewayTimestampOvertook` is that expected failure.
@@ -26,6 +26,7 @@ The restarted counter will use that identity too, so one of the two readings mus
 
 **Cost.** After such backfill the meter gets conflicts until its counter passes that sequence, or `generation` rises.
 A counter that jumps while its clock steps back gets conflicts for up to a minute.
+If a slow clock loses over 1 s plus a tick while a gateway stamps its readings, and the counter does not show that, its next readings can be taken for late ones.
 
 **Tests.** `EventIdentityTest.hidesNoCurrentReadingBehindOneFromBeforeAnUnseenReset`, `doesNotShowADelayedCounterOverReadingsWithoutSequences`,
 `doesNotShowADelayedGatewayTimestampOverASlowClock`, `rejectsAnEarlierReadingWhoseSequenceTheCounterCannotHaveReached`,
