@@ -45,6 +45,9 @@ public interface EventLoop {
     return 4L << 30;
   }
 
+  /** Returns the common ceiling of the {@link HeapShare}s. Any thread may use it. */
+  HeapBudget getHeapBudget();
+
   /**
    * Returns {@code value}, a batch limit or an interval on which no result may depend. The
    * simulator may return any number from {@code minimum} to {@code maximum} instead, the same for a

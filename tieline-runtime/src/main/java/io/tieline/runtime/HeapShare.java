@@ -2,7 +2,8 @@ package io.tieline.runtime;
 
 /**
  * The share of the maximum heap that each kind of client-driven state may take. Each kind also has
- * a fixed upper limit, or is bounded by the number of connections. See docs/security.md.
+ * a fixed upper limit, or is bounded by the number of connections. Together they are
+ * bounded by the {@link HeapBudget}. See docs/security.md.
  */
 public enum HeapShare {
   /** HTTP bodies and their parsed events. */
@@ -34,6 +35,14 @@ public enum HeapShare {
 
   public long computeBytes(long maxHeapBytes) {
     return maxHeapBytes / 100 * percent;
+  }
+
+  /**
+   * Returns the part that is available even above the common ceiling, so that no kind of work
+   * starves. A refused socket buffer closes a connection, so that whole share is guaranteed.
+   */
+  long computeGuaranteedBytes(long maxHeapBytes) {
+    return computeBytes(maxHeapBytes) / (this == SOCKET_BUFFERS ? 1 : 8);
   }
 
   /** Returns how many elements of {@code elementBytes} fit, up to {@code maxCount}. */

@@ -4,14 +4,19 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A limit on the memory that many connections or requests hold together. The last quarter is only
- * for small accounts, so that a few large ones cannot exclude all others. Thread-safe.
+ * for small accounts, so that a few large ones cannot exclude all others. Beyond its guaranteed
+ * part, the memory must also fit the {@link HeapBudget}. Thread-safe.
  */
 public final class MemoryBudget {
+  private final HeapBudget heap;
   private final long limitBytes;
+  private final long guaranteedBytes;
   private final long smallAccountBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  public MemoryBudget(long limitBytes, long smallAccountBytes) {
+  MemoryBudget(HeapBudget heap, long limitBytes, long guaranteedBytes, long smallAccountBytes) {
+ this.heap = heap;
+ this.guaranteedBytes = guaranteedBytes;
     this.limitBytes = limitBytes;
     this.smallAccountBytes = smallAccountBytes;
   }
@@ -21,6 +26,15 @@ public final class MemoryBudget {
     return limitBytes / 4 * 3;
   }
 
+  /** Returns the most that this budget can hold beside the present use of the other budgets. */
+  public long getLimitBytes() {
+    return Math.min(Math.max(usedBytes.get() + heap.getFreeBytes(), guaranteedBytes), limitBytes);
+  }
+
+  boolean exceedsGuarantee() {
+    return usedBytes.get() > guaranteedBytes;
+  }
+
   public Account openAccount() {
     return new Account();
   }
@@ -28,6 +42,12 @@ public final class MemoryBudget {
   /** Adds memory that belongs to no single account; a negative {@code byteCount} releases it. */
   public void addSharedBytes(long byteCount) {
     usedBytes.addAndGet(byteCount);
+    heap.addUsedBytes(byteCount);
+  }
+
+  /** Sets the use of a budget that has no accounts. */
+  public void setUsedBytes(long byteCount) {
+    heap.addUsedBytes(byteCount - usedBytes.getAndSet(byteCount));
   }
 
   /** The memory of one connection or request. One thread at a time may use it. */
@@ -44,8 +64,13 @@ public final class MemoryBudget {
     public boolean tryReserveBytes(long byteCount) {
       long maxBytes =
           reservedBytes + byteCount > smallAccountBytes ? getAccountLimitBytes() : limitBytes;
-      if (usedBytes.addAndGet(byteCount) > maxBytes) {
-        usedBytes.addAndGet(-byteCount);
+      addSharedBytes(byteCount);
+      boolean fitsShare = usedBytes.get() <= maxBytes;
+      if (!fitsShare || (byteCount > 0 && exceedsGuarantee() && heap.getFreeBytes() < 0)) {
+        addSharedBytes(-byteCount);
+        if (fitsShare) {
+          heap.recordRefusal();
+        }
         return false;
       }
       reservedBytes += byteCount;
@@ -54,7 +79,7 @@ public final class MemoryBudget {
 
     public void releaseBytes(long byteCount) {
       reservedBytes -= byteCount;
-      usedBytes.addAndGet(-byteCount);
+      addSharedBytes(-byteCount);
     }
 
     public void releaseAllBytes() {

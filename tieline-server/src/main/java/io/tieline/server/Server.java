@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Server implements AutoCloseable {
   private final NettyLoop loop;
+ private final HeapMonitor heapMonitor;
   private @Nullable FileDisk disk;
   private @Nullable HttpApi http;
   private @Nullable Node node;
 
   private Server(NettyLoop loop) {
     this.loop = loop;
+ heapMonitor = new HeapMonitor(loop.getHeapBudget());
   }
 
   /**
@@ -140,7 +142,8 @@ public final class Server implements AutoCloseable {
     if (http != null) {
       http.stop();
     }
-    loop.close();
+    heapMonitor.close();
+ loop.close();
     if (disk != null) {
       disk.close();
     }

@@ -1,5 +1,6 @@
 package io.tieline.transport;
 
+import io.tieline.runtime.HeapBudget;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
@@ -56,6 +57,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
    */
   private static final long MAX_TIMER_RUN_NS = 2_000_000;
 
+  private final HeapBudget heapBudget = new HeapBudget(getMaxHeapBytes());
   private final TransportOptions options;
   private final EventLoopGroup group;
   private final io.netty.channel.EventLoop thread;
@@ -220,7 +222,12 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   }
 
   @Override
-  public long getMaxHeapBytes() {
+  public HeapBudget getHeapBudget() {
+ return heapBudget;
+ }
+
+ @Override
+ public long getMaxHeapBytes() {
     return Runtime.getRuntime().maxMemory();
   }
 

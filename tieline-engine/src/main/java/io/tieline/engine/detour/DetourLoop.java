@@ -1,5 +1,6 @@
 package io.tieline.engine.detour;
 
+import io.tieline.runtime.HeapBudget;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.Connection;
 import io.tieline.runtime.ConnectionAcceptor;
@@ -65,7 +66,12 @@ record DetourLoop(EventLoop loop, DetourRouter router) implements EventLoop {
   }
 
   @Override
-  public long getMaxHeapBytes() {
+  public HeapBudget getHeapBudget() {
+ return loop.getHeapBudget();
+ }
+
+ @Override
+ public long getMaxHeapBytes() {
     return loop.getMaxHeapBytes();
   }
 

@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.runtime.MemoryBudget;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers events to the owners of their sources. It serves the Java client, a node's HTTP layer
@@ -37,8 +39,8 @@ public final class IngestRouter {
   private static final long ACTIVE_TICK_NS = 25_000_000L;
   private static final long IDLE_TICK_NS = 1_000_000_000L;
 
-  /** A larger table is replaced, which bounds a node that sees every source of a large fleet. */
-  private static final int MAX_CACHED_SOURCES = 4_000_000;
+  /** The change in the number of buffered events after which the budgets are updated. */
+ private static final int BUDGET_UPDATE_EVENT_COUNT = 1024;
 
   /** The memory of a buffered event whose source is being located. */
   private static final int LOCATING_EVENT_BYTES = 200;
@@ -53,13 +55,14 @@ public final class IngestRouter {
   final Directory directory;
   final BatchBuilder.Pool builders;
   final Set<RequestFeed> requestFeeds = new LinkedHashSet<>();
+ final RouteCache routeCache;
   final List<FeedCloser> feedClosers = new ArrayList<>();
   final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
   private final Timer flushTimer;
   private final Timer tickTimer;
 
-  private final Map<Integer, SourceTable> sourceTables = new HashMap<>();
+  private final @Nullable MemoryBudget bufferBudget;
   private final Map<Integer, UnknownSources> unknownSources = new HashMap<>();
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
@@ -69,6 +72,8 @@ public final class IngestRouter {
   private final ArrayDeque<PartitionQueue> unflushedQueues = new ArrayDeque<>();
   private final List<NodeChannel> unflushedChannels = new ArrayList<>();
   private int bufferedCount;
+ private int chargedCount;
+ private int maxBufferedCount;
   private long nextFlushNs;
 
   /** Creates a router with the default options, and a smaller buffer if the heap requires that. */
@@ -82,13 +87,20 @@ public final class IngestRouter {
                 LOCATING_EVENT_BYTES,
                 RouterOptions.DEFAULT.maxBufferedEvents()),
             RouterOptions.DEFAULT.minLingerNs(),
-            RouterOptions.DEFAULT.framesPerSecond()));
+            RouterOptions.DEFAULT.framesPerSecond()), loop.getHeapBudget().createBudget(HeapShare.ROUTER_BUFFER, 0));
   }
 
   public IngestRouter(EventLoop loop, Directory directory, RouterOptions options) {
+ this(loop, directory, options, null);
+ }
+
+ private IngestRouter(EventLoop loop, Directory directory, RouterOptions options, @Nullable MemoryBudget bufferBudget) {
     this.loop = loop;
     this.directory = directory;
     this.options = options;
+ this.bufferBudget = bufferBudget;
+ maxBufferedCount = options.maxBufferedEvents();
+ routeCache = new RouteCache(loop);
     builders = new BatchBuilder.Pool(loop.getMaxHeapBytes());
     flushTimer = loop.createTimer(this::flushRound);
     tickTimer = loop.createTimer(this::runTick);
@@ -126,6 +138,7 @@ public final class IngestRouter {
    */
   public void submit(IngestRequest request, Consumer<IngestReply> callback) {
     checkFeed(request.feed());
+ updateBudgets();
     new PendingRequest(this, getMap(), request, callback).scheduleStep();
   }
 
@@ -216,7 +229,8 @@ public final class IngestRouter {
   private void runTick() {
     List.copyOf(feeds.values()).forEach(Feed::advanceTokens);
     channels.values().removeIf(this::releaseIfUnused);
-    restoreReserve();
+    updateBudgets();
+ restoreReserve();
     boolean active = !feeds.isEmpty();
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
@@ -234,7 +248,7 @@ public final class IngestRouter {
    * A partition takes events before it is known to be stalled, so admission cannot keep a reserve.
    */
   private void restoreReserve() {
-    while (getFreeCount() < options.maxBufferedEvents() / EVICTION_RESERVE_DIVISOR) {
+    while (getFreeCount() < maxBufferedCount / EVICTION_RESERVE_DIVISOR) {
       PartitionQueue largest =
           queues.stream()
               .max(Comparator.comparingInt(PartitionQueue::countBlockedEvents))
@@ -248,7 +262,7 @@ public final class IngestRouter {
 
   /** Returns whether the buffer accepts an event that no owner takes at present. */
   boolean hasSpaceForBlockedEvents() {
-    return getFreeCount() > options.maxBufferedEvents() / ADMISSION_RESERVE_DIVISOR;
+    return getFreeCount() > maxBufferedCount / ADMISSION_RESERVE_DIVISOR;
   }
 
   private boolean releaseIfUnused(NodeChannel channel) {
@@ -307,11 +321,23 @@ public final class IngestRouter {
   }
 
   int getFreeCount() {
-    return options.maxBufferedEvents() - bufferedCount;
+    return maxBufferedCount - bufferedCount;
   }
 
   void addBufferedEvents(int count) {
     bufferedCount += count;
+    if (Math.abs(bufferedCount - chargedCount) >= BUDGET_UPDATE_EVENT_COUNT) {
+      updateBudgets();
+    }
+  }
+
+  private void updateBudgets() {
+    chargedCount = bufferedCount;
+    routeCache.updateBudget();
+    if (bufferBudget != null) {
+      bufferBudget.setUsedBytes((long) LOCATING_EVENT_BYTES * bufferedCount);
+      maxBufferedCount = (int) Math.min(options.maxBufferedEvents(), bufferBudget.getLimitBytes() / LOCATING_EVENT_BYTES);
+    }
   }
 
   int countFields(int typeIndex) {
@@ -321,25 +347,6 @@ public final class IngestRouter {
       throw new IllegalArgumentException("type " + schema.name() + " accepts no events");
     }
     return events.fields().size();
-  }
-
-  SourceTable getSourceTable(int typeIndex) {
-    SourceTable table = sourceTables.get(typeIndex);
-    if (table == null || (!table.isPinned() && exceedsLimit(table, 1))) {
-      table = new SourceTable(loop.getRandom().nextLong());
-      sourceTables.put(typeIndex, table);
-    }
-    return table;
-  }
-
-  /** Returns whether {@code table} may take routes that no event has asked for. */
-  boolean hasSpareCapacity(SourceTable table) {
-    return !exceedsLimit(table, 2);
-  }
-
-  private boolean exceedsLimit(SourceTable table, long factor) {
-    return factor * table.getCount() > MAX_CACHED_SOURCES
-        || factor * table.estimateBytes() > HeapShare.ROUTES.computeBytes(loop.getMaxHeapBytes());
   }
 
   /** Moves the events that wait for a stalled partition to the new routes of their sources. */

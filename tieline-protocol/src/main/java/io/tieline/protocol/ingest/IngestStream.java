@@ -62,7 +62,7 @@ public final class IngestStream {
     this.backfill = backfill;
     this.listener = listener;
     fieldCount = router.countFields(typeIndex);
-    sources = router.getSourceTable(typeIndex);
+    sources = router.routeCache.getSourceTable(typeIndex);
     verifier = sources.getVerifier(router, typeIndex);
     locator = new SourceLocator(this);
     deferredEvents = new DeferredEvents(router);

@@ -84,7 +84,7 @@ final class RoutePrefetcher {
     waitDeadlineNs = router.loop.getNowNs() + WAIT_TIMEOUT_NS;
     while (openRequestCount < MAX_OPEN_REQUEST_COUNT
         && !dueRanges.isEmpty()
-        && router.hasSpareCapacity(sources)) {
+        && router.routeCache.hasSpareCapacity(sources)) {
       long range = dueRanges.remove();
       int epoch = verifier.getOutdatedRoutes().getEpoch();
       openRequestCount++;
@@ -101,7 +101,7 @@ final class RoutePrefetcher {
     sendRequests();
     if (reply == null
         || epoch != verifier.getOutdatedRoutes().getEpoch()
-        || !router.hasSpareCapacity(sources)) {
+        || !router.routeCache.hasSpareCapacity(sources)) {
       return;
     }
     byte[] bytes = reply.readRaw(reply.getRemaining());

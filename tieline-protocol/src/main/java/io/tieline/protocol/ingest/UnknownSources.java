@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.runtime.CacheBudget;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.HeapShare;
 import io.tieline.runtime.Timer;
@@ -21,6 +22,7 @@ final class UnknownSources {
 
   private final EventLoop loop;
   private final Timer expiryTimer;
+ private final CacheBudget budget;
   private @Nullable SourceTable ids;
   private List<Long> topologyVersions = List.of();
 
@@ -28,6 +30,7 @@ final class UnknownSources {
 
   UnknownSources(EventLoop loop) {
     this.loop = loop;
+ budget = new CacheBudget(loop, HeapShare.UNKNOWN_IDS, this::clearIds);
     expiryTimer = loop.createTimer(this::expireIds);
   }
 
@@ -36,11 +39,12 @@ final class UnknownSources {
     if (ids == null
         || !versions.equals(topologyVersions)
         || ids.estimateBytes()
-            > Math.min(MAX_BYTES, HeapShare.UNKNOWN_IDS.computeBytes(loop.getMaxHeapBytes()))) {
+            > Math.min(MAX_BYTES, budget.getLimitBytes())) {
       ids = new SourceTable(loop.getRandom().nextLong());
       topologyVersions = versions;
     }
     ids.addSource(id);
+ budget.setUsedBytes(ids.estimateBytes());
     lastUseNs = loop.getNowNs();
     expiryTimer.scheduleBy(lastUseNs + IDLE_TIMEOUT_NS);
   }
@@ -53,9 +57,14 @@ final class UnknownSources {
     return topologyVersions.equals(versions);
   }
 
-  private void expireIds() {
+  private void clearIds() {
+ ids = null;
+ budget.setUsedBytes(0);
+ }
+
+ private void expireIds() {
     if (loop.getNowNs() - lastUseNs >= IDLE_TIMEOUT_NS) {
-      ids = null;
+      clearIds();
     } else {
       expiryTimer.scheduleBy(lastUseNs + IDLE_TIMEOUT_NS);
     }

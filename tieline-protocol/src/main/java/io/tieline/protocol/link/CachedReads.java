@@ -1,5 +1,6 @@
 package io.tieline.protocol.link;
 
+import io.tieline.runtime.CacheBudget;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.ViewSource.ReadResult;
 import io.tieline.runtime.EventLoop;
@@ -51,6 +52,7 @@ final class CachedReads {
   private final ActorTrackers trackers;
   private final Timer timeoutTimer;
   private final Timer idleTimer;
+ private final CacheBudget budget;
   private final Map<ActorAddress, ReadLink> linksByAddress = new ConcurrentHashMap<>();
   private final Set<ReadLink> linksByAge = new LinkedHashSet<>();
   private final Set<WaitingRead> readsByDeadline = new LinkedHashSet<>();
@@ -58,6 +60,7 @@ final class CachedReads {
   CachedReads(EventLoop loop, ActorTrackers trackers) {
     this.loop = loop;
     this.trackers = trackers;
+ budget = new CacheBudget(loop, HeapShare.CACHED_READS, this::evictLinks);
     timeoutTimer = loop.createTimer(this::expireReads);
     idleTimer = loop.createTimer(this::closeIdleLinks);
   }
@@ -86,13 +89,13 @@ final class CachedReads {
     ReadLink link = linksByAddress.get(address);
     if (link == null) {
       if (linksByAge.size()
-          >= HeapShare.CACHED_READS.computeCount(
-              loop.getMaxHeapBytes(), LINK_BYTES, MAX_LINK_COUNT)) {
+          >= Math.min(Math.max(budget.getLimitBytes() / LINK_BYTES, 1), MAX_LINK_COUNT)) {
         closeLink(linksByAge.iterator().next());
       }
       link = new ReadLink(address);
       linksByAddress.put(address, link);
       linksByAge.add(link);
+ updateBudget();
       idleTimer.scheduleBy(loop.getNowNs() + IDLE_CHECK_INTERVAL_NS);
     }
     long deadlineNs = loop.getNowNs() + ViewSource.READ_TIMEOUT_NS;
@@ -107,6 +110,14 @@ final class CachedReads {
     if (link != null && link.waitingReads.isEmpty()) {
       closeLink(link);
     }
+  }
+
+  private void updateBudget() {
+    budget.setUsedBytes((long) LINK_BYTES * linksByAge.size());
+  }
+
+  private void evictLinks() {
+    List.copyOf(linksByAge).forEach(link -> release(link.subscription.getAddress()));
   }
 
   private void completeReads(ReadLink link) {
@@ -158,6 +169,7 @@ final class CachedReads {
     boolean notFound = link.subscription.getState() == ViewSubscription.State.NOT_FOUND;
     linksByAddress.remove(link.subscription.getAddress(), link);
     linksByAge.remove(link);
+ updateBudget();
     link.subscription.close();
     List.copyOf(link.waitingReads)
         .forEach(read -> completeRead(read, new ReadResult(null, notFound)));

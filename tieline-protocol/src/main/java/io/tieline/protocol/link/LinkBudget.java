@@ -41,8 +41,7 @@ final class LinkBudget {
 
   LinkBudget(EventLoop loop) {
     memory =
-        new MemoryBudget(
-            HeapShare.LINKS.computeBytes(loop.getMaxHeapBytes()), SMALL_CONNECTION_BYTES);
+        loop.getHeapBudget().createBudget(HeapShare.LINKS, SMALL_CONNECTION_BYTES);
   }
 
   MemoryBudget.Account openAccount() {

@@ -1,5 +1,6 @@
 package io.tieline.server.http;
 
+import io.tieline.runtime.HeapBudget;
 import io.tieline.runtime.HeapShare;
 import io.tieline.runtime.MemoryBudget;
 import io.vertx.core.Future;
@@ -30,10 +31,12 @@ final class BodyReader {
 
   static final long TIMEOUT_MS = 120_000;
 
-  private final MemoryBudget memory =
-      new MemoryBudget(
-          HeapShare.REQUESTS.computeBytes(Runtime.getRuntime().maxMemory()), 4L * SMALL_BODY_BYTES);
-  private long heldBytes;
+  private final MemoryBudget memory;
+ private long heldBytes;
+
+ BodyReader(HeapBudget heap) {
+ memory = heap.createBudget(HeapShare.REQUESTS, 4L * SMALL_BODY_BYTES);
+ }
 
   /** A complete body. Its chunks are unpooled copies on the heap, and reading drops them. */
   static final class Body extends InputStream {

@@ -1,5 +1,6 @@
 package io.tieline.server.http;
 
+import io.tieline.runtime.HeapBudget;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
@@ -93,7 +94,7 @@ final class HttpWarmUp {
   private static void refuseEvents(RoutingContext request) {
     Parameters.checkNames(request);
     EventFormat format = EventFormat.valueOf(Parameters.getPathSuffix(request, 0));
-    new BodyReader()
+    new BodyReader(new HeapBudget(Runtime.getRuntime().maxMemory()))
         .readBody(
             request,
             body ->

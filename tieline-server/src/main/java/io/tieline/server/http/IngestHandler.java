@@ -81,7 +81,7 @@ final class IngestHandler {
   private final IngestRouter router;
   private final ServerMetrics metrics;
   private final Map<EventSchema, EventLayout> layouts = new HashMap<>();
-  private final BodyReader bodies = new BodyReader();
+  private final BodyReader bodies;
   private final EventBufferPool buffers = new EventBufferPool();
   private volatile long startupEndNs = Long.MAX_VALUE;
 
@@ -89,6 +89,7 @@ final class IngestHandler {
     this.node = node;
     this.router = router;
     this.metrics = metrics;
+ bodies = new BodyReader(node.getLoop().getHeapBudget());
   }
 
   void onListening() {

@@ -59,7 +59,7 @@ final class Routes {
     LinkUpgrade links =
         new LinkUpgrade(
             guard,
-            new LinkSocketHandler(bridge.getLoop(), node.getLinkService(), node.getDirectory()));
+            new LinkSocketHandler(bridge.getLoop(), node.getLinkService(), node.getDirectory(), bridge.getLoop().getHeapBudget()));
     ExplainHandler explain =
         new ExplainHandler(
             bridge,

@@ -1,5 +1,6 @@
 package io.tieline.server.websocket;
 
+import io.tieline.runtime.HeapBudget;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tieline.engine.relay.LinkService;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -31,10 +32,7 @@ public final class LinkSocketHandler {
   private final Executor nodeLoop;
   private final LinkService links;
   private final Directory directory;
-  private final MemoryBudget buffers =
-      new MemoryBudget(
-          HeapShare.SOCKET_BUFFERS.computeBytes(Runtime.getRuntime().maxMemory()),
-          SMALL_BUFFER_BYTES);
+  private final MemoryBudget buffers;
   private final RowJsonCache rows = new RowJsonCache();
 
   /**
@@ -46,7 +44,8 @@ public final class LinkSocketHandler {
   private long staleAfterMs;
 
   /** Creates a handler; {@code links} and {@code directory} are used only on {@code nodeLoop}. */
-  public LinkSocketHandler(Executor nodeLoop, LinkService links, Directory directory) {
+  public LinkSocketHandler(Executor nodeLoop, LinkService links, Directory directory, HeapBudget heap) {
+ buffers = heap.createBudget(HeapShare.SOCKET_BUFFERS, SMALL_BUFFER_BYTES);
     this.nodeLoop = nodeLoop;
     this.links = links;
     this.directory = directory;

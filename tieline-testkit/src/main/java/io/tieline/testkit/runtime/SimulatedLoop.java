@@ -1,5 +1,6 @@
 package io.tieline.testkit.runtime;
 
+import io.tieline.runtime.HeapBudget;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.Clocks;
 import io.tieline.runtime.Connection;
@@ -39,6 +40,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   EpochCheck epochCheck = EpochCheck.NONE;
 
   private final String host;
+ private final HeapBudget heapBudget;
   private final Peer identity;
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
@@ -64,6 +66,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     this.host = host;
     this.identity = identity;
     this.random = random;
+ heapBudget = new HeapBudget(world.maxHeapBytes);
     clockOriginNs = random.nextLong(1_000_000_000L, 1_000_000_000_000L);
     hasBootClock = clockOriginNs % 2 == 0;
     trueOriginNs = world.getTimeNs();
@@ -295,7 +298,12 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   }
 
   @Override
-  public long getMaxHeapBytes() {
+  public HeapBudget getHeapBudget() {
+ return heapBudget;
+ }
+
+ @Override
+ public long getMaxHeapBytes() {
     return world.maxHeapBytes;
   }
 

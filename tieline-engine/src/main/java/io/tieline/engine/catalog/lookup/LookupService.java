@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.lookup;
 
+import io.tieline.runtime.MemoryBudget;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.catalog.ProofWaiter;
 import io.tieline.engine.partition.PartitionHost;
@@ -51,6 +52,9 @@ public final class LookupService {
   /** The memory of an id in an open search, without its characters. */
   private static final int ID_OVERHEAD_BYTES = 56;
 
+  /** Above the memory of a search for {@link #MAX_IMMEDIATE_ID_COUNT} ids of 512 bytes. */
+  private static final int SMALL_SEARCH_BYTES = 144 << 10;
+
   private final NodeDirectory directory;
   private final SitePeers peers;
   private final IdIndex index;
@@ -58,8 +62,9 @@ public final class LookupService {
   private final ArrayDeque<Runnable> queuedSearches = new ArrayDeque<>();
   private final Timer queueTimer;
   private final FanOutQueue fanOutQueue = new FanOutQueue();
-  private int openSearchCount;
-  private long openSearchBytes;
+  private final MemoryBudget memory;
+ private int openSearchCount;
+  
 
   public LookupService(
       EventLoop loop,
@@ -72,6 +77,7 @@ public final class LookupService {
       ProofWaiter proofWaiter) {
     this.directory = directory;
     this.partitions = partitions;
+ memory = loop.getHeapBudget().createBudget(HeapShare.LOOKUPS, SMALL_SEARCH_BYTES);
     queueTimer = loop.createTimer(this::startQueuedSearch);
     peers = new SitePeers(loop, control, directory, siteName);
     index = new IdIndex(directory, server, peers);
@@ -139,18 +145,17 @@ public final class LookupService {
       int idCount, int requestBytes, ControlCallback reply) {
     long searchBytes = requestBytes + (long) ID_OVERHEAD_BYTES * idCount;
     boolean bulk = idCount > MAX_IMMEDIATE_ID_COUNT;
-    long maxBytes = HeapShare.LOOKUPS.computeBytes(peers.getLoop().getMaxHeapBytes());
+    MemoryBudget.Account account = memory.openAccount();
     if (openSearchCount >= (bulk ? MAX_BULK_SEARCH_COUNT : MAX_SEARCH_COUNT)
-        || openSearchBytes + searchBytes > (bulk ? maxBytes / 4 * 3 : maxBytes)) {
+        || !account.tryReserveBytes(searchBytes)) {
       reply.onFailure(
           "node " + directory.getSelf().name() + " has " + openSearchCount + " open look-ups");
       return null;
     }
     openSearchCount++;
-    openSearchBytes += searchBytes;
     return result -> {
       openSearchCount--;
-      openSearchBytes -= searchBytes;
+      account.releaseAllBytes();
       reply.onSuccess(result);
     };
   }
