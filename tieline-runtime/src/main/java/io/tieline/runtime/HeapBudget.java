@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The common ceiling of a process's {@link MemoryBudget}s. It falls as the rest of the heap, such as
- * the partitions' state, grows. Thread-safe.
+ * The common ceiling of a process's {@link MemoryBudget}s. It falls as the rest of the heap, such
+ * as the partitions' state, grows. Thread-safe.
  */
 public final class HeapBudget {
   private static final int MAX_CEILING_PERCENT = 40;
@@ -40,15 +40,17 @@ public final class HeapBudget {
   }
 
   /**
-   * Adjusts the ceiling to the heap's occupancy after a garbage collection. That includes garbage in
-   * the old generation, so the lowest of the recent samples counts.
+   * Adjusts the ceiling to the heap's occupancy after a garbage collection. That includes garbage
+   * in the old generation, so the lowest of the recent samples counts.
    */
   public synchronized void recordOccupancy(long occupiedBytes) {
     unchargedByteSamples[sampleIndex] = occupiedBytes - usedBytes.get();
     sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
     long unchargedBytes = Arrays.stream(unchargedByteSamples).min().orElseThrow();
     long spareBytes = computeBytes(TARGET_OCCUPANCY_PERCENT) - unchargedBytes;
- ceilingBytes = Math.min(Math.max(spareBytes, computeBytes(MIN_CEILING_PERCENT)),
+    ceilingBytes =
+        Math.min(
+            Math.max(spareBytes, computeBytes(MIN_CEILING_PERCENT)),
             computeBytes(MAX_CEILING_PERCENT));
   }
 

@@ -2,8 +2,8 @@ package io.tieline.runtime;
 
 /**
  * The share of the maximum heap that each kind of client-driven state may take. Each kind also has
- * a fixed upper limit, or is bounded by the number of connections. Together they are
- * bounded by the {@link HeapBudget}. See docs/security.md.
+ * a fixed upper limit, or is bounded by the number of connections. Together they are bounded by the
+ * {@link HeapBudget}. See docs/security.md.
  */
 public enum HeapShare {
   /** HTTP bodies and their parsed events. */

@@ -15,8 +15,8 @@ public final class MemoryBudget {
   private final AtomicLong usedBytes = new AtomicLong();
 
   MemoryBudget(HeapBudget heap, long limitBytes, long guaranteedBytes, long smallAccountBytes) {
- this.heap = heap;
- this.guaranteedBytes = guaranteedBytes;
+    this.heap = heap;
+    this.guaranteedBytes = guaranteedBytes;
     this.limitBytes = limitBytes;
     this.smallAccountBytes = smallAccountBytes;
   }

@@ -15,7 +15,8 @@ import javax.management.openmbean.CompositeData;
 /** Reports the heap's occupancy after each garbage collection to a {@link HeapBudget}. */
 final class HeapMonitor implements AutoCloseable {
   private final HeapBudget budget;
-  private final NotificationListener listener = (notification, ignored) -> recordCollection(notification);
+  private final NotificationListener listener =
+      (notification, ignored) -> recordCollection(notification);
   private final List<String> heapPoolNames =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP)
@@ -33,7 +34,9 @@ final class HeapMonitor implements AutoCloseable {
   }
 
   private void recordCollection(Notification notification) {
-    if (notification.getType().equals(GarbageCollectionNotificationInfo.GARBAGE_COLLECTION_NOTIFICATION)) {
+    if (notification
+        .getType()
+        .equals(GarbageCollectionNotificationInfo.GARBAGE_COLLECTION_NOTIFICATION)) {
       GarbageCollectionNotificationInfo collection =
           GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
       budget.recordOccupancy(

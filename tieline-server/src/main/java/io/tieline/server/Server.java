@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Server implements AutoCloseable {
   private final NettyLoop loop;
- private final HeapMonitor heapMonitor;
+  private final HeapMonitor heapMonitor;
   private @Nullable FileDisk disk;
   private @Nullable HttpApi http;
   private @Nullable Node node;
 
   private Server(NettyLoop loop) {
     this.loop = loop;
- heapMonitor = new HeapMonitor(loop.getHeapBudget());
+    heapMonitor = new HeapMonitor(loop.getHeapBudget());
   }
 
   /**
@@ -143,7 +143,7 @@ public final class Server implements AutoCloseable {
       http.stop();
     }
     heapMonitor.close();
- loop.close();
+    loop.close();
     if (disk != null) {
       disk.close();
     }

@@ -1,6 +1,5 @@
 package io.tieline.transport;
 
-import io.tieline.runtime.HeapBudget;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
@@ -14,6 +13,7 @@ import io.tieline.runtime.ControlCharacters;
 import io.tieline.runtime.EpochCheck;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.HeapBudget;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.SleepDetector;
 import io.tieline.runtime.Timer;
@@ -223,11 +223,11 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
 
   @Override
   public HeapBudget getHeapBudget() {
- return heapBudget;
- }
+    return heapBudget;
+  }
 
- @Override
- public long getMaxHeapBytes() {
+  @Override
+  public long getMaxHeapBytes() {
     return Runtime.getRuntime().maxMemory();
   }
 

@@ -1,12 +1,12 @@
 package io.tieline.engine.detour;
 
-import io.tieline.runtime.HeapBudget;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.Connection;
 import io.tieline.runtime.ConnectionAcceptor;
 import io.tieline.runtime.ConnectionListener;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.HeapBudget;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.SleepDetector;
 import io.tieline.runtime.Timer;
@@ -67,11 +67,11 @@ record DetourLoop(EventLoop loop, DetourRouter router) implements EventLoop {
 
   @Override
   public HeapBudget getHeapBudget() {
- return loop.getHeapBudget();
- }
+    return loop.getHeapBudget();
+  }
 
- @Override
- public long getMaxHeapBytes() {
+  @Override
+  public long getMaxHeapBytes() {
     return loop.getMaxHeapBytes();
   }
 

@@ -1,6 +1,5 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.runtime.MemoryBudget;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -8,6 +7,7 @@ import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.MemoryBudget;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.MalformedDataException;
 import java.util.ArrayDeque;
@@ -40,7 +40,7 @@ public final class IngestRouter {
   private static final long IDLE_TICK_NS = 1_000_000_000L;
 
   /** The change in the number of buffered events after which the budgets are updated. */
- private static final int BUDGET_UPDATE_EVENT_COUNT = 1024;
+  private static final int BUDGET_UPDATE_EVENT_COUNT = 1024;
 
   /** The memory of a buffered event whose source is being located. */
   private static final int LOCATING_EVENT_BYTES = 200;
@@ -55,7 +55,7 @@ public final class IngestRouter {
   final Directory directory;
   final BatchBuilder.Pool builders;
   final Set<RequestFeed> requestFeeds = new LinkedHashSet<>();
- final RouteCache routeCache;
+  final RouteCache routeCache;
   final List<FeedCloser> feedClosers = new ArrayList<>();
   final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
@@ -72,8 +72,8 @@ public final class IngestRouter {
   private final ArrayDeque<PartitionQueue> unflushedQueues = new ArrayDeque<>();
   private final List<NodeChannel> unflushedChannels = new ArrayList<>();
   private int bufferedCount;
- private int chargedCount;
- private int maxBufferedCount;
+  private int chargedCount;
+  private int maxBufferedCount;
   private long nextFlushNs;
 
   /** Creates a router with the default options, and a smaller buffer if the heap requires that. */
@@ -87,20 +87,25 @@ public final class IngestRouter {
                 LOCATING_EVENT_BYTES,
                 RouterOptions.DEFAULT.maxBufferedEvents()),
             RouterOptions.DEFAULT.minLingerNs(),
-            RouterOptions.DEFAULT.framesPerSecond()), loop.getHeapBudget().createBudget(HeapShare.ROUTER_BUFFER, 0));
+            RouterOptions.DEFAULT.framesPerSecond()),
+        loop.getHeapBudget().createBudget(HeapShare.ROUTER_BUFFER, 0));
   }
 
   public IngestRouter(EventLoop loop, Directory directory, RouterOptions options) {
- this(loop, directory, options, null);
- }
+    this(loop, directory, options, null);
+  }
 
- private IngestRouter(EventLoop loop, Directory directory, RouterOptions options, @Nullable MemoryBudget bufferBudget) {
+  private IngestRouter(
+      EventLoop loop,
+      Directory directory,
+      RouterOptions options,
+      @Nullable MemoryBudget bufferBudget) {
     this.loop = loop;
     this.directory = directory;
     this.options = options;
- this.bufferBudget = bufferBudget;
- maxBufferedCount = options.maxBufferedEvents();
- routeCache = new RouteCache(loop);
+    this.bufferBudget = bufferBudget;
+    maxBufferedCount = options.maxBufferedEvents();
+    routeCache = new RouteCache(loop);
     builders = new BatchBuilder.Pool(loop.getMaxHeapBytes());
     flushTimer = loop.createTimer(this::flushRound);
     tickTimer = loop.createTimer(this::runTick);
@@ -138,7 +143,7 @@ public final class IngestRouter {
    */
   public void submit(IngestRequest request, Consumer<IngestReply> callback) {
     checkFeed(request.feed());
- updateBudgets();
+    updateBudgets();
     new PendingRequest(this, getMap(), request, callback).scheduleStep();
   }
 
@@ -230,7 +235,7 @@ public final class IngestRouter {
     List.copyOf(feeds.values()).forEach(Feed::advanceTokens);
     channels.values().removeIf(this::releaseIfUnused);
     updateBudgets();
- restoreReserve();
+    restoreReserve();
     boolean active = !feeds.isEmpty();
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
@@ -336,7 +341,10 @@ public final class IngestRouter {
     routeCache.updateBudget();
     if (bufferBudget != null) {
       bufferBudget.setUsedBytes((long) LOCATING_EVENT_BYTES * bufferedCount);
-      maxBufferedCount = (int) Math.min(options.maxBufferedEvents(), bufferBudget.getLimitBytes() / LOCATING_EVENT_BYTES);
+      maxBufferedCount =
+          (int)
+              Math.min(
+                  options.maxBufferedEvents(), bufferBudget.getLimitBytes() / LOCATING_EVENT_BYTES);
     }
   }
 

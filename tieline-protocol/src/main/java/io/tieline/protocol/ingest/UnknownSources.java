@@ -22,7 +22,7 @@ final class UnknownSources {
 
   private final EventLoop loop;
   private final Timer expiryTimer;
- private final CacheBudget budget;
+  private final CacheBudget budget;
   private @Nullable SourceTable ids;
   private List<Long> topologyVersions = List.of();
 
@@ -30,7 +30,7 @@ final class UnknownSources {
 
   UnknownSources(EventLoop loop) {
     this.loop = loop;
- budget = new CacheBudget(loop, HeapShare.UNKNOWN_IDS, this::clearIds);
+    budget = new CacheBudget(loop, HeapShare.UNKNOWN_IDS, this::clearIds);
     expiryTimer = loop.createTimer(this::expireIds);
   }
 
@@ -38,13 +38,12 @@ final class UnknownSources {
   void addId(String id, List<Long> versions) {
     if (ids == null
         || !versions.equals(topologyVersions)
-        || ids.estimateBytes()
-            > Math.min(MAX_BYTES, budget.getLimitBytes())) {
+        || ids.estimateBytes() > Math.min(MAX_BYTES, budget.getLimitBytes())) {
       ids = new SourceTable(loop.getRandom().nextLong());
       topologyVersions = versions;
     }
     ids.addSource(id);
- budget.setUsedBytes(ids.estimateBytes());
+    budget.setUsedBytes(ids.estimateBytes());
     lastUseNs = loop.getNowNs();
     expiryTimer.scheduleBy(lastUseNs + IDLE_TIMEOUT_NS);
   }
@@ -58,11 +57,11 @@ final class UnknownSources {
   }
 
   private void clearIds() {
- ids = null;
- budget.setUsedBytes(0);
- }
+    ids = null;
+    budget.setUsedBytes(0);
+  }
 
- private void expireIds() {
+  private void expireIds() {
     if (loop.getNowNs() - lastUseNs >= IDLE_TIMEOUT_NS) {
       clearIds();
     } else {

@@ -1,8 +1,8 @@
 package io.tieline.protocol.link;
 
-import io.tieline.runtime.CacheBudget;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.ViewSource.ReadResult;
+import io.tieline.runtime.CacheBudget;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.HeapShare;
 import io.tieline.runtime.Timer;
@@ -52,7 +52,7 @@ final class CachedReads {
   private final ActorTrackers trackers;
   private final Timer timeoutTimer;
   private final Timer idleTimer;
- private final CacheBudget budget;
+  private final CacheBudget budget;
   private final Map<ActorAddress, ReadLink> linksByAddress = new ConcurrentHashMap<>();
   private final Set<ReadLink> linksByAge = new LinkedHashSet<>();
   private final Set<WaitingRead> readsByDeadline = new LinkedHashSet<>();
@@ -60,7 +60,7 @@ final class CachedReads {
   CachedReads(EventLoop loop, ActorTrackers trackers) {
     this.loop = loop;
     this.trackers = trackers;
- budget = new CacheBudget(loop, HeapShare.CACHED_READS, this::evictLinks);
+    budget = new CacheBudget(loop, HeapShare.CACHED_READS, this::evictLinks);
     timeoutTimer = loop.createTimer(this::expireReads);
     idleTimer = loop.createTimer(this::closeIdleLinks);
   }
@@ -95,7 +95,7 @@ final class CachedReads {
       link = new ReadLink(address);
       linksByAddress.put(address, link);
       linksByAge.add(link);
- updateBudget();
+      updateBudget();
       idleTimer.scheduleBy(loop.getNowNs() + IDLE_CHECK_INTERVAL_NS);
     }
     long deadlineNs = loop.getNowNs() + ViewSource.READ_TIMEOUT_NS;
@@ -169,7 +169,7 @@ final class CachedReads {
     boolean notFound = link.subscription.getState() == ViewSubscription.State.NOT_FOUND;
     linksByAddress.remove(link.subscription.getAddress(), link);
     linksByAge.remove(link);
- updateBudget();
+    updateBudget();
     link.subscription.close();
     List.copyOf(link.waitingReads)
         .forEach(read -> completeRead(read, new ReadResult(null, notFound)));

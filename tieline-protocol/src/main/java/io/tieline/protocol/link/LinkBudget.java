@@ -40,8 +40,7 @@ final class LinkBudget {
   private final Map<Key, Integer> linkCounts = new HashMap<>();
 
   LinkBudget(EventLoop loop) {
-    memory =
-        loop.getHeapBudget().createBudget(HeapShare.LINKS, SMALL_CONNECTION_BYTES);
+    memory = loop.getHeapBudget().createBudget(HeapShare.LINKS, SMALL_CONNECTION_BYTES);
   }
 
   MemoryBudget.Account openAccount() {

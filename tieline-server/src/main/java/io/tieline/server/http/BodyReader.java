@@ -32,11 +32,11 @@ final class BodyReader {
   static final long TIMEOUT_MS = 120_000;
 
   private final MemoryBudget memory;
- private long heldBytes;
+  private long heldBytes;
 
- BodyReader(HeapBudget heap) {
- memory = heap.createBudget(HeapShare.REQUESTS, 4L * SMALL_BODY_BYTES);
- }
+  BodyReader(HeapBudget heap) {
+    memory = heap.createBudget(HeapShare.REQUESTS, 4L * SMALL_BODY_BYTES);
+  }
 
   /** A complete body. Its chunks are unpooled copies on the heap, and reading drops them. */
   static final class Body extends InputStream {

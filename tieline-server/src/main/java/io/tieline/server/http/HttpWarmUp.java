@@ -1,6 +1,5 @@
 package io.tieline.server.http;
 
-import io.tieline.runtime.HeapBudget;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
@@ -9,6 +8,7 @@ import io.tieline.formats.EventFormat;
 import io.tieline.formats.EventLayout;
 import io.tieline.formats.ParsedEvents;
 import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.runtime.HeapBudget;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;

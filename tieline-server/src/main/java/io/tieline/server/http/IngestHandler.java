@@ -89,7 +89,7 @@ final class IngestHandler {
     this.node = node;
     this.router = router;
     this.metrics = metrics;
- bodies = new BodyReader(node.getLoop().getHeapBudget());
+    bodies = new BodyReader(node.getLoop().getHeapBudget());
   }
 
   void onListening() {

@@ -59,7 +59,11 @@ final class Routes {
     LinkUpgrade links =
         new LinkUpgrade(
             guard,
-            new LinkSocketHandler(bridge.getLoop(), node.getLinkService(), node.getDirectory(), bridge.getLoop().getHeapBudget()));
+            new LinkSocketHandler(
+                bridge.getLoop(),
+                node.getLinkService(),
+                node.getDirectory(),
+                bridge.getLoop().getHeapBudget()));
     ExplainHandler explain =
         new ExplainHandler(
             bridge,

@@ -1,11 +1,11 @@
 package io.tieline.server.websocket;
 
-import io.tieline.runtime.HeapBudget;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tieline.engine.relay.LinkService;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.link.AddressSession;
+import io.tieline.runtime.HeapBudget;
 import io.tieline.runtime.HeapShare;
 import io.tieline.runtime.MemoryBudget;
 import io.vertx.core.http.ServerWebSocket;
@@ -44,8 +44,9 @@ public final class LinkSocketHandler {
   private long staleAfterMs;
 
   /** Creates a handler; {@code links} and {@code directory} are used only on {@code nodeLoop}. */
-  public LinkSocketHandler(Executor nodeLoop, LinkService links, Directory directory, HeapBudget heap) {
- buffers = heap.createBudget(HeapShare.SOCKET_BUFFERS, SMALL_BUFFER_BYTES);
+  public LinkSocketHandler(
+      Executor nodeLoop, LinkService links, Directory directory, HeapBudget heap) {
+    buffers = heap.createBudget(HeapShare.SOCKET_BUFFERS, SMALL_BUFFER_BYTES);
     this.nodeLoop = nodeLoop;
     this.links = links;
     this.directory = directory;

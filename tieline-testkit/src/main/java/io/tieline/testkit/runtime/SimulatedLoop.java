@@ -1,6 +1,5 @@
 package io.tieline.testkit.runtime;
 
-import io.tieline.runtime.HeapBudget;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.Clocks;
 import io.tieline.runtime.Connection;
@@ -9,6 +8,7 @@ import io.tieline.runtime.ConnectionListener;
 import io.tieline.runtime.EpochCheck;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.HeapBudget;
 import io.tieline.runtime.Peer;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.SleepDetector;
@@ -40,7 +40,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   EpochCheck epochCheck = EpochCheck.NONE;
 
   private final String host;
- private final HeapBudget heapBudget;
+  private final HeapBudget heapBudget;
   private final Peer identity;
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
@@ -66,7 +66,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     this.host = host;
     this.identity = identity;
     this.random = random;
- heapBudget = new HeapBudget(world.maxHeapBytes);
+    heapBudget = new HeapBudget(world.maxHeapBytes);
     clockOriginNs = random.nextLong(1_000_000_000L, 1_000_000_000_000L);
     hasBootClock = clockOriginNs % 2 == 0;
     trueOriginNs = world.getTimeNs();
@@ -299,11 +299,11 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
 
   @Override
   public HeapBudget getHeapBudget() {
- return heapBudget;
- }
+    return heapBudget;
+  }
 
- @Override
- public long getMaxHeapBytes() {
+  @Override
+  public long getMaxHeapBytes() {
     return world.maxHeapBytes;
   }
 

@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog.lookup;
 
-import io.tieline.runtime.MemoryBudget;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.catalog.ProofWaiter;
 import io.tieline.engine.partition.PartitionHost;
@@ -13,6 +12,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.MemoryBudget;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
@@ -63,8 +63,7 @@ public final class LookupService {
   private final Timer queueTimer;
   private final FanOutQueue fanOutQueue = new FanOutQueue();
   private final MemoryBudget memory;
- private int openSearchCount;
-  
+  private int openSearchCount;
 
   public LookupService(
       EventLoop loop,
@@ -77,7 +76,7 @@ public final class LookupService {
       ProofWaiter proofWaiter) {
     this.directory = directory;
     this.partitions = partitions;
- memory = loop.getHeapBudget().createBudget(HeapShare.LOOKUPS, SMALL_SEARCH_BYTES);
+    memory = loop.getHeapBudget().createBudget(HeapShare.LOOKUPS, SMALL_SEARCH_BYTES);
     queueTimer = loop.createTimer(this::startQueuedSearch);
     peers = new SitePeers(loop, control, directory, siteName);
     index = new IdIndex(directory, server, peers);
