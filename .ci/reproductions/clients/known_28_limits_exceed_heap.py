@@ -67,7 +67,8 @@ def check_heap(cluster):
         tasks = []
         if "--bodies-only" not in sys.argv:
             tasks.append(executor.submit(asyncio.run, open_subscribers(url, deadline_s)))
-            tasks += [executor.submit(repeat_request, lambda index, offset=offset: (f"{url}/v1/views/meter/M{(40_000 + 8 * index + offset) % METER_COUNT}",), deadline_s) for offset in range(8)]
+            tasks += [executor.submit(repeat_request, lambda index, offset=offset: (f"{url}/v1/views/meter/M{(40_000 + 8 * index + offset) % METER_COUNT}",), deadline_s)
+                      for offset in range(8)]
             time.sleep(8)
         tasks += [executor.submit(repeat_request, request, deadline_s) for request in requests]
         print("response counts:", [task.result() for task in tasks])
