@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,7 +28,7 @@ import java.util.stream.IntStream;
 
 /**
  * Measures the steady load, and then again while every twentieth meter backfills an hour, without
- * sequences, in random order and as fast as the cluster accepts it.
+ * sequences, in random order and as fast as the cluster accepts it. Refused readings are resent.
  */
 final class BackfillScenario implements Scenario {
   private static final int METERS_PER_BACKFILLED_METER = 20;
@@ -55,7 +57,9 @@ final class BackfillScenario implements Scenario {
         expectedCount += (long) meterIds.size() * READINGS_PER_METER;
         writers.add(() -> {
           try (TielineClient client = harness.getAccess().connect(site)) {
-            return writeBackfill(openWriter(client, acknowledgedCount), meterIds, endMs, random);
+            Queue<Long> refusedTags = new ConcurrentLinkedQueue<>();
+            EventWriter writer = openWriter(client, acknowledgedCount, refusedTags);
+            return writeBackfill(writer, refusedTags, meterIds, endMs, random);
           }
         });
       }
@@ -98,17 +102,28 @@ final class BackfillScenario implements Scenario {
     return selectedIds;
   }
 
-  private static EventWriter openWriter(TielineClient client, LongAdder acknowledgedCount)
+  private static EventWriter openWriter(
+      TielineClient client, LongAdder acknowledgedCount, Queue<Long> refusedTags)
       throws InterruptedException {
     return client.openWriter(
         WriterOptions.forType(GridTypes.METER)
             .withBackfill(true)
-            .withListener((tag, result) -> acknowledgedCount.add(result.isAcknowledged() ? 1 : 0)));
+            .withListener((tag, result) -> {
+              if (result.isAcknowledged()) {
+                acknowledgedCount.increment();
+              } else if (result.isRetryable()) {
+                refusedTags.add(tag);
+              }
+            }));
   }
 
   /** Sends the hour before {@code endMs}, and returns whether every reading has a result. */
   private static boolean writeBackfill(
-      EventWriter writer, List<String> meterIds, long endMs, SplittableRandom random)
+      EventWriter writer,
+      Queue<Long> refusedTags,
+      List<String> meterIds,
+      long endMs,
+      SplittableRandom random)
       throws InterruptedException {
     int[] sources = writer.registerSources(meterIds);
     List<Integer> order = new ArrayList<>(IntStream.range(0, READINGS_PER_METER).boxed().toList());
@@ -117,10 +132,24 @@ final class BackfillScenario implements Scenario {
     for (int round = 0; round < READINGS_PER_METER; round++) {
       for (int meter = 0; meter < sources.length; meter++) {
         long index = order.get((round + meter) % READINGS_PER_METER);
-        long timestampMs = endMs - index * INTERVAL_MS - random.nextInt(JITTER_MS);
-        writer.write(sources[meter], 0, ActorSchema.NULL, timestampMs, fields, 0);
+        long ageMs = index * INTERVAL_MS + random.nextInt(JITTER_MS);
+        writeReading(writer, endMs, fields, (long) sources[meter] << 32 | ageMs);
       }
     }
-    return writer.flush(FLUSH_TIMEOUT);
+    while (writer.flush(FLUSH_TIMEOUT)) {
+      if (refusedTags.isEmpty()) {
+        return true;
+      }
+      for (int count = refusedTags.size(); count > 0; count--) {
+        writeReading(writer, endMs, fields, refusedTags.remove());
+      }
+    }
+    return false;
+  }
+
+  /** {@code tag} has the source above the reading's age at {@code endMs}, in milliseconds. */
+  private static void writeReading(EventWriter writer, long endMs, long[] fields, long tag)
+      throws InterruptedException {
+    writer.write((int) (tag >>> 32), 0, ActorSchema.NULL, endMs - (int) tag, fields, tag);
   }
 }
