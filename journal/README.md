@@ -172,9 +172,12 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [known-15](bug-known-15-false-rejections.md): known-15, known-16, known-17: rejections that were not true, or not necessary
 - [known-18](bug-known-18-late-silence.md): A meter turned silent late after a move or a failover (known-18)
 - [known-23](bug-known-23-name-in-two-sites.md): One node name could enter two sites
+- [known-24](bug-known-24-overload.md): An overload outlasted its cause, and filled the disk (known-24, known-25)
 - [known-27](bug-known-27-lost-standby-copies.md): The last copies of an unreachable site were lost
+- [known-28](bug-known-28-heap-ceiling.md): Clients that reached several limits at once exhausted the heap (known-28)
 - [known-29](bug-known-29-oversized-frame.md): A frame above 4 MiB stopped its sender
 - [known-31](bug-known-31-rollback-lowers-versions.md): A client stayed stale after a rollback of topology changes (known-31)
+- [known-46](bug-known-46-backfill-stale-regions.md): A long backfill changes owners and makes regions stale (known-46)
 - [known-52](bug-known-52-spike-before-failover.md): An unneeded spike restarted a hold after a change of owner (known-52)
 - [known-55](bug-known-55-slow-subscriber-queue.md): Frames queued at a subscriber that was short of CPU (known-55)
 - [known-74](bug-known-74-constant-delay.md): Old numbered readings at their original pace passed a hold
@@ -251,6 +254,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [lead](bug-replay-omits-new-device.md): A Kafka replay omitted the readings of a re-added meter's new device
 - [retest-1](bug-retest-1-rejections-after-last-gasp.md): retest-1, retest-2: the wrong rejections ended a known zero
 - [retest-4](bug-retest-4-invalid-before-last-gasp.md): An invalid reading before a last gasp held its meter
+- [seed-902](bug-seed-902-spike-masks-old-value.md): A frozen spike masked the need for a delayed value (seed 902)
 - [seed-11313](bug-seed-11313-lost-owner-in-copy.md): A site's return waited for its lost nodes
 - [seed-320263](bug-seed-320263-missing-last-version.md): A restarted holder got no last version of a substation
 - [seeds-B](bug-seeds-B-outdated-not-found.md): "Not found" for a meter that exists

@@ -32,3 +32,15 @@ The probable cause of the larger state is the digests of [identity-1](bug-identi
 
 On 2935511f, `bench site-loss` failed its correctness check in three of three runs:
 [the load generator resent other values](bug-identity-3-generator-resends-other-values.md).
+
+The later fixes, with the same `bench steady`:
+
+| | dfd1578e | be718c4b |
+|---|---|---|
+| Region lag p99, ms | 136 (132-136) | 150 (128-168) |
+| Global region lag p99, ms | 97 (94-118) | 105 (90-138) |
+| Acknowledgement p99, ms | 41 (35-41) | 41 (38-55) |
+| CPU, cores | 3.4 (3.1-3.6) | 3.2 (2.9-4.2) |
+| Traffic between sites, Mbit/s | 143 (123-155) | 145 (133-154) |
+
+The ranges overlap in every row. The host was busy during the first pair of runs, which has be718c4b's worst lag and CPU.
