@@ -174,6 +174,16 @@ final class ApplicationActivator {
         && checkpoint == null
         && replica.getPendingBytes() == 0
         && versioned.prepareSnapshot()) {
+      if (!versioned.hasOriginalState()) {
+        loop.getLog()
+            .logWarning(
+                ("partition %d: the state that application version '%s' computed is unavailable;"
+                        + " events since the last checkpoint may get the effect of version %s")
+                    .formatted(
+                        replica.getGroupId(),
+                        versioned.getActiveVersion(),
+                        versioned.getNodeVersion()));
+      }
       checkpoint = new WireWriter();
       versioned.writeCheckpoint(checkpoint);
     }

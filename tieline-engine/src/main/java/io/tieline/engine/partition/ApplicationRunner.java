@@ -65,7 +65,13 @@ final class ApplicationRunner {
     this.state = state;
     this.leadership = leadership;
     application = host.getApplication();
-    versioned = new VersionedState(state, guard, application.getVersion(), host.applicationArchive);
+    versioned =
+        new VersionedState(
+            state,
+            guard,
+            application.getVersion(),
+            host.applicationArchive,
+            this::logArchiveFailure);
     checkpoints =
         new CheckpointRequester(
             loop, versioned, () -> host.getVoterVersions().requestCheckpoint(replica));
@@ -245,16 +251,33 @@ final class ApplicationRunner {
     host.failureListener.accept(new IllegalStateException(message));
   }
 
+  private void logArchiveFailure(String version, Throwable failure) {
+    loop.getLog()
+        .logWarning(
+            ("partition %d: archived application version %s failed with %s; this replica applies the"
+                    + " log from the failing entry on with version %s; stack: %s")
+                .formatted(
+                    replica.getGroupId(),
+                    version,
+                    describeFailure(failure),
+                    versioned.getNodeVersion(),
+                    Arrays.stream(failure.getStackTrace()).limit(LOGGED_FRAME_COUNT).toList()));
+  }
+
+  private static String describeFailure(Throwable failure) {
+    String text = ControlCharacters.replaceAll(failure.toString());
+    return text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH));
+  }
+
   private void onFailure(Throwable failure) {
     StackTraceElement[] frames = failure.getStackTrace();
-    String text = ControlCharacters.replaceAll(failure.toString());
     failureMessage =
         "partition "
             + replica.getGroupId()
             + " is stopped, because application version "
             + versioned.getNodeVersion()
             + " failed with "
-            + text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH))
+            + describeFailure(failure)
             + (frames.length == 0 ? "" : " at " + frames[0])
             + "; its log is kept, so restart the nodes of its replicas with a corrected application";
     loop.getLog()

@@ -25,9 +25,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -48,12 +48,16 @@ public final class ApplicationJars implements ApplicationArchive {
   private static final String FILE_PREFIX = "application-";
   private static final String FILE_SUFFIX = ".jar";
   private static final String CLASS_NAME_ENTRY = "META-INF/tieline-application";
+  private static final String SERVICES_PREFIX = "META-INF/services/";
   private static final Pattern SIGNATURE_ENTRY =
       Pattern.compile("META-INF/[^/]*\\.(SF|RSA|DSA|EC)");
   private static final int MAX_VERSION_COUNT = 8;
 
   private final Path directory;
   private final Map<String, Optional<Application>> loadedVersions = new ConcurrentHashMap<>();
+
+  /** The class of the node's own version. */
+  private volatile @Nullable Class<?> savedClass;
 
   public ApplicationJars(Path directory) {
     this.directory = directory;
@@ -63,18 +67,23 @@ public final class ApplicationJars implements ApplicationArchive {
    * Saves the code of {@code application} durably, and deletes the least recently used versions.
    */
   public void saveVersion(Application application) throws IOException {
+    Class<?> type = application.getClass();
     List<Path> locations;
     try {
-      locations = listCodeLocations(application);
-    } catch (URISyntaxException | NoSuchMethodException | RuntimeException exception) {
+      locations = CodeLocations.listLocations(type, CodeLocations.overridesVersion(type));
+    } catch (IOException
+        | URISyntaxException
+        | NoSuchMethodException
+        | RuntimeException exception) {
       LOGGER.warn(
           "cannot locate the class files of the application, so the next version will replay recent events with its own code: {}",
           exception.toString());
       return;
     }
+    savedClass = type;
     Path temporary = directory.resolve("application.tmp");
     try {
-      writeJar(temporary, application.getClass().getName(), locations);
+      writeJar(temporary, type.getName(), locations);
       Files.move(temporary, getFile(application.getVersion()), StandardCopyOption.ATOMIC_MOVE);
       deleteOldVersions(getFile(application.getVersion()));
     } catch (IOException exception) {
@@ -89,37 +98,24 @@ public final class ApplicationJars implements ApplicationArchive {
     return loadedVersions.computeIfAbsent(version, this::loadVersion).orElse(null);
   }
 
+  /** A ServiceLoader takes its providers from the context class loader. */
+  @Override
+  public void runTask(Application application, Runnable task) {
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(application.getClass().getClassLoader());
+    try {
+      task.run();
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+    }
+  }
+
   private Path getFile(String version) {
     return directory.resolve(
         FILE_PREFIX
             + UUID.nameUUIDFromBytes(version.getBytes(StandardCharsets.UTF_8))
             + FILE_SUFFIX);
-  }
-
-  /** An application overrides {@code getVersion} if code outside its jar can change a row. */
-  private static List<Path> listCodeLocations(Application application)
-      throws URISyntaxException, NoSuchMethodException {
-    Path location = getCodeLocation(application.getClass());
-    if (application.getClass().getMethod("getVersion").getDeclaringClass() == Application.class) {
-      return List.of(location);
-    }
-    Path libraryDirectory = getCodeLocation(Application.class).getParent();
-    return Stream.concat(
-            Stream.of(location),
-            Pattern.compile(File.pathSeparator)
-                .splitAsStream(System.getProperty("java.class.path"))
-                .filter(entry -> !entry.isEmpty())
-                .map(entry -> Path.of(entry).toAbsolutePath())
-                .filter(path ->
-                    Files.isDirectory(path)
-                        || (Files.exists(path) && path.toString().endsWith(FILE_SUFFIX)))
-                .filter(path -> !Objects.equals(path.getParent(), libraryDirectory)))
-        .distinct()
-        .toList();
-  }
-
-  private static Path getCodeLocation(Class<?> type) throws URISyntaxException {
-    return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
   }
 
   private void writeJar(Path file, String className, List<Path> locations) throws IOException {
@@ -131,16 +127,26 @@ public final class ApplicationJars implements ApplicationArchive {
       output.putNextEntry(new ZipEntry(CLASS_NAME_ENTRY));
       output.write(className.getBytes(StandardCharsets.UTF_8));
       Set<String> names = new HashSet<>(Set.of(CLASS_NAME_ENTRY));
+      Map<String, String> services = new TreeMap<>();
       for (Path location : locations) {
         if (Files.isDirectory(location)) {
           // A class path entry such as the working directory can contain the node's data.
           Path root = location.toRealPath();
-          copyEntries(root, directory.toRealPath().startsWith(root) ? ".class" : "", names, output);
+          copyEntries(
+              root,
+              directory.toRealPath().startsWith(root) ? ".class" : "",
+              names,
+              services,
+              output);
         } else {
           try (FileSystem jar = FileSystems.newFileSystem(location)) {
-            copyEntries(jar.getPath("/"), "", names, output);
+            copyEntries(jar.getPath("/"), "", names, services, output);
           }
         }
+      }
+      for (Map.Entry<String, String> service : services.entrySet()) {
+        output.putNextEntry(new ZipEntry(service.getKey()));
+        output.write(service.getValue().getBytes(StandardCharsets.UTF_8));
       }
       output.finish();
       output.flush();
@@ -150,14 +156,24 @@ public final class ApplicationJars implements ApplicationArchive {
 
   /**
    * Copies the files that end with {@code suffix} and are not in {@code names}, and adds them to
-   * it.
+   * it. Provider lists are appended to {@code services}, since a ServiceLoader reads every jar's.
    */
   private static void copyEntries(
-      Path root, String suffix, Set<String> names, ZipOutputStream output) throws IOException {
+      Path root,
+      String suffix,
+      Set<String> names,
+      Map<String, String> services,
+      ZipOutputStream output)
+      throws IOException {
     try (Stream<Path> paths = Files.walk(root)) {
       for (Path file : paths.filter(Files::isRegularFile).filter(Files::isReadable).toList()) {
         String name = root.relativize(file).toString().replace(File.separatorChar, '/');
-        if (name.endsWith(suffix) && !SIGNATURE_ENTRY.matcher(name).matches() && names.add(name)) {
+        if (name.startsWith(SERVICES_PREFIX)) {
+          String providers = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+          services.merge(name, providers + "\n", String::concat);
+        } else if (name.endsWith(suffix)
+            && !SIGNATURE_ENTRY.matcher(name).matches()
+            && names.add(name)) {
           output.putNextEntry(new ZipEntry(name));
           Files.copy(file, output);
         }
@@ -184,24 +200,34 @@ public final class ApplicationJars implements ApplicationArchive {
     if (!Files.exists(file)) {
       return Optional.empty();
     }
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
     try {
       String className = verifyJar(file);
-      Application application =
-          new ArchiveClassLoader(file.toUri().toURL())
-              .loadClass(className)
-              .asSubclass(Application.class)
-              .getConstructor()
-              .newInstance();
+      Class<?> nodeClass = savedClass;
+      ArchiveClassLoader loader =
+          new ArchiveClassLoader(
+              file.toUri().toURL(),
+              (nodeClass == null ? Application.class : nodeClass).getClassLoader());
+      Class<? extends Application> type = loader.loadClass(className).asSubclass(Application.class);
+      if (nodeClass != null) {
+        loader.setReplacedLocations(
+            CodeLocations.listLocations(nodeClass, CodeLocations.overridesVersion(type)));
+      }
+      thread.setContextClassLoader(loader);
+      Application application = type.getConstructor().newInstance();
       if (!application.getVersion().equals(version)) {
         throw new IOException("it has version " + application.getVersion());
       }
       Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
       LOGGER.info("applying the entries of application version {} with {}", version, file);
       return Optional.of(application);
-    } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError failure) {
-      LOGGER.warn(
-          "cannot load application version {} from {}: {}", version, file, failure.toString());
+    } catch (Throwable failure) {
+      // A static initializer can throw any Error.
+      LOGGER.warn("cannot load application version {} from {}", version, file, failure);
       return Optional.empty();
+    } finally {
+      thread.setContextClassLoader(previousLoader);
     }
   }
 

@@ -37,6 +37,7 @@ import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -355,6 +356,32 @@ final class ApplicationUpgradeTest {
     restartNodes(cluster.listNodes(), DOUBLING);
     assertThat(cluster.waitForResult(result).isAcknowledged()).isTrue();
     waitForAmount("total/all", 30 + 2 * FAILING_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replayByTheNewVersionIsLogged(boolean hasFormerCode) {
+    restartNodes(cluster.listNodes(), new SensorApplication(1, false, Defect.APPLY_EVENT));
+    CompletableFuture<EventResult> result =
+        client.sendEvent("b", 0, ++sequence, client.getWallClockMs(), FAILING_VALUE);
+    world.runFor(2 * SECOND_NS);
+    if (!hasFormerCode) {
+      cluster.listNodes("b").forEach(SimulatedNode::clearApplicationArchive);
+    }
+    List<String> lines = new ArrayList<>();
+    world.setLogSink(lines::add);
+    restartNodes(cluster.listNodes(), DOUBLING);
+
+    assertThat(cluster.waitForResult(result).isAcknowledged()).isTrue();
+    assertThat(lines)
+        .filteredOn(
+            line -> line.contains("archived application version 1-false-APPLY_EVENT failed"))
+        .hasSize(hasFormerCode ? 3 : 0);
+    assertThat(lines)
+        .filteredOn(line -> line.contains("may get the effect of version " + DOUBLING.getVersion()))
+        .singleElement()
+        .asString()
+        .contains("partition " + getPartitionId());
   }
 
   @Test

@@ -10,4 +10,9 @@ public interface ApplicationArchive {
 
   /** Returns the code of {@code version}, or null. */
   @Nullable Application findVersion(String version);
+
+  /** Runs {@code task}, which calls {@code application}, a result of {@link #findVersion}. */
+  default void runTask(Application application, Runnable task) {
+    task.run();
+  }
 }

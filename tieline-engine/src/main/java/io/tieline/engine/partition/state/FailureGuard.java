@@ -9,17 +9,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FailureGuard {
   private final Consumer<Throwable> listener;
+  private final Consumer<Runnable> executor;
   private @Nullable Throwable failure;
 
   public FailureGuard(Consumer<Throwable> listener) {
+    this(listener, Runnable::run);
+  }
+
+  /** {@code executor} must run each task synchronously. */
+  FailureGuard(Consumer<Throwable> listener, Consumer<Runnable> executor) {
     this.listener = listener;
+    this.executor = executor;
   }
 
   /** Returns whether {@code task} ran and the state is still valid. */
   public boolean runTask(Runnable task) {
     if (failure == null) {
       try {
-        task.run();
+        executor.accept(task);
       } catch (Throwable thrown) {
         recordFailure(thrown);
       }

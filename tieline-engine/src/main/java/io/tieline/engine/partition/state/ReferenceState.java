@@ -25,18 +25,36 @@ final class ReferenceState {
   private static final int UPDATE_OVERHEAD_BYTES = 64;
 
   private final VersionedState state;
+  private final Consumer<Throwable> failureListener;
+  private boolean failureReported;
   private Replay replay;
   private long updateBytes;
 
-  ReferenceState(Application application, String version, long index, byte[] snapshot) {
+  ReferenceState(
+      Application application,
+      String version,
+      long index,
+      byte[] snapshot,
+      Consumer<Runnable> executor,
+      Consumer<Throwable> failureListener) {
+    this.failureListener = failureListener;
     state =
         new VersionedState(
             new PartitionState(application),
-            new FailureGuard(failure -> {}),
+            new FailureGuard(this::reportFailure, executor),
             version,
-            ApplicationArchive.EMPTY);
+            ApplicationArchive.EMPTY,
+            (archivedVersion, failure) -> {});
     state.restoreSnapshot(index, new WireReader(snapshot));
     replay = new Replay(index, snapshot, new ArrayList<>());
+  }
+
+  /** {@link #rewindToFailure} repeats the failure, which is reported only once. */
+  private void reportFailure(Throwable failure) {
+    if (!failureReported) {
+      failureReported = true;
+      failureListener.accept(failure);
+    }
   }
 
   VersionedState getState() {

@@ -27,6 +27,7 @@ public final class VersionedState {
   private final FailureGuard guard;
   private final String nodeVersion;
   private final ApplicationArchive archive;
+  private final BiConsumer<String, Throwable> archiveFailureListener;
   private @Nullable ReferenceState reference;
 
   /** Empty in the data of release 0.1.0, and before the partition is defined. */
@@ -44,8 +45,13 @@ public final class VersionedState {
   private boolean skippedTopology;
   private String refusal = "";
 
+  /** {@code archiveFailureListener} gets the version and the exception of archived code. */
   public VersionedState(
-      PartitionState state, FailureGuard guard, String nodeVersion, ApplicationArchive archive) {
+      PartitionState state,
+      FailureGuard guard,
+      String nodeVersion,
+      ApplicationArchive archive,
+      BiConsumer<String, Throwable> archiveFailureListener) {
     if (nodeVersion.isEmpty()) {
       throw new IllegalArgumentException("Application.getVersion must not return an empty string");
     }
@@ -53,6 +59,7 @@ public final class VersionedState {
     this.guard = guard;
     this.nodeVersion = nodeVersion;
     this.archive = archive;
+    this.archiveFailureListener = archiveFailureListener;
   }
 
   public String getNodeVersion() {
@@ -185,7 +192,13 @@ public final class VersionedState {
     reference =
         application == null
             ? null
-            : new ReferenceState(application, version, index, snapshot.get());
+            : new ReferenceState(
+                application,
+                version,
+                index,
+                snapshot.get(),
+                task -> archive.runTask(application, task),
+                failure -> archiveFailureListener.accept(version, failure));
   }
 
   /** No replica can have a result of the active version from the failing entry on. */
