@@ -2,13 +2,13 @@
 """A backup that overlaps `cluster set` restores a cluster whose partitions use other settings than its map, and ignore the next `cluster set`.
 
 Both commands start together, up to 60 times, until a backup has the new value in a checkpoint and the old one in its manifest.
---control runs them one after the other.
+That backup, or else the last one, is restored. --control runs the commands one after the other.
 """
 import glob
 import os
 import random
 import time
-from harness import Gateway, log, run_scenario
+from harness import Gateway, log, require, run_scenario
 
 
 def encode_varint(value):
@@ -21,7 +21,7 @@ def read_bytes(path):
 
 
 def create_backup(cluster, is_control):
-    value, offset_s = 600000, 0.1
+    value, offset_s, manifest_results = 600000, 0.1, set()
     for _ in range(60):
         value += 1
         directory = os.path.join(cluster.directory, f"backup-{value}")
@@ -34,16 +34,16 @@ def create_backup(cluster, is_control):
         if is_control or (in_checkpoint and not in_manifest):
             log(f"attempt {value - 600000}: new value in the manifest: {in_manifest}, in a checkpoint: {in_checkpoint}")
             return directory
+        manifest_results.add(in_manifest)
         offset_s = max(0, offset_s + (-0.02 if in_manifest else 0.02))
-    return None
+    require(manifest_results == {False, True}, "all 60 backups preceded `cluster set`, or all followed it")
+    return directory
 
 
 def run_test(cluster, is_control):
     cluster.create("ab", 1)
     gateway = Gateway(cluster)
     directory = create_backup(cluster, is_control)
-    if directory is None:
-        return []
     cluster.kill_nodes(*cluster.nodes)
     for site in "ab":
         cluster.define_node(site + "1", site)
