@@ -1,10 +1,12 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 
 /** A first message that is slow to arrive, or to get its result. */
@@ -30,6 +32,40 @@ class MqttStallTest extends ClusterTestBase {
       source.stop();
       assertThat(broker.announcedWindowSizes).hasSize(1);
       assertThat(source.sink.getCounts().savedCount()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void readsATruncatedMessageAgain() throws Exception {
+    try (ScriptedMqttBroker broker = new ScriptedMqttBroker(2, 0)) {
+      broker.truncatesFirstMessage = true;
+      RunningSource source = startSource(broker);
+      waitUntil(() -> assertThat(broker.acknowledgedCount).hasValue(2));
+      source.stop();
+      assertThat(broker.announcedWindowSizes).hasSize(2);
+      assertThat(source.sink.getCounts().messageCount()).isEqualTo(2);
+      assertThat(source.sink.getCounts().savedCount()).isEqualTo(2);
+    }
+  }
+
+  /** An expected failure: without a session for deferred events, a full window stops the source. */
+  @Test
+  void passesAStalledMessageWithoutASecondSession() throws Exception {
+    int windowSize = 10;
+    try (ScriptedMqttBroker broker = new ScriptedMqttBroker(2 * windowSize, windowSize - MqttSource.RECEIVE_MAXIMUM)) {
+      broker.firstMeterId = "unknown";
+      signalNode("b-1", "STOP");
+      RunningSource source = startSource(broker);
+      waitUntil(() -> assertThat(source.sink.getCounts().savedCount()).isGreaterThanOrEqualTo(windowSize - 1));
+      assertThatThrownBy(() ->
+              await("a message beyond the window is saved")
+                  .atMost(Duration.ofNanos(2 * MqttDeferrer.STALL_TIMEOUT_NS))
+                  .until(() -> source.sink.getCounts().savedCount() >= windowSize))
+          .isInstanceOf(ConditionTimeoutException.class);
+      signalNode("b-1", "CONT");
+      waitUntil(() -> assertThat(broker.acknowledgedCount).hasValue(2 * windowSize));
+      source.stop();
+      assertThat(source.sink.getCounts().savedCount()).isEqualTo(2 * windowSize - 1);
     }
   }
 

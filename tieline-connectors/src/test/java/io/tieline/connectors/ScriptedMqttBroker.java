@@ -56,6 +56,9 @@ final class ScriptedMqttBroker implements AutoCloseable {
   /** The time that the payload of the first message takes to arrive, on every connection. */
   volatile Duration firstTransferTime = Duration.ZERO;
 
+  /** Whether the first connection ends in the payload of its first message. */
+  volatile boolean truncatesFirstMessage;
+
   volatile String firstMeterId = "M1";
 
   private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
@@ -169,6 +172,12 @@ final class ScriptedMqttBroker implements AutoCloseable {
     output.writeUTF(topic);
     output.writeShort(index % MAX_PACKET_ID + 1);
     output.writeByte(0);
+    if (truncatesFirstMessage) {
+      truncatesFirstMessage = false;
+      output.write(payload, 0, payload.length / 2);
+      output.flush();
+      throw new IOException("truncatesFirstMessage is set");
+    }
     if (index == 0) {
       for (byte next : payload) {
         output.write(next);
