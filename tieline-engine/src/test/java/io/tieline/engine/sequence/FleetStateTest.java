@@ -49,6 +49,15 @@ class FleetStateTest {
     return sources.countSnapshotHistoryBytes() / sourceCount;
   }
 
+  /**
+   * The limit of 16 B is an expected failure after format version 2, because every step is kept.
+   */
+  private void checkGrowth(int earlierBytes, int stepCount) {
+    int growthBytes = countSnapshotBytesPerSource() - earlierBytes;
+    assertThat(growthBytes).isLessThan(3 * stepCount);
+    assertThat(growthBytes < 16).as("growthBytes=%d is below 16", growthBytes).isEqualTo(sources.version2);
+  }
+
   @Test
   void aFilledGapOfACounterLeavesNoState() {
     numbered = true;
@@ -144,16 +153,17 @@ class FleetStateTest {
     assertCycle(40, LATE);
   }
 
-  @Test
-  void aShortOverloadAddsLittleStateToManyFastSources() {
-    sources.version2 = true;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShortOverloadAddsLittleStateToManyFastSources(boolean version2) {
+    sources.version2 = version2;
     periodMs = 250;
     assertCycles(0, 60, NEWEST);
     int earlierBytes = countSnapshotBytesPerSource();
     sources.wallClockMs += 10_000;
     assertCycles(60, 100, NEWEST);
     assertCycles(140, 170, NEWEST);
-    assertThat(countSnapshotBytesPerSource()).isLessThan(earlierBytes + 16);
+    checkGrowth(earlierBytes, 70);
     assertCycle(120, LATE);
   }
 
@@ -165,14 +175,15 @@ class FleetStateTest {
     assertCycles(15, 25, DUPLICATE);
   }
 
-  @Test
-  void manyIrregularFastSourcesKeepTheirRingsAndGapsThatExceedTheJitter() {
-    sources.version2 = true;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manyIrregularFastSourcesKeepTheirRingsAndGapsThatExceedTheJitter(boolean version2) {
+    sources.version2 = version2;
     periodMs = 150;
     assertCycles(0, 100, NEWEST);
     int earlierBytes = countSnapshotBytesPerSource();
     assertCycles(103, 200, NEWEST);
-    assertThat(countSnapshotBytesPerSource()).isLessThan(earlierBytes + 16);
+    checkGrowth(earlierBytes, 97);
     sources = sources.restoreCopy();
     assertCycles(200 - 17, 200, DUPLICATE);
     assertCycles(100, 103, LATE);

@@ -311,6 +311,16 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsATimestampWhoseDigestIsGoneAsExpiredEvenIfItContinuesTheCounter() {
+    for (int index = 1; index <= 2000; index++) {
+      recordTimestamp(advanceClock() - index * index % 97);
+    }
+    assertCurrentReadings(1, 1, 0, NEWEST);
+    assertThat(recordEvent(0, 2, START_MS + 990_000)).isEqualTo(NEWEST);
+    assertThat(recordTimestamp(START_MS + 2000 * 500 - 500 * 500 % 97)).isEqualTo(EXPIRED);
+  }
+
+  @Test
   void ordersCountersAndTimestampsByTime() {
     assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
     assertThat(recordEvent(0, 1, START_MS - HOUR_MS)).isEqualTo(LATE);

@@ -1,6 +1,7 @@
 package io.tieline.engine.sequence;
 
 import static io.tieline.engine.sequence.SequenceTracker.ROW_LENGTH;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -10,6 +11,10 @@ import java.util.stream.IntStream;
 /** A tracker with the rows of its sources and a wall clock, as a partition holds them. */
 final class TrackedSources implements EventEvidence {
   static final long START_MS = 1_800_000_000_000L;
+
+  private static final int MAX_RECENT_BYTES = 5 * RecentEvents.MAX_SAVED_DIGEST_COUNT;
+  private static final int SHARED_RECENT_BYTES = 2 << 20;
+  private static final int RECENT_BYTES_PER_SOURCE = 40;
 
   final long[] rows;
   final SequenceTracker tracker;
@@ -22,10 +27,13 @@ final class TrackedSources implements EventEvidence {
 
   private final long sharedBytes;
   private final SequenceTracker reference = new SequenceTracker();
+  private final long[] shownValues;
+  private boolean matchesRow;
 
   TrackedSources(int sourceCount, long sharedBytes) {
     this.sharedBytes = sharedBytes;
     rows = new long[sourceCount * ROW_LENGTH];
+    shownValues = new long[sourceCount];
     tracker = new SequenceTracker(sharedBytes);
   }
 
@@ -34,8 +42,13 @@ final class TrackedSources implements EventEvidence {
     if (incomplete) {
       tracker.keepExactSteps();
     }
-    return tracker.recordEvent(
+    matchesRow = shownValues[handle] == value;
+    SequenceOutcome outcome = tracker.recordEvent(
         rows, handle * ROW_LENGTH, handle, generation, sequence, timestampMs, this);
+    if (outcome == SequenceOutcome.NEWEST) {
+      shownValues[handle] = value;
+    }
+    return outcome;
   }
 
   @Override
@@ -45,7 +58,7 @@ final class TrackedSources implements EventEvidence {
 
   @Override
   public boolean matchesRow() {
-    return true;
+    return matchesRow;
   }
 
   @Override
@@ -69,6 +82,7 @@ final class TrackedSources implements EventEvidence {
     reference.startBatch(wallClockMs, backfill, 3);
     reference.alwaysDecodesHistory = true;
     long[] row = Arrays.copyOfRange(rows, handle * ROW_LENGTH, (handle + 1) * ROW_LENGTH);
+    matchesRow = shownValues[handle] == value;
     return reference.recordEvent(row, 0, 0, generation, sequence, timestampMs, this);
   }
 
@@ -91,8 +105,10 @@ final class TrackedSources implements EventEvidence {
 
   /** Returns the length of the snapshot without the sources' {@link RecentEvents}. */
   int countSnapshotHistoryBytes() {
-    return writeSnapshot().length
-        - IntStream.range(0, rows.length / ROW_LENGTH).map(this::countRecentBytes).sum();
+    int sourceCount = rows.length / ROW_LENGTH;
+    int recentBytes = IntStream.range(0, sourceCount).map(this::countRecentBytes).sum();
+    assertThat(recentBytes).as("recentBytes of %d sources", sourceCount).isLessThan(SHARED_RECENT_BYTES + RECENT_BYTES_PER_SOURCE * sourceCount);
+    return writeSnapshot().length - recentBytes;
   }
 
   int countRecentBytes(int handle) {
@@ -102,13 +118,16 @@ final class TrackedSources implements EventEvidence {
     }
     int startPosition = input.getPosition();
     new RecentEvents().readSource(0, input);
-    return input.getPosition() - startPosition;
+    int recentBytes = input.getPosition() - startPosition;
+    assertThat(recentBytes).as("recentBytes of handle %d", handle).isLessThan(MAX_RECENT_BYTES);
+    return recentBytes;
   }
 
   /** Returns a copy that was restored from a snapshot. */
   TrackedSources restoreCopy() {
     TrackedSources copy = new TrackedSources(rows.length / ROW_LENGTH, sharedBytes);
     System.arraycopy(rows, 0, copy.rows, 0, rows.length);
+    System.arraycopy(shownValues, 0, copy.shownValues, 0, shownValues.length);
     copy.tracker.restoreSnapshot(new WireReader(writeSnapshot()));
     copy.wallClockMs = wallClockMs;
     copy.backfill = backfill;
