@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -431,6 +432,30 @@ class EventIdentityTest {
     }
     EventResult result = saveReading(createReading(0, NULL, 603_000, 2));
     KnownIssue.expectFailure("EXPIRED", () -> assertThat(result).isEqualTo(SAVED));
+  }
+
+  @Test
+  void acknowledgesResendsAtTheirOriginalPaceWhoseDigestsAreGone() {
+    List<Reading> readings =
+        LongStream.rangeClosed(-1999, 0)
+            .mapToObj(index -> createReading(0, NULL, INTERVAL_MS * index, 1))
+            .toList();
+    assertThat(saveReadings(false, readings)).containsOnly(SAVED);
+    List<EventResult> results = new ArrayList<>();
+    for (Reading reading : readings.subList(500, 505)) {
+      cluster.runForMs(INTERVAL_MS);
+      results.add(saveReading(reading));
+    }
+    assertTransformer(1, 2000);
+    KnownIssue.expectFailure("EXPIRED", () -> assertThat(results).containsOnly(DUPLICATE));
+  }
+
+  @Test
+  void showsOrRejectsTheFirstReadingsOfACounterThatRestartsOnAStoppedClock() {
+    assertThat(saveReading(createReading(0, 500, 0, 500))).isEqualTo(SAVED);
+    cluster.runForMs(INTERVAL_MS);
+    boolean saved = saveReading(createReading(0, 1, 0, 1)) == SAVED;
+    KnownIssue.expectFailure("power_w", () -> assertTransformer(saved ? 1 : 500, saved ? 2 : 1));
   }
 
   @Test

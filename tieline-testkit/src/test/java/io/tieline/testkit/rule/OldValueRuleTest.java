@@ -103,6 +103,19 @@ final class OldValueRuleTest {
     assertThat(fixture.waitForCommand()).isBetween(8_000L, 10_500L);
   }
 
+  /** The first sag counts for 6 s, so the hold of 8 s starts 4.2 s before the second one. */
+  @Test
+  void aVoltageIsPartOfAHoldUntilItExpires() {
+    fixture.startGateway(1, 39, 10, "");
+    RuleFixture.Gateway first = startWithoutVoltage(39);
+    RuleFixture.Gateway second = startWithoutVoltage(0);
+    applyVoltageRule(8_000);
+    sendSag(first);
+    fixture.runFor(4_000);
+    second.voltageMv = 190_000;
+    assertThat(fixture.waitForCommand()).isBetween(3_600L, 6_100L);
+  }
+
   @Test
   void anExpiredVoltageThatWasNotNeededDoesNotRestartAHold() {
     fixture.startGateway(1, 39, 10, "");
@@ -167,6 +180,31 @@ final class OldValueRuleTest {
     fixture.applyPowerRule(RuleFixture.REGION, 3_000);
     gateway.timestampAgeMs = laterAgeDays * DAY_MS;
     fixture.runFor(15_000);
+    gateway.powerW = 200;
+    assertThat(fixture.waitForCommand()).isBetween(3_000L, 4_500L);
+  }
+
+  /** The cluster receives the same requests as in {@link #aConstantDelayCausesNoCommand}. */
+  @Test
+  void anUndeclaredClockLagBlocksNoCommand() {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, "feed", true, DAY_MS);
+    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    fixture.runFor(15_000);
+    gateway.powerW = 200;
+    fixture.runFor(4_500);
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
+    KnownIssue.expectFailure("not to be empty", () -> assertThat(fixture.commands).isNotEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 3600000", "'', -3600000", "feed, 3600000", "feed, -3600000"})
+  void aStepBackAfterAnotherClockStepBlocksNoCommand(String feed, long firstAgeMs) {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, feed);
+    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    for (long ageMs : new long[] {firstAgeMs, DAY_MS}) {
+      gateway.timestampAgeMs = ageMs;
+      fixture.runFor(15_000);
+    }
     gateway.powerW = 200;
     assertThat(fixture.waitForCommand()).isBetween(3_000L, 4_500L);
   }

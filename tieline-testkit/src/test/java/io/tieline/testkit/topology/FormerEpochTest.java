@@ -57,6 +57,39 @@ final class FormerEpochTest {
     topology.checkConvergence();
   }
 
+  /** These disks are also those of {@link #aCutOffSiteResumesAfterAPowerLossWithALostDisk}. */
+  @Test
+  void formerReplicasOfTheSameInstantAndAnEmptyNodeElectNoOwnerAfterAMove() {
+    Map<String, byte[]> image = nodes.get(1).getDisk().captureImage();
+    nodes.get(2).losePower();
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    topology.checksUpdates = false;
+    topology.stopRepeatedReadings();
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.get(0).getDisk().erase();
+    nodes.get(1).getDisk().restoreImage(image);
+    cluster.getNetwork().isolate("a");
+    nodes.forEach(SimulatedNode::start);
+    boolean accepted = fixture.world.runUntil(this::acceptsEvents, 6_000 * MS);
+    KnownIssue.expectFailure(
+        "second owner", () -> assertThat(accepted).as("second owner").isFalse());
+  }
+
+  @Test
+  void aSiteThatIsForceRecoveredDuringACutResumes() {
+    topology.checksUpdates = false;
+    cluster.getNetwork().isolate("a");
+    nodes.subList(1, 3).forEach(SimulatedNode::losePower);
+    fixture.world.runFor(5_000 * MS);
+    forceRecovery();
+    boolean resumed = fixture.world.runUntil(this::acceptsEvents, 10_000 * MS);
+    KnownIssue.expectFailure(
+        "resumes unaided", () -> assertThat(resumed).as("resumes unaided").isTrue());
+
+    var _ = LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), fixture.getMap(), "a");
+    cluster.waitUntil("the site accepts events", 5_000 * MS, this::acceptsEvents);
+  }
+
   @Test
   void aCutOffSiteResumesAfterAPowerLossWithALostDisk() {
     cluster.getNetwork().isolate("a");
@@ -158,16 +191,7 @@ final class FormerEpochTest {
               .filteredOn(problem -> problem.contains("is of epoch 0"))
               .hasSize(3);
         });
-    ReplicationHost replication = nodes.getFirst().getNode().getReplicationHost();
-    for (GroupStatus status : replication.getStatuses()) {
-      replication.forceRecovery(
-          status,
-          ControlCallback.of(
-              reply -> {},
-              message -> {
-                throw new AssertionError(message);
-              }));
-    }
+    forceRecovery();
     fixture.waitUntilFresh(15_000);
     fixture.checkExactAfterReplay(imageUnixMs - 1_000);
     assertThat(fixture.getStatus().healthy()).isTrue();
@@ -290,6 +314,19 @@ final class FormerEpochTest {
       node.getDisk().restoreImage(images.get(nodes.indexOf(node)));
     }
     nodes.forEach(SimulatedNode::start);
+  }
+
+  private void forceRecovery() {
+    ReplicationHost replication = nodes.getFirst().getNode().getReplicationHost();
+    for (GroupStatus status : replication.getStatuses()) {
+      replication.forceRecovery(
+          status,
+          ControlCallback.of(
+              reply -> {},
+              message -> {
+                throw new AssertionError(message);
+              }));
+    }
   }
 
   private void takeOverSite() {

@@ -130,16 +130,19 @@ final class ApplicationUpgradeTest {
     assertThat(getGroup(collectStatus()).applicationVersion()).isEqualTo(DOUBLING.getVersion());
   }
 
-  @Test
-  void replayByOtherCodeKeepsEachResult() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replayByOtherCodeKeepsEachResult(boolean hasFormerCode) {
     assertThat(client.writeEvent("b", 0, ++sequence, client.getWallClockMs(), 100))
         .isEqualTo(EventResult.IMPLAUSIBLE_VALUE);
     saveAmount("b", 200);
-    cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
+    if (!hasFormerCode) {
+      cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
+    }
 
     restartNodes(cluster.listNodes(), DOUBLING);
 
-    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(400);
+    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(hasFormerCode ? 200 : 400);
   }
 
   @Test
