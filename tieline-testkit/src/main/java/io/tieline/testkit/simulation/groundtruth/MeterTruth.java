@@ -236,18 +236,20 @@ final class MeterTruth implements ReadingHistory {
   }
 
   /**
-   * Returns whether the clock's only step was a long one back, and an owner has current readings
-   * from just before it.
+   * Returns whether an owner has current readings from just before a long step back. That step is
+   * the clock's only one, or takes a meter without a feed from no lag to over a minute of it.
    */
   private boolean followsVisibleStepBack(Measurement reading) {
     long firstErrorNs = measurements.getFirst().getClockErrorNs();
     List<Measurement> readings = measurements.subList(0, reading.number);
-    return -firstErrorNs < MAX_CLOCK_LAG_NS - TIMELY_NS
+    boolean isOnlyStep = -firstErrorNs < MAX_CLOCK_LAG_NS - TIMELY_NS
         && firstErrorNs - reading.getClockErrorNs() > MAX_DELAY_RISE_NS
-        && readings.stream().filter(earlier -> earlier.followsClockStep).count() == 1
-        && readings.stream()
+        && readings.stream().filter(earlier -> earlier.followsClockStep).count() == 1;
+    boolean isFarBehind = !reading.gateway.isFeed() && isBehind(reading, MAX_CLOCK_ERROR_NS);
+    return readings.stream()
             .anyMatch(earlier ->
                 earlier.timestampMs > reading.timestampMs
+                    && (isOnlyStep || (isFarBehind && -earlier.getClockErrorNs() < MAX_CLOCK_LAG_NS - TIMELY_NS))
                     && reading.measuredNs - earlier.measuredNs < MAX_CLOCK_ERROR_NS
                     && earlier.mustShowAt(reading.measuredNs)
                     && mustBeCurrent(earlier, reading.measuredNs));
