@@ -52,11 +52,13 @@ class MqttStallTest extends ClusterTestBase {
   @Test
   void passesAStalledMessageWithoutASecondSession() throws Exception {
     int windowSize = 10;
-    try (ScriptedMqttBroker broker = new ScriptedMqttBroker(2 * windowSize, windowSize - MqttSource.RECEIVE_MAXIMUM)) {
+    try (ScriptedMqttBroker broker =
+        new ScriptedMqttBroker(2 * windowSize, windowSize - MqttSource.RECEIVE_MAXIMUM)) {
       broker.firstMeterId = "unknown";
       signalNode("b-1", "STOP");
       RunningSource source = startSource(broker);
-      waitUntil(() -> assertThat(source.sink.getCounts().savedCount()).isGreaterThanOrEqualTo(windowSize - 1));
+      waitUntil(() ->
+          assertThat(source.sink.getCounts().savedCount()).isGreaterThanOrEqualTo(windowSize - 1));
       assertThatThrownBy(() ->
               await("a message beyond the window is saved")
                   .atMost(Duration.ofNanos(2 * MqttDeferrer.STALL_TIMEOUT_NS))

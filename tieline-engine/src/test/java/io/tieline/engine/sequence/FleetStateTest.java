@@ -55,7 +55,9 @@ class FleetStateTest {
   private void checkGrowth(int earlierBytes, int stepCount) {
     int growthBytes = countSnapshotBytesPerSource() - earlierBytes;
     assertThat(growthBytes).isLessThan(3 * stepCount);
-    assertThat(growthBytes < 16).as("growthBytes=%d is below 16", growthBytes).isEqualTo(sources.version2);
+    assertThat(growthBytes < 16)
+        .as("growthBytes=%d is below 16", growthBytes)
+        .isEqualTo(sources.version2);
   }
 
   @Test

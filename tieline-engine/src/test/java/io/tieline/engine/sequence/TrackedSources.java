@@ -43,8 +43,9 @@ final class TrackedSources implements EventEvidence {
       tracker.keepExactSteps();
     }
     matchesRow = shownValues[handle] == value;
-    SequenceOutcome outcome = tracker.recordEvent(
-        rows, handle * ROW_LENGTH, handle, generation, sequence, timestampMs, this);
+    SequenceOutcome outcome =
+        tracker.recordEvent(
+            rows, handle * ROW_LENGTH, handle, generation, sequence, timestampMs, this);
     if (outcome == SequenceOutcome.NEWEST) {
       shownValues[handle] = value;
     }
@@ -107,7 +108,9 @@ final class TrackedSources implements EventEvidence {
   int countSnapshotHistoryBytes() {
     int sourceCount = rows.length / ROW_LENGTH;
     int recentBytes = IntStream.range(0, sourceCount).map(this::countRecentBytes).sum();
-    assertThat(recentBytes).as("recentBytes of %d sources", sourceCount).isLessThan(SHARED_RECENT_BYTES + RECENT_BYTES_PER_SOURCE * sourceCount);
+    assertThat(recentBytes)
+        .as("recentBytes of %d sources", sourceCount)
+        .isLessThan(SHARED_RECENT_BYTES + RECENT_BYTES_PER_SOURCE * sourceCount);
     return writeSnapshot().length - recentBytes;
   }
 

@@ -86,7 +86,8 @@ final class FormerEpochTest {
     KnownIssue.expectFailure(
         "resumes unaided", () -> assertThat(resumed).as("resumes unaided").isTrue());
 
-    var _ = LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), fixture.getMap(), "a");
+    var _ =
+        LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), fixture.getMap(), "a");
     cluster.waitUntil("the site accepts events", 5_000 * MS, this::acceptsEvents);
   }
 

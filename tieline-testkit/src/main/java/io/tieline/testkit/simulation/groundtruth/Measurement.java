@@ -12,6 +12,9 @@ final class Measurement {
   /** What a device reports when it has no data. */
   static final long NO_DATA_POWER_W = Integer.MAX_VALUE;
 
+  /** The Java router abandons no attempt on an open connection sooner. */
+  private static final long MIN_RESEND_NS = 300_000_000;
+
   final int number;
   final long measuredNs;
   final long powerW;
@@ -45,6 +48,7 @@ final class Measurement {
   boolean isSentAsBackfill;
   boolean isSaved;
   int attemptCount;
+  int rejectionCount;
   long sentNs = NEVER;
   long acknowledgedNs = NEVER;
   long rejectedNs = NEVER;
@@ -113,11 +117,16 @@ final class Measurement {
   }
 
   boolean mayBeSavedAt(long timeNs) {
+    boolean hasUndecidedAttempt =
+        rejectionCount < attemptCount
+            || (gateway.retriesInternally() && rejectedNs - sentNs > MIN_RESEND_NS);
     return sentNs <= timeNs
         && (rejectedNs == NEVER
             || acknowledgedNs != NEVER
             || mayBeLost
-            || (isExpired && (attemptCount > 1 || gateway.retriesInternally())));
+            || (isExpired
+                && hasUndecidedAttempt
+                && (mayConflict || resemblesCorrectedClock(rejectedNs))));
   }
 
   @Override

@@ -125,6 +125,7 @@ final class MeterTruth implements ReadingHistory {
         throw new Violation("REJECTED_READING", result + " for " + id + " " + reading);
       }
       reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
+      reading.rejectionCount++;
       reading.isExpired |= result == EventResult.EXPIRED;
     }
   }
@@ -242,17 +243,19 @@ final class MeterTruth implements ReadingHistory {
   private boolean followsVisibleStepBack(Measurement reading) {
     long firstErrorNs = measurements.getFirst().getClockErrorNs();
     List<Measurement> readings = measurements.subList(0, reading.number);
-    boolean isOnlyStep = -firstErrorNs < MAX_CLOCK_LAG_NS - TIMELY_NS
-        && firstErrorNs - reading.getClockErrorNs() > MAX_DELAY_RISE_NS
-        && readings.stream().filter(earlier -> earlier.followsClockStep).count() == 1;
+    boolean isOnlyStep =
+        -firstErrorNs < MAX_CLOCK_LAG_NS - TIMELY_NS
+            && firstErrorNs - reading.getClockErrorNs() > MAX_DELAY_RISE_NS
+            && readings.stream().filter(earlier -> earlier.followsClockStep).count() == 1;
     boolean isFarBehind = !reading.gateway.isFeed() && isBehind(reading, MAX_CLOCK_ERROR_NS);
     return readings.stream()
-            .anyMatch(earlier ->
-                earlier.timestampMs > reading.timestampMs
-                    && (isOnlyStep || (isFarBehind && -earlier.getClockErrorNs() < MAX_CLOCK_LAG_NS - TIMELY_NS))
-                    && reading.measuredNs - earlier.measuredNs < MAX_CLOCK_ERROR_NS
-                    && earlier.mustShowAt(reading.measuredNs)
-                    && mustBeCurrent(earlier, reading.measuredNs));
+        .anyMatch(earlier ->
+            earlier.timestampMs > reading.timestampMs
+                && (isOnlyStep
+                    || (isFarBehind && -earlier.getClockErrorNs() < MAX_CLOCK_LAG_NS - TIMELY_NS))
+                && reading.measuredNs - earlier.measuredNs < MAX_CLOCK_ERROR_NS
+                && earlier.mustShowAt(reading.measuredNs)
+                && mustBeCurrent(earlier, reading.measuredNs));
   }
 
   private boolean resemblesConstantDelay(Measurement reading) {
