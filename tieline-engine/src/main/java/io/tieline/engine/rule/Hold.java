@@ -25,6 +25,9 @@ final class Hold {
   /** Set in the stored action if {@link SubtractedSources} follow. Format version 2 has none. */
   private static final int HAS_SUBTRACTED_SOURCES = 4;
 
+  /** Set in the stored action if the old weights follow the samples. Format version 2 has none. */
+  private static final int HAS_OLD_WEIGHTS = 8;
+
   /** The lowest margins of the versions between two times. */
   static final class Sample {
     final long startMs;
@@ -69,6 +72,18 @@ final class Hold {
       versionMs = endMs;
       weightMargin = Math.min(weightMargin, newWeightMargin);
       countMargin = Math.min(countMargin, newCountMargin);
+    }
+
+    /** Includes {@code next}, keeping the lowest margins with and without the old values. */
+    void mergeSample(Sample next) {
+      // The records that confirm a sample contain its old values.
+      long nextMargin =
+          next.confirmed && next.oldWeight == 0
+              ? FrozenValues.MAX_WEIGHT - 1
+              : next.weightMargin - next.heldWeight;
+      long marginWithoutOld = Math.min(weightMargin - oldWeight, nextMargin - next.oldWeight);
+      extendTo(next.endMs, nextMargin, next.countMargin - next.heldCount);
+      oldWeight = weightMargin - marginWithoutOld;
     }
   }
 
@@ -378,17 +393,12 @@ final class Hold {
       if (index++ % groupSize == 0) {
         merged.add(new Sample(sample.startMs, sample.endMs, Long.MAX_VALUE, Long.MAX_VALUE));
       }
-      merged
-          .getLast()
-          .extendTo(
-              sample.endMs,
-              sample.confirmed
-                  ? FrozenValues.MAX_WEIGHT - 1
-                  : sample.weightMargin - sample.heldWeight,
-              sample.countMargin - sample.heldCount);
+      merged.getLast().mergeSample(sample);
     }
     output.writeVarLong(
-        action.ordinal() | (subtractedSources == null ? 0 : HAS_SUBTRACTED_SOURCES));
+        action.ordinal()
+            | HAS_OLD_WEIGHTS
+            | (subtractedSources == null ? 0 : HAS_SUBTRACTED_SOURCES));
     if (subtractedSources != null) {
       subtractedSources.write(output, baseMs);
     }
@@ -404,18 +414,19 @@ final class Hold {
                     .writeSignedVarLong(baseMs - sample.endMs)
                     .writeSignedVarLong(sample.weightMargin)
                     .writeSignedVarLong(sample.countMargin));
+    output.writeVarLong(lastOldWeight);
+    merged.forEach(sample -> output.writeVarLong(sample.oldWeight));
   }
 
   static Hold read(WireReader input, long baseMs) {
     int header = input.readVarInt();
-    if ((header & ~HAS_SUBTRACTED_SOURCES) >= Action.values().length) {
+    int actionIndex = header & ~(HAS_SUBTRACTED_SOURCES | HAS_OLD_WEIGHTS);
+    if (actionIndex >= Action.values().length) {
       throw new MalformedDataException("a hold has the invalid header " + header);
     }
     SubtractedSources subtracted =
         (header & HAS_SUBTRACTED_SOURCES) == 0 ? null : SubtractedSources.read(input, baseMs);
-    Hold hold =
-        new Hold(
-            Action.values()[header & ~HAS_SUBTRACTED_SOURCES], baseMs - input.readSignedVarLong());
+    Hold hold = new Hold(Action.values()[actionIndex], baseMs - input.readSignedVarLong());
     hold.subtractedSources = subtracted;
     hold.inheritedSources = subtracted;
     hold.provenMs = baseMs - input.readSignedVarLong();
@@ -429,6 +440,10 @@ final class Hold {
                 baseMs - reader.readSignedVarLong(),
                 reader.readSignedVarLong(),
                 reader.readSignedVarLong())));
+    if ((header & HAS_OLD_WEIGHTS) != 0) {
+      hold.lastOldWeight = input.readVarLong();
+      hold.samples.forEach(sample -> sample.oldWeight = input.readVarLong());
+    }
     return hold;
   }
 

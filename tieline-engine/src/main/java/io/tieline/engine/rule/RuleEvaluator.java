@@ -82,7 +82,7 @@ public final class RuleEvaluator implements RowTable.Listener {
           published = true;
         }
         watch.observeRow();
-        if (watch.getHold() == null && watch.state.hold != null) {
+        if (watch.getResumableHold() == null && watch.state.hold != null) {
           // The next owner must not resume the logged hold.
           nextHoldLogNs = Long.MIN_VALUE;
         }
@@ -164,7 +164,7 @@ public final class RuleEvaluator implements RowTable.Listener {
     boolean hasLoggedHold = false;
     for (RuleWatch watch : watches.values()) {
       hasLoggedHold |= watch.state.hold != null;
-      Hold hold = watch.getHold();
+      Hold hold = watch.getResumableHold();
       if (hold != null) {
         holds.put(watch.state, hold);
       }

@@ -137,6 +137,7 @@ final class RuleWatch {
       phaseStartMs = predecessor.phaseStartMs;
       blockRecorded = predecessor.blockRecorded;
       heldChange = predecessor.heldChange;
+      needsOldValues = predecessor.needsOldValues;
       weightMargin = predecessor.weightMargin;
       topologyVersion = predecessor.topologyVersion;
     } else if (state.hold != null) {
@@ -152,6 +153,11 @@ final class RuleWatch {
 
   @Nullable Hold getHold() {
     return hold;
+  }
+
+  /** Returns the hold for the next owner; null if the next scan would restart it. */
+  @Nullable Hold getResumableHold() {
+    return needsOldValues ? null : hold;
   }
 
   void close() {
