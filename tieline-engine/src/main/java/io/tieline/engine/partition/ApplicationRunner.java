@@ -52,6 +52,7 @@ final class ApplicationRunner {
   private final Timer failureTimer;
   private @Nullable ApplicationActivator activator;
   private String failureMessage = "";
+  private String failureCause = "";
 
   ApplicationRunner(
       PartitionHost host,
@@ -87,6 +88,10 @@ final class ApplicationRunner {
     if (!settingsProblem.isEmpty()) {
       return settingsProblem;
     }
+    if (activator == null && versioned.hasRecoveredState()) {
+      return "application version %s failed with %s on an entry of version %s, and can still become active"
+          .formatted(versioned.getNodeVersion(), failureCause, versioned.getActiveVersion());
+    }
     if (activator != null && versioned.hasWithdrawnState()) {
       return "waiting for a replica whose state the active application version computed; start every replica";
     }
@@ -95,6 +100,16 @@ final class ApplicationRunner {
         : "waiting to activate application version "
             + versioned.getNodeVersion()
             + "; start every replica with the same version";
+  }
+
+  /** Call this after an activation or a snapshot. */
+  void publishSettings() {
+    ActorGraph graph = state.getGraph();
+    if (graph != null && !guard.hasFailed()) {
+      getFormerSettings(graph)
+          .findValues(versioned.getNodeVersion())
+          .ifPresent(values -> host.lastAcceptedSettings = values);
+    }
   }
 
   boolean isBlocked() {
@@ -271,13 +286,14 @@ final class ApplicationRunner {
 
   private void onFailure(Throwable failure) {
     StackTraceElement[] frames = failure.getStackTrace();
+    failureCause = describeFailure(failure);
     failureMessage =
         "partition "
             + replica.getGroupId()
             + " is stopped, because application version "
             + versioned.getNodeVersion()
             + " failed with "
-            + describeFailure(failure)
+            + failureCause
             + (frames.length == 0 ? "" : " at " + frames[0])
             + "; its log is kept, so restart the nodes of its replicas with a corrected application";
     loop.getLog()

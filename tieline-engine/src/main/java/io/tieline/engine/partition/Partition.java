@@ -207,6 +207,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       return;
     }
     if (type == EntryType.APPLICATION_ACTIVATION) {
+      runner.publishSettings();
       activationIndex = 0;
     }
     if (type == EntryType.CHANGE_ACTIVATION) {
@@ -273,7 +274,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   @Override
   public void restoreSnapshot(long index, WireReader input) {
-    runner.versioned.restoreSnapshot(index, input);
+    restoreCheckpoint(index, input);
     ownerTime.recordSnapshot();
   }
 
@@ -285,6 +286,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   @Override
   public void restoreCheckpoint(long index, WireReader input) {
     runner.versioned.restoreSnapshot(index, input);
+    runner.publishSettings();
   }
 
   @Override
@@ -327,6 +329,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   @Override
   public void onLeadershipGained() {
+    // The epoch gate needs the entries that a stopped state has skipped.
+    runner.versioned.recoverFromReference();
     leading = true;
     onProgress();
   }

@@ -1,5 +1,7 @@
 package io.tieline.engine.partition;
 
+import io.tieline.protocol.cluster.AcceptedSettings;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.explain.Explainer;
@@ -53,6 +55,9 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   Consumer<Throwable> failureListener = failure -> {};
   ApplicationArchive applicationArchive = ApplicationArchive.EMPTY;
   long divergenceCount;
+
+  /** The settings with which this node's version last ran in one of its partitions. */
+  volatile Map<String, String> lastAcceptedSettings = Map.of();
 
   private final EventLoop loop;
   private final Application application;
@@ -135,6 +140,11 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
 
   public Application getApplication() {
     return application;
+  }
+
+  /** Returns the application settings that this node's version uses for {@code requested}. Any thread may call it. */
+  public Map<String, String> selectAcceptedSettings(ClusterSettings requested) {
+    return AcceptedSettings.revertRefusedKeys(application, requested, lastAcceptedSettings);
   }
 
   @Nullable ClusterMap getMap() {

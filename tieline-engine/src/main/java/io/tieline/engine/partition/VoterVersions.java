@@ -54,6 +54,9 @@ public final class VoterVersions {
         (request, reply) -> {
           int partitionId = request.readVarInt();
           VersionedState versioned = host.findVersionedState(partitionId);
+          if (versioned != null) {
+            versioned.recoverFromReference();
+          }
           reply.onSuccess(
               new WireWriter()
                   .writeString(stopping ? "" : host.findUsableVersion(partitionId))

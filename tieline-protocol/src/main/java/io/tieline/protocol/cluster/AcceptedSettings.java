@@ -23,8 +23,14 @@ public final class AcceptedSettings {
    * refuses.
    */
   public static Map<String, String> omitRefusedKeys(Application code, ClusterSettings settings) {
+    return revertRefusedKeys(code, settings, Map.of());
+  }
+
+  /** Like {@link #findNearest}, but returns the application settings of {@code settings} instead of null. */
+  public static Map<String, String> revertRefusedKeys(
+      Application code, ClusterSettings settings, Map<String, String> fallback) {
     return Objects.requireNonNullElse(
-        findNearest(code, settings.applicationSettings(), Map.of()),
+        findNearest(code, settings.applicationSettings(), fallback),
         settings.applicationSettings());
   }
 

@@ -1,7 +1,7 @@
 package io.tieline.server.http;
 
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.api.ActorAddress;
-import io.tieline.api.Application;
 import io.tieline.api.Query;
 import io.tieline.api.ViewType;
 import io.tieline.csv.CsvException;
@@ -10,7 +10,6 @@ import io.tieline.engine.query.Match.Rank;
 import io.tieline.engine.query.QueryPage;
 import io.tieline.engine.query.QueryRequest;
 import io.tieline.engine.query.QueryService;
-import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
@@ -19,7 +18,7 @@ import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 
 /** Serves pages of the application's queries, from the partitions that this node reaches. */
-record QueryHandler(NodeBridge node, QueryService service, Application application) {
+record QueryHandler(NodeBridge node, QueryService service, PartitionHost partitions) {
   private static final long NODE_TIMEOUT_MS = 5_000;
   private static final int DEFAULT_LIMIT = 100;
 
@@ -63,8 +62,8 @@ record QueryHandler(NodeBridge node, QueryService service, Application applicati
 
   private Query findQuery(ClusterMap map, String name) {
     List<Query> queries =
-        application
-            .createTypes(AcceptedSettings.omitRefusedKeys(application, map.getSettings()))
+        partitions.getApplication()
+            .createTypes(partitions.selectAcceptedSettings(map.getSettings()))
             .stream()
             .flatMap(
                 type -> type instanceof ViewType view ? view.getQueries().stream() : Stream.of())

@@ -55,7 +55,7 @@ final class Routes {
             new ParentCache(bridge, node.getParentService()),
             pacer);
     QueryHandler queries =
-        new QueryHandler(bridge, node.getQueryService(), node.getPartitionHost().getApplication());
+        new QueryHandler(bridge, node.getQueryService(), node.getPartitionHost());
     LinkUpgrade links =
         new LinkUpgrade(
             guard,

@@ -300,6 +300,62 @@ final class ApplicationUpgradeTest {
     waitForAmount("group/b", 20 * amount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void rollbackRevertsASettingWithoutADefault(int eventCount) {
+    SensorApplication requiring = new SensorApplication(1, false, Defect.REQUIRED_SCALE);
+    changeSettings("a", Map.of("scale", "3"));
+    saveAmount("b", 5);
+    waitForAmount("total/all", 15);
+    restartNodes(cluster.listNodes(), requiring);
+    restartNodes(cluster.listNodes(), DOUBLING);
+    changeSettings("a", Map.of("scale", "20"));
+    waitForAmount("total/all", 100);
+    // The higher eventCount puts the setting into a snapshot.
+    for (int count = 0; count < eventCount; count++) {
+      saveAmount("b", 0);
+    }
+
+    restartNodes(cluster.listNodes(), requiring);
+    assertThat(getGroup(collectStatus()).problems()).isEmpty();
+    saveAmount("b", 1);
+    waitForAmount("total/all", 18);
+    changeSettings("a", Map.of("scale", "4"));
+    waitForAmount("total/all", 24);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void versionThatThrowsForAnEventOfTheFormerVersionIsActivated(int canaryCount) {
+    SensorApplication narrowed = new SensorApplication(2, false, Defect.APPLY_EVENT);
+    List<SimulatedNode> nodes = cluster.listNodes("b");
+    nodes.subList(0, canaryCount).forEach(node -> restartNodes(List.of(node), narrowed));
+    saveAmount("b", FAILING_VALUE);
+    restartNodes(nodes.subList(canaryCount, nodes.size()), narrowed);
+
+    assertThat(getGroup(collectStatus()).problems()).isEmpty();
+    saveAmount("b", 1);
+    waitForAmount("total/all", FAILING_VALUE + 2);
+    restartNodes(cluster.listNodes(), narrowed);
+    saveAmount("b", 1);
+    waitForAmount("total/all", FAILING_VALUE + 4);
+  }
+
+  @Test
+  void exceptionOfACanaryStaysInTheStatusAfterItHasLed() {
+    SimulatedNode canary = cluster.getNode("b-1");
+    restartNodes(List.of(canary), new SensorApplication(2, false, Defect.APPLY_EVENT));
+    saveAmount("b", FAILING_VALUE);
+    transferOwnership(canary);
+    saveAmount("b", 1);
+
+    waitForAmount("total/all", FAILING_VALUE + 1);
+    assertThat(getGroup(collectStatus()).problems())
+        .singleElement()
+        .asString()
+        .contains("b-1", "defect in?APPLY_EVENT", "can still become active");
+  }
+
   @Test
   void newVersionThatRefusesASettingWaitsForItsRemoval() {
     restartNodes(cluster.listNodes(), DOUBLING);

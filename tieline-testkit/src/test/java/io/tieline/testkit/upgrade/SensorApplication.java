@@ -47,6 +47,9 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
     INITIALIZE_ROW,
     IS_PLAUSIBLE,
 
+    /** {@code createTypes} throws unless the setting {@code scale} is present. */
+    REQUIRED_SCALE,
+
     /** Nothing throws, but each instance of the sensor type computes other rows. */
     NONDETERMINISTIC
   }
@@ -66,6 +69,9 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
     List<String> keys = extended || factor > 1 ? List.of("scale", "unit") : List.of("scale");
     if (!keys.containsAll(settings.keySet())) {
       throw new IllegalArgumentException("unknown setting in " + settings.keySet());
+    }
+    if (defect == Defect.REQUIRED_SCALE && !settings.containsKey("scale")) {
+      throw new IllegalArgumentException("scale is required, got " + settings.keySet());
     }
     long scale = Long.parseLong(settings.getOrDefault("scale", "1"));
     if (scale > 10L * factor) {

@@ -1,8 +1,8 @@
 package io.tieline.engine.partition.state;
 
+import java.util.function.Function;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
-import io.tieline.api.Application;
 import io.tieline.api.Input;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
@@ -48,8 +48,8 @@ public final class ActorGraph {
   private long timeMs;
   private long wallClockMs;
 
-  private ActorGraph(Application application, ClusterSettings settings, long index) {
-    ActorTypes types = new ActorTypes(application, settings);
+  private ActorGraph(Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings settings, long index) {
+    ActorTypes types = typeFactory.apply(settings);
     this(settings, types, new SourceTable(types), new FeedTable(), new ViewTable(types), index);
   }
 
@@ -75,8 +75,8 @@ public final class ActorGraph {
 
   /** Builds the graph that {@link DefinitionCodec} describes, at the log index {@code index}. */
   static ActorGraph create(
-      Application application, WireReader definition, long topologyVersion, long index) {
-    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(definition), index);
+      Function<ClusterSettings, ActorTypes> typeFactory, WireReader definition, long topologyVersion, long index) {
+    ActorGraph graph = new ActorGraph(typeFactory, MapCodec.readSettings(definition), index);
     graph.topologyVersion = topologyVersion;
     DefinitionCodec.readActors(definition, graph, index);
     for (int view = 0; view < graph.views.getCount(); view++) {
@@ -351,7 +351,7 @@ public final class ActorGraph {
   /**
    * Returns a copy whose types were created for {@code newSettings}, and have computed every view.
    */
-  ActorGraph withSettings(Application application, ClusterSettings newSettings, long index) {
+  ActorGraph withSettings(Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings newSettings, long index) {
     boolean changesSchemas = !newSettings.schemas().equals(settings.schemas());
     if (changesSchemas) {
       adaptRows();
@@ -361,7 +361,7 @@ public final class ActorGraph {
     writeActors(MapCodec.writeSettings(snapshot, newSettings));
     ActorGraph graph =
         restoreSnapshot(
-            application,
+            typeFactory,
             index,
             new WireReader(snapshot.getArray(), 0, snapshot.getLength()),
             PartitionState.SNAPSHOT_VERSION,
@@ -394,12 +394,12 @@ public final class ActorGraph {
 
   /** The result takes the memory of {@code replaced}, which becomes invalid. */
   static ActorGraph restoreSnapshot(
-      Application application,
+Function<ClusterSettings, ActorTypes> typeFactory,
       long index,
       WireReader input,
       int formatVersion,
       @Nullable ActorGraph replaced) {
-    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), index);
+    ActorGraph graph = new ActorGraph(typeFactory, MapCodec.readSettings(input), index);
     graph.topologyVersion = input.readVarLong();
     graph.versionOffset = input.readVarLong();
     graph.timeMs = input.readVarLong();

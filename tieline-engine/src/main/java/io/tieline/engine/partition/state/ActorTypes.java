@@ -13,7 +13,7 @@ import java.util.Objects;
 
 /**
  * The types of this node's application, by type index. They can have more fields than the logged
- * schemas, and lack a logged setting, until their version is activated.
+ * schemas, and differ in a logged setting, until their version is activated.
  */
 final class ActorTypes {
   private static final int MAX_TYPE_COUNT = 256;
@@ -34,7 +34,7 @@ final class ActorTypes {
    * @throws IllegalStateException if this node's application is not the cluster's, or lacks a
    *     logged type or field
    */
-  ActorTypes(Application application, ClusterSettings settings) {
+  ActorTypes(Application application, ClusterSettings settings, FormerSettings formerSettings) {
     if (!application.getName().equals(settings.application())) {
       throw new IllegalStateException(
           "the cluster runs application '"
@@ -43,7 +43,7 @@ final class ActorTypes {
               + application.getName()
               + "'");
     }
-    Map<String, String> acceptedSettings = AcceptedSettings.omitRefusedKeys(application, settings);
+    Map<String, String> acceptedSettings = AcceptedSettings.revertRefusedKeys(application, settings, formerSettings.findValues(application.getVersion()).orElse(Map.of()));
     types = List.copyOf(application.createTypes(acceptedSettings));
     List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
     int expectedCount = settings.schemas().size();

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.change.PartitionTopology;
@@ -40,6 +41,8 @@ public final class PartitionState {
    */
   String definingVersion = "";
 
+  FormerSettings formerSettings = FormerSettings.EMPTY;
+
   private final Application application;
   private final TreeMap<Integer, byte[]> chunks = new TreeMap<>();
 
@@ -51,6 +54,7 @@ public final class PartitionState {
 
   private @Nullable ActorGraph graph;
   private @Nullable ActorGraph spareGraph;
+  private boolean typesCreated;
 
   public PartitionState(Application application) {
     this.application = application;
@@ -181,7 +185,8 @@ public final class PartitionState {
   }
 
   void activateApplication(long index, ApplicationActivation activation) {
-    graph = Objects.requireNonNull(graph).withSettings(application, activation.settings(), index);
+    formerSettings = activation.formerSettings();
+    graph = Objects.requireNonNull(graph).withSettings(this::createTypes, activation.settings(), index);
     graph.advanceTime(activation.timeMs(), activation.discontinuity().wallClockMs(), index);
     new HistoryEntries(graph, change).applyApplicationChange(index, activation.discontinuity());
   }
@@ -204,7 +209,7 @@ public final class PartitionState {
       chunks.put(chunkIndex, input.readRaw(input.getRemaining()));
     } else {
       WireReader definition = joinChunks(definitionChecksum, input.readVarInt());
-      ActorGraph defined = ActorGraph.create(application, definition, topologyVersion, index);
+      ActorGraph defined = ActorGraph.create(this::createTypes, definition, topologyVersion, index);
       change.readSiteLinks(definition);
       graph = defined;
       definingVersion = input.hasRemaining() ? input.readString() : "";
@@ -223,6 +228,17 @@ public final class PartitionState {
       // Release 0.1.0 logged no version, and applyEntry refuses a malformed command.
       return "";
     }
+  }
+
+  private ActorTypes createTypes(ClusterSettings settings) {
+    ActorTypes types = new ActorTypes(application, settings, formerSettings);
+    typesCreated = true;
+    return types;
+  }
+
+  /** Returns whether the application has created its types, but no graph with them. */
+  boolean hasRefusedActors() {
+    return typesCreated && graph == null;
   }
 
   PartitionState createEmptyState() {
@@ -248,6 +264,7 @@ public final class PartitionState {
     chunks.forEach((chunkIndex, chunk) -> output.writeVarLong(chunkIndex).writeBytes(chunk));
     rules.writeSnapshot(output);
     change.writeSnapshot(output);
+    formerSettings.write(output);
     output.writeBoolean(graph != null);
     if (graph != null) {
       graph.writeSnapshot(output);
@@ -270,10 +287,11 @@ public final class PartitionState {
     }
     rules.restoreSnapshot(input, formatVersion);
     change.restoreSnapshot(input, formatVersion);
+    formerSettings = formatVersion < 3 ? FormerSettings.EMPTY : FormerSettings.read(input);
     graph =
         input.readBoolean()
             ? ActorGraph.restoreSnapshot(
-                application, index, input, formatVersion, graph == null ? spareGraph : graph)
+                this::createTypes, index, input, formatVersion, graph == null ? spareGraph : graph)
             : null;
     spareGraph = null;
   }

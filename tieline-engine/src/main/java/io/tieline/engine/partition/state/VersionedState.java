@@ -34,13 +34,15 @@ public final class VersionedState {
   private String activeVersion = "";
 
   private long settingsRevision;
-  private FormerSettings formerSettings = FormerSettings.EMPTY;
   private boolean divergent;
   private WireWriter checkpoint = new WireWriter(0);
   private long appliedIndex;
 
   /** The result of {@link #exportCheckpoint}, until the next entry. */
   private @Nullable WireWriter exportedCheckpoint;
+
+  /** The index of the last {@link #recoverFromReference} under the active version; negative if none. */
+  private long recoveryIndex = -1;
 
   private boolean skippedTopology;
   private String refusal = "";
@@ -75,7 +77,7 @@ public final class VersionedState {
   }
 
   public FormerSettings getFormerSettings() {
-    return formerSettings;
+    return state.formerSettings;
   }
 
   /** Returns whether a leader must log a checkpoint before it serves. */
@@ -168,6 +170,7 @@ public final class VersionedState {
 
   /** Applies a change at {@code index} that is not a command, if the partition is defined. */
   public void changeState(long index, BiConsumer<PartitionState, ActorGraph> change) {
+    appliedIndex = Math.max(appliedIndex, index);
     applyUpdate(
         index,
         0,
@@ -204,11 +207,30 @@ public final class VersionedState {
   /** No replica can have a result of the active version from the failing entry on. */
   private void continueFromFailedReference(ReferenceState failed) {
     reference = null;
-    if (!hasFailed()) {
-      ReferenceState.Replay replay = failed.rewindToFailure();
-      restoreOwnSnapshot(replay.index(), new WireReader(replay.snapshot()));
-      replay.updates().forEach(update -> update.action().accept(this));
+    ReferenceState.Replay replay = failed.rewindToFailure();
+    restoreOwnSnapshot(replay.index(), new WireReader(replay.snapshot()));
+    replay.updates().forEach(update -> update.action().accept(this));
+  }
+
+  /**
+   * Replaces a failed state with that of the active version, if the node has it. An activation
+   * discards the failed state, so the node's version need not be able to apply the earlier entries. It must accept the definition's actors.
+   */
+  public void recoverFromReference() {
+    if (!hasFailed() || reference == null || state.hasRefusedActors() || recoveryIndex == appliedIndex) {
+      return;
     }
+    recoveryIndex = appliedIndex;
+    if (reference.getState().prepareSnapshot()) {
+      restoreOwnSnapshot(appliedIndex, new WireReader(encodeSnapshot()));
+    } else {
+      continueFromFailedReference(reference);
+    }
+  }
+
+  /** Returns whether {@link #recoverFromReference} has replaced a state under the active version. */
+  public boolean hasRecoveredState() {
+    return recoveryIndex >= 0 && needsCheckpoint();
   }
 
   private void applyOwnEntry(EntryType type, long index, WireReader input) {
@@ -258,9 +280,9 @@ public final class VersionedState {
     checkpoint = new WireWriter(0);
     activeVersion = activation.version();
     settingsRevision = activation.settingsRevision();
-    formerSettings = activation.formerSettings();
     if (replacesState) {
       divergent = false;
+      recoveryIndex = -1;
       replaceState(() -> state.restoreSnapshot(index, staged));
     }
     guard.runTask(() -> state.activateApplication(index, activation));
@@ -333,7 +355,6 @@ public final class VersionedState {
     output
         .writeVarLong(checkpoint.getLength())
         .writeRaw(checkpoint.getArray(), 0, checkpoint.getLength());
-    formerSettings.write(output);
   }
 
   public void restoreSnapshot(long index, WireReader input) {
@@ -355,7 +376,6 @@ public final class VersionedState {
         divergent = input.readBoolean();
         int length = input.readVarInt();
         checkpoint.writeRaw(input.getArray(), input.skipBytes(length), length);
-        formerSettings = FormerSettings.read(input);
       }
       divergent = needsCheckpoint();
       if (divergent) {
