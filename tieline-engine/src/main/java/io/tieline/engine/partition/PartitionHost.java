@@ -1,7 +1,5 @@
 package io.tieline.engine.partition;
 
-import io.tieline.protocol.cluster.AcceptedSettings;
-import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.explain.Explainer;
@@ -17,7 +15,9 @@ import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleEvaluator;
 import io.tieline.engine.rule.ScanService;
 import io.tieline.engine.rule.WebhookSender;
+import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTargets;
@@ -142,7 +142,10 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return application;
   }
 
-  /** Returns the application settings that this node's version uses for {@code requested}. Any thread may call it. */
+  /**
+   * Returns the application settings that this node's version uses for {@code requested}. Any
+   * thread may call it.
+   */
   public Map<String, String> selectAcceptedSettings(ClusterSettings requested) {
     return AcceptedSettings.revertRefusedKeys(application, requested, lastAcceptedSettings);
   }

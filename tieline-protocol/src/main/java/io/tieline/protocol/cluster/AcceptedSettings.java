@@ -26,7 +26,10 @@ public final class AcceptedSettings {
     return revertRefusedKeys(code, settings, Map.of());
   }
 
-  /** Like {@link #findNearest}, but returns the application settings of {@code settings} instead of null. */
+  /**
+   * Like {@link #findNearest}, but returns the application settings of {@code settings} instead of
+   * null.
+   */
   public static Map<String, String> revertRefusedKeys(
       Application code, ClusterSettings settings, Map<String, String> fallback) {
     return Objects.requireNonNullElse(

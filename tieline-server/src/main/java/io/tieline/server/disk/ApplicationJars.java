@@ -14,10 +14,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,7 +34,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -86,9 +88,12 @@ public final class ApplicationJars implements ApplicationArchive {
       writeJar(temporary, type.getName(), locations);
       Files.move(temporary, getFile(application.getVersion()), StandardCopyOption.ATOMIC_MOVE);
       deleteOldVersions(getFile(application.getVersion()));
-    } catch (IOException exception) {
-      throw new IOException(
-          "cannot save the application's code in " + temporary + ": " + exception, exception);
+    } catch (IOException | RuntimeException exception) {
+      LOGGER.warn(
+          "cannot save the application's code in {}, so the next version may replay recent events with its own code: {}",
+          temporary,
+          exception.toString());
+      Files.deleteIfExists(temporary);
     }
     new DirectoryOperations(directory, false).syncDirectory();
   }
@@ -165,20 +170,41 @@ public final class ApplicationJars implements ApplicationArchive {
       Map<String, String> services,
       ZipOutputStream output)
       throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path file : paths.filter(Files::isRegularFile).filter(Files::isReadable).toList()) {
-        String name = root.relativize(file).toString().replace(File.separatorChar, '/');
-        if (name.startsWith(SERVICES_PREFIX)) {
-          String providers = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-          services.merge(name, providers + "\n", String::concat);
-        } else if (name.endsWith(suffix)
-            && !SIGNATURE_ENTRY.matcher(name).matches()
-            && names.add(name)) {
-          output.putNextEntry(new ZipEntry(name));
-          Files.copy(file, output);
-        }
+    for (Path file : listReadableFiles(root)) {
+      String name = root.relativize(file).toString().replace(File.separatorChar, '/');
+      if (name.startsWith(SERVICES_PREFIX)) {
+        String providers = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        services.merge(name, providers + "\n", String::concat);
+      } else if (name.endsWith(suffix)
+          && !SIGNATURE_ENTRY.matcher(name).matches()
+          && names.add(name)) {
+        output.putNextEntry(new ZipEntry(name));
+        Files.copy(file, output);
       }
     }
+  }
+
+  /** Skips unreadable directories, from which the JVM cannot have loaded code. */
+  private static List<Path> listReadableFiles(Path root) throws IOException {
+    List<Path> files = new ArrayList<>();
+    Files.walkFileTree(
+        root,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (Files.isRegularFile(file) && Files.isReadable(file)) {
+              files.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException exception) {
+            LOGGER.warn("the application's archive omits {}: {}", file, exception.toString());
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return files;
   }
 
   private void deleteOldVersions(Path currentFile) throws IOException {

@@ -1,10 +1,10 @@
 package io.tieline.server.http;
 
-import io.tieline.engine.partition.PartitionHost;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Query;
 import io.tieline.api.ViewType;
 import io.tieline.csv.CsvException;
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.query.Match;
 import io.tieline.engine.query.Match.Rank;
 import io.tieline.engine.query.QueryPage;
@@ -62,7 +62,8 @@ record QueryHandler(NodeBridge node, QueryService service, PartitionHost partiti
 
   private Query findQuery(ClusterMap map, String name) {
     List<Query> queries =
-        partitions.getApplication()
+        partitions
+            .getApplication()
             .createTypes(partitions.selectAcceptedSettings(map.getSettings()))
             .stream()
             .flatMap(

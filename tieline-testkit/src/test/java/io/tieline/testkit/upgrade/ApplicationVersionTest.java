@@ -87,6 +87,15 @@ final class ApplicationVersionTest {
   }
 
   @Test
+  void failureToSaveTheArchiveIsContained(@TempDir Path directory) throws Exception {
+    Files.createDirectories(directory.resolve("data/application.tmp"));
+    ApplicationJars archive = new ApplicationJars(directory.resolve("data"));
+    String version = buildVersion(directory.resolve("first"), 1, archive::saveVersion);
+
+    assertThat(archive.findVersion(version)).isNull();
+  }
+
+  @Test
   void archiveIncludesTheClassPathOfTheManifest(@TempDir Path directory) throws Exception {
     ApplicationJars archive = new ApplicationJars(Files.createDirectory(directory.resolve("data")));
     Path library =

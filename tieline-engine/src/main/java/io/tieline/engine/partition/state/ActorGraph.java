@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import java.util.function.Function;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
 import io.tieline.api.Input;
@@ -13,6 +12,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,8 @@ public final class ActorGraph {
   private long timeMs;
   private long wallClockMs;
 
-  private ActorGraph(Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings settings, long index) {
+  private ActorGraph(
+      Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings settings, long index) {
     ActorTypes types = typeFactory.apply(settings);
     this(settings, types, new SourceTable(types), new FeedTable(), new ViewTable(types), index);
   }
@@ -75,7 +76,10 @@ public final class ActorGraph {
 
   /** Builds the graph that {@link DefinitionCodec} describes, at the log index {@code index}. */
   static ActorGraph create(
-      Function<ClusterSettings, ActorTypes> typeFactory, WireReader definition, long topologyVersion, long index) {
+      Function<ClusterSettings, ActorTypes> typeFactory,
+      WireReader definition,
+      long topologyVersion,
+      long index) {
     ActorGraph graph = new ActorGraph(typeFactory, MapCodec.readSettings(definition), index);
     graph.topologyVersion = topologyVersion;
     DefinitionCodec.readActors(definition, graph, index);
@@ -351,7 +355,8 @@ public final class ActorGraph {
   /**
    * Returns a copy whose types were created for {@code newSettings}, and have computed every view.
    */
-  ActorGraph withSettings(Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings newSettings, long index) {
+  ActorGraph withSettings(
+      Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings newSettings, long index) {
     boolean changesSchemas = !newSettings.schemas().equals(settings.schemas());
     if (changesSchemas) {
       adaptRows();
@@ -394,7 +399,7 @@ public final class ActorGraph {
 
   /** The result takes the memory of {@code replaced}, which becomes invalid. */
   static ActorGraph restoreSnapshot(
-Function<ClusterSettings, ActorTypes> typeFactory,
+      Function<ClusterSettings, ActorTypes> typeFactory,
       long index,
       WireReader input,
       int formatVersion,

@@ -43,7 +43,11 @@ final class ActorTypes {
               + application.getName()
               + "'");
     }
-    Map<String, String> acceptedSettings = AcceptedSettings.revertRefusedKeys(application, settings, formerSettings.findValues(application.getVersion()).orElse(Map.of()));
+    Map<String, String> acceptedSettings =
+        AcceptedSettings.revertRefusedKeys(
+            application,
+            settings,
+            formerSettings.findValues(application.getVersion()).orElse(Map.of()));
     types = List.copyOf(application.createTypes(acceptedSettings));
     List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
     int expectedCount = settings.schemas().size();

@@ -1,12 +1,12 @@
 package io.tieline.engine.partition.state;
 
-import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.rule.RuleBook;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
@@ -186,7 +186,8 @@ public final class PartitionState {
 
   void activateApplication(long index, ApplicationActivation activation) {
     formerSettings = activation.formerSettings();
-    graph = Objects.requireNonNull(graph).withSettings(this::createTypes, activation.settings(), index);
+    graph =
+        Objects.requireNonNull(graph).withSettings(this::createTypes, activation.settings(), index);
     graph.advanceTime(activation.timeMs(), activation.discontinuity().wallClockMs(), index);
     new HistoryEntries(graph, change).applyApplicationChange(index, activation.discontinuity());
   }

@@ -41,7 +41,9 @@ public final class VersionedState {
   /** The result of {@link #exportCheckpoint}, until the next entry. */
   private @Nullable WireWriter exportedCheckpoint;
 
-  /** The index of the last {@link #recoverFromReference} under the active version; negative if none. */
+  /**
+   * The index of the last {@link #recoverFromReference} under the active version; negative if none.
+   */
   private long recoveryIndex = -1;
 
   private boolean skippedTopology;
@@ -214,10 +216,14 @@ public final class VersionedState {
 
   /**
    * Replaces a failed state with that of the active version, if the node has it. An activation
-   * discards the failed state, so the node's version need not be able to apply the earlier entries. It must accept the definition's actors.
+   * discards the failed state, so the node's version need not be able to apply the earlier entries.
+   * It must accept the definition's actors.
    */
   public void recoverFromReference() {
-    if (!hasFailed() || reference == null || state.hasRefusedActors() || recoveryIndex == appliedIndex) {
+    if (!hasFailed()
+        || reference == null
+        || state.hasRefusedActors()
+        || recoveryIndex == appliedIndex) {
       return;
     }
     recoveryIndex = appliedIndex;
@@ -228,7 +234,9 @@ public final class VersionedState {
     }
   }
 
-  /** Returns whether {@link #recoverFromReference} has replaced a state under the active version. */
+  /**
+   * Returns whether {@link #recoverFromReference} has replaced a state under the active version.
+   */
   public boolean hasRecoveredState() {
     return recoveryIndex >= 0 && needsCheckpoint();
   }
