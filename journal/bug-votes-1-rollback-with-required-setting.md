@@ -9,6 +9,9 @@
 **Fix.** They are part of `PartitionState`, precede the graph, and reach `ActorTypes`. Queries use those of the node's partitions.
 
 **Cost.** The list has moved within snapshot version 3. Code outside the partitions does not have it: until the key has a valid value, `cluster set` refuses other keys,
-and `topology apply`, `rebuildGraph` and sources get the refused value. A version that has never run has no former value, so its replicas still stop, and keep their data.
+and `topology apply`, `rebuildGraph` and sources get the refused value.
 
-**Tests.** `ApplicationUpgradeTest.rollbackRevertsASettingWithoutADefault`. `operations/votes_1_rollback_with_required_setting.py`.
+**Open.** A version that has never run has no former value. If it refuses the logged state of a setting without a default, its replicas stop and keep their data, and `cluster set` does not restart them.
+Loading the state with the map's settings is untried. `IncompatibleVersionTest.newVersionThatRequiresASettingWaitsForIt` is the expected failure.
+
+**Tests.** `IncompatibleVersionTest.rollbackRevertsASettingWithoutADefault`. `operations/votes_1_rollback_with_required_setting.py`.

@@ -11,5 +11,5 @@ Any failure to load or run archived code is logged, and so is each activation wi
 
 **Cost.** None measured. A node cannot tell whether the former owner threw at the same entry, so it still continues with the new code, which is how a defect is corrected.
 
-**Tests.** `ApplicationVersionTest.archivedCodeLoadsOnlyItsOwnServiceProviders`, `failureToSaveTheArchiveIsContained` and `errorInAnArchivedInitializerIsContained`, `ApplicationUpgradeTest.replayByTheNewVersionIsLogged`.
+**Tests.** `ApplicationVersionTest.archivedCodeLoadsOnlyItsOwnServiceProviders`, `failureToSaveTheArchiveIsContained` and `errorInAnArchivedInitializerIsContained`, `IncompatibleVersionTest.replayByTheNewVersionIsLogged`.
 `operations/votes_2_archived_service_loader.py`, also with `--in-type`.

@@ -11,4 +11,4 @@ A version that cannot load that state, such as one without a stored field, stays
 
 **Cost.** One snapshot per recovery. A defective version that a majority runs now becomes active, and stops at the next such event. Until the recovery, the limit on a stopped replica's log applies.
 
-**Tests.** `ApplicationUpgradeTest.versionThatThrowsForAnEventOfTheFormerVersionIsActivated` and `exceptionOfACanaryStaysInTheStatusAfterItHasLed`. `operations/votes_3_narrowed_range_stops_upgrade.py`.
+**Tests.** `IncompatibleVersionTest.versionThatThrowsForAnEventOfTheFormerVersionIsActivated` and `exceptionOfACanaryStaysInTheStatusAfterItHasLed`. `operations/votes_3_narrowed_range_stops_upgrade.py`.

@@ -21,23 +21,17 @@ import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
-import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
-import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.issue.KnownIssue;
-import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.MemoryStorage;
-import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -54,31 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Changes of the application and its settings. The client checks throughout that a version has one
  * row.
  */
-final class ApplicationUpgradeTest {
-  private static final SensorApplication ORIGINAL = new SensorApplication(1, false, Defect.NONE);
-  private static final SensorApplication DOUBLING = new SensorApplication(2, false, Defect.NONE);
-  private static final SensorApplication EXTENDED = new SensorApplication(1, true, Defect.NONE);
-
-  private final SimulatedWorld world = new SimulatedWorld(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          world,
-          ORIGINAL,
-          16 << 10,
-          new ReplicationLimits(2 << 10, 1 << 10, 256 << 10, 32 << 10, 128 << 10));
-  private final BlockingClient client;
-  private long sequence;
-
-  ApplicationUpgradeTest() {
-    if (Boolean.getBoolean("tieline.log")) {
-      world.setLogSink(System.out::println);
-    }
-    cluster.addNodes("a", 3);
-    cluster.addNodes("b", 3);
-    cluster.initialize(ORIGINAL.createGraph(), Map.of(), definition -> definition);
-    client = new BlockingClient(cluster, "a");
-  }
-
+final class ApplicationUpgradeTest extends UpgradeFixture {
   @Test
   void replayByOtherCodeGetsHigherVersions() {
     saveAmount("b", 30);
@@ -300,62 +270,6 @@ final class ApplicationUpgradeTest {
     waitForAmount("group/b", 20 * amount);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 1_000})
-  void rollbackRevertsASettingWithoutADefault(int eventCount) {
-    SensorApplication requiring = new SensorApplication(1, false, Defect.REQUIRED_SCALE);
-    changeSettings("a", Map.of("scale", "3"));
-    saveAmount("b", 5);
-    waitForAmount("total/all", 15);
-    restartNodes(cluster.listNodes(), requiring);
-    restartNodes(cluster.listNodes(), DOUBLING);
-    changeSettings("a", Map.of("scale", "20"));
-    waitForAmount("total/all", 100);
-    // The higher eventCount puts the setting into a snapshot.
-    for (int count = 0; count < eventCount; count++) {
-      saveAmount("b", 0);
-    }
-
-    restartNodes(cluster.listNodes(), requiring);
-    assertThat(getGroup(collectStatus()).problems()).isEmpty();
-    saveAmount("b", 1);
-    waitForAmount("total/all", 18);
-    changeSettings("a", Map.of("scale", "4"));
-    waitForAmount("total/all", 24);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void versionThatThrowsForAnEventOfTheFormerVersionIsActivated(int canaryCount) {
-    SensorApplication narrowed = new SensorApplication(2, false, Defect.APPLY_EVENT);
-    List<SimulatedNode> nodes = cluster.listNodes("b");
-    nodes.subList(0, canaryCount).forEach(node -> restartNodes(List.of(node), narrowed));
-    saveAmount("b", FAILING_VALUE);
-    restartNodes(nodes.subList(canaryCount, nodes.size()), narrowed);
-
-    assertThat(getGroup(collectStatus()).problems()).isEmpty();
-    saveAmount("b", 1);
-    waitForAmount("total/all", FAILING_VALUE + 2);
-    restartNodes(cluster.listNodes(), narrowed);
-    saveAmount("b", 1);
-    waitForAmount("total/all", FAILING_VALUE + 4);
-  }
-
-  @Test
-  void exceptionOfACanaryStaysInTheStatusAfterItHasLed() {
-    SimulatedNode canary = cluster.getNode("b-1");
-    restartNodes(List.of(canary), new SensorApplication(2, false, Defect.APPLY_EVENT));
-    saveAmount("b", FAILING_VALUE);
-    transferOwnership(canary);
-    saveAmount("b", 1);
-
-    waitForAmount("total/all", FAILING_VALUE + 1);
-    assertThat(getGroup(collectStatus()).problems())
-        .singleElement()
-        .asString()
-        .contains("b-1", "defect in?APPLY_EVENT", "can still become active");
-  }
-
   @Test
   void newVersionThatRefusesASettingWaitsForItsRemoval() {
     restartNodes(cluster.listNodes(), DOUBLING);
@@ -415,32 +329,6 @@ final class ApplicationUpgradeTest {
     restartNodes(cluster.listNodes(), DOUBLING);
     assertThat(cluster.waitForResult(result).isAcknowledged()).isTrue();
     waitForAmount("total/all", 30 + 2 * FAILING_VALUE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void replayByTheNewVersionIsLogged(boolean hasFormerCode) {
-    restartNodes(cluster.listNodes(), new SensorApplication(1, false, Defect.APPLY_EVENT));
-    CompletableFuture<EventResult> result =
-        client.sendEvent("b", 0, ++sequence, client.getWallClockMs(), FAILING_VALUE);
-    world.runFor(2 * SECOND_NS);
-    if (!hasFormerCode) {
-      cluster.listNodes("b").forEach(SimulatedNode::clearApplicationArchive);
-    }
-    List<String> lines = new ArrayList<>();
-    world.setLogSink(lines::add);
-    restartNodes(cluster.listNodes(), DOUBLING);
-
-    assertThat(cluster.waitForResult(result).isAcknowledged()).isTrue();
-    assertThat(lines)
-        .filteredOn(
-            line -> line.contains("archived application version 1-false-APPLY_EVENT failed"))
-        .hasSize(hasFormerCode ? 3 : 0);
-    assertThat(lines)
-        .filteredOn(line -> line.contains("may get the effect of version " + DOUBLING.getVersion()))
-        .singleElement()
-        .asString()
-        .contains("partition " + getPartitionId());
   }
 
   @Test
@@ -680,57 +568,5 @@ final class ApplicationUpgradeTest {
     restartNodes(cluster.listNodes("b"), EXTENDED);
     assertThat(cluster.waitForResult(change).isEmpty()).isFalse();
     waitForAmount("sensor/a", 34);
-  }
-
-  private void changeSettings(String site, Map<String, String> values) {
-    ClusterMap map = cluster.getNewestMap(site);
-    cluster.waitForResult(
-        cluster
-            .createAdminClient(site)
-            .changeSettings(map, requireNonNull(map.findSite(site)), values));
-  }
-
-  private void saveAmount(String sensor, long amount) {
-    assertThat(
-            client
-                .writeEvent(sensor, 0, ++sequence, client.getWallClockMs(), amount)
-                .isAcknowledged())
-        .isTrue();
-  }
-
-  private ViewSnapshot waitForAmount(String address, long amount) {
-    return client.waitForView(
-        address,
-        view ->
-            view.getField("amount") == amount
-                && client.getFreshness(view).status() != ViewStatus.STALE);
-  }
-
-  private void restartNodes(List<SimulatedNode> nodes, SensorApplication application) {
-    nodes.forEach(SimulatedNode::kill);
-    nodes.forEach(node -> node.setApplication(application));
-    nodes.forEach(SimulatedNode::start);
-    world.runFor(4 * SECOND_NS);
-  }
-
-  private void transferOwnership(SimulatedNode target) {
-    SimulatedNode owner = requireNonNull(cluster.findOwner(getPartitionId()));
-    requireNonNull(owner.getNode().getPartitionHost().findReplica(getPartitionId()))
-        .transferLeadership(target.getName());
-    world.runFor(SECOND_NS / 2);
-  }
-
-  /** Returns the only partition of site {@code b}. */
-  private int getPartitionId() {
-    return cluster.getNewestMap("b").getSites().getLast().partitions().getFirst().id();
-  }
-
-  private static ClusterStatus.Group getGroup(ClusterStatus status) {
-    return status.sites().getLast().groups().getLast();
-  }
-
-  private ClusterStatus collectStatus() {
-    return cluster.waitForResult(
-        ClusterStatus.collect(cluster.createAdminClient("a"), cluster.getNewestMap("b")));
   }
 }
