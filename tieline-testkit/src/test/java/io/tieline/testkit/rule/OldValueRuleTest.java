@@ -620,4 +620,23 @@ final class OldValueRuleTest {
     fixture.runFor(10_000);
     assertThat(fixture.commands).isEmpty();
   }
+
+  /** In the last case, the timestamps step back by 300 ms when the delay starts. */
+  @ParameterizedTest
+  @CsvSource({"4000, 5500, 9500", "0, 30000, 30500"})
+  void aDelayAfterAnotherOrAfterASmallStepBackCausesNoCommand(
+      long initialAgeMs, long gapMs, long laterAgeMs) {
+    fixture.startGateway(0, 39, 10, "");
+    RuleFixture.Gateway delayed = fixture.startGateway(39, 40, 10, "", true, initialAgeMs);
+    fixture.applyPowerRule(RuleFixture.REGION, 2_000);
+    delayed.running = false;
+    fixture.runFor(gapMs);
+    delayed.timestampAgeMs = laterAgeMs;
+    delayed.running = true;
+    fixture.runFor(12_000);
+    delayed.powerW = 2_000;
+    fixture.runFor(6_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
+  }
 }

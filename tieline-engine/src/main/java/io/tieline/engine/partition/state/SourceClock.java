@@ -172,7 +172,7 @@ final class SourceClock {
       // The first event with the new offset was measured after the last current one.
       long gapMs = formerReferenceTimeMs - activityMs;
       provenErrorMs +=
-          Math.max(0, baselineMs - formerBaselineMs - (gapMs <= MAX_AGE_MS ? 0 : gapMs));
+          Math.max(0, baselineMs - formerBaselineMs - (gapMs <= MAX_LAG_MS ? 0 : gapMs));
     }
     provenErrorMs = Math.min(provenErrorMs, ageMs);
   }

@@ -250,7 +250,12 @@ final class SourceClocks {
   /** See {@link SourceTable#computePossibleDelayMs}. */
   long computePossibleDelayMs(int handle, SourceCursor source, long wallClockOffsetMs) {
     loadClock(handle, source, source.getHeadTimestampMs());
-    long ageMs = clock.baselineMs == NO_BASELINE ? 0 : clock.baselineMs + wallClockOffsetMs;
+    if (clock.baselineMs == NO_BASELINE) {
+      return 0;
+    }
+    // A current event can lag behind the baseline. The lag of a coarse clock is part of its tick.
+    long lagMs = clock.rate == Rate.COARSE || clock.delayed ? 0 : clock.getReferenceLagMs();
+    long ageMs = clock.baselineMs + wallClockOffsetMs + (lagMs <= MAX_LAG_MS ? lagMs : 0);
     return ageMs > SourceClock.MAX_DELAY_MS ? 0 : ageMs - clock.provenErrorMs;
   }
 
