@@ -21,11 +21,19 @@ final class PaceCounter {
   long timestampMs;
   private int intervalCount;
 
+  /** The duration of the latest interval; 0 unless batching can explain its error. */
+  private long lastElapsedMs;
+
+  /** The advance of the timestamps in that interval, minus its duration. */
+  private long lastErrorMs;
+
   void clear() {
     wallClockMs = 0;
     sequence = 0;
     timestampMs = 0;
     intervalCount = 0;
+    lastElapsedMs = 0;
+    lastErrorMs = 0;
   }
 
   /**
@@ -45,22 +53,40 @@ final class PaceCounter {
     }
     long elapsedMs = newWallClockMs - wallClockMs;
     long advanceMs = newTimestampMs - timestampMs;
-    // Batching causes an error of a fraction of intervalMs, whatever elapsedMs is.
-    long toleranceMs =
-        Math.min(
-            Math.max(elapsedMs * LateSeries.JITTER_TOLERANCE_PERCENT / 100, intervalMs / 5 * 3),
-            elapsedMs * maxTolerancePercent / 100);
+    long errorMs = advanceMs - elapsedMs;
+    boolean mayBeCurrent = wallClockMs != 0 && newSequence > sequence && !inGap;
     boolean paced =
-        wallClockMs != 0
-            && newSequence > sequence
-            && !inGap
+        mayBeCurrent
             && (advanceMs == 0
                 ? newSequence - sequence <= elapsedMs / MIN_STOPPED_INTERVAL_MS
-                : Math.abs(advanceMs - elapsedMs) <= toleranceMs);
-    intervalCount = paced ? intervalCount + 1 : 0;
+                : Math.abs(errorMs)
+                    <= computeToleranceMs(elapsedMs, intervalMs, maxTolerancePercent));
+    boolean mayBeBatched =
+        mayBeCurrent
+            && maxTolerancePercent > LateSeries.JITTER_TOLERANCE_PERCENT
+            && Math.abs(errorMs) < Math.min(elapsedMs, advanceMs);
+    // A sample that waits for the next request lengthens one interval and shortens the next.
+    boolean cancelsLastError =
+        mayBeBatched
+            && Long.signum(errorMs) * Long.signum(lastErrorMs) < 0
+            && Math.abs(errorMs - lastErrorMs) < intervalMs
+            && Math.abs(errorMs + lastErrorMs)
+                <= computeToleranceMs(elapsedMs + lastElapsedMs, intervalMs, maxTolerancePercent);
+    intervalCount = cancelsLastError ? CURRENT_INTERVAL_COUNT : paced ? intervalCount + 1 : 0;
+    lastElapsedMs = mayBeBatched ? elapsedMs : 0;
+    lastErrorMs = mayBeBatched ? errorMs : 0;
     wallClockMs = newWallClockMs;
     sequence = newSequence;
     timestampMs = newTimestampMs;
+  }
+
+  /**
+   * Batching causes an error of a fraction of {@code intervalMs}, whatever {@code elapsedMs} is.
+   */
+  private static long computeToleranceMs(long elapsedMs, long intervalMs, int maxTolerancePercent) {
+    return Math.min(
+        Math.max(elapsedMs * LateSeries.JITTER_TOLERANCE_PERCENT / 100, intervalMs / 5 * 3),
+        elapsedMs * maxTolerancePercent / 100);
   }
 
   boolean isCurrent() {
@@ -74,6 +100,7 @@ final class PaceCounter {
       output.writeSignedVarLong(wallClockMs - baseWallClockMs);
       output.writeSignedVarLong(sequence - baseSequence);
       output.writeSignedVarLong(timestampMs - baseTimestampMs);
+      output.writeVarLong(lastElapsedMs).writeSignedVarLong(lastErrorMs);
     }
   }
 
@@ -85,6 +112,8 @@ final class PaceCounter {
       wallClockMs = baseWallClockMs + input.readSignedVarLong();
       sequence = baseSequence + input.readSignedVarLong();
       timestampMs = baseTimestampMs + input.readSignedVarLong();
+      lastElapsedMs = input.readVarLong();
+      lastErrorMs = input.readSignedVarLong();
     }
   }
 }

@@ -319,6 +319,21 @@ class EventIdentityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1_050, 1_200, 1_334, 1_400})
+  void rejectsACurrentSeriesWhoseRequestIntervalsAlternate(long postingIntervalMs) {
+    saveCurrentReadings(1, 3, false, 0);
+    long elapsedMs = 0;
+    for (int index = 1; index <= 12; index++) {
+      long postingMs = Math.ceilDiv(index * INTERVAL_MS, postingIntervalMs) * postingIntervalMs;
+      cluster.runForMs(postingMs - elapsedMs);
+      elapsedMs = postingMs;
+      assertThat(saveReading(createReading(0, NULL, index * INTERVAL_MS - 1_000_000, 9)))
+          .as("request %d", index)
+          .isEqualTo(index <= 2 ? SAVED : SEQUENCE_CONFLICT);
+    }
+  }
+
   @Test
   void rejectsACurrentSeriesThatIsPostedAtIrregularIntervals() {
     saveCurrentReadings(1, 3, false, 0);
