@@ -120,7 +120,11 @@ final class IngestSession implements ConnectionListener {
       startReply(IngestMessage.BATCH_INTERVAL, partitionId).writeVarLong(intervalMs);
     }
     lastBatch = reply;
-    recordChain(partitionId, target, feed, batchWriterId, batch);
+    if (target != null && batchWriterId != FeedToken.NO_WRITER) {
+      int newWriterId =
+          chains.recordBatch(partitionId, feed, batchWriterId, batch, loop.getNowNs());
+      reportConflict(partitionId, feed, batchWriterId, newWriterId);
+    }
     batchWriterId = FeedToken.NO_WRITER;
     pendingCount++;
     if (target == null) {
@@ -154,28 +158,30 @@ final class IngestSession implements ConnectionListener {
         && lastToken != FeedToken.NO_TOKEN
         && writers.recordQuery(
             feed, writerId, target.createFeedToken(feed) - lastToken, loop.getNowNs())) {
-      startReply(IngestMessage.FEED_CONFLICT, partitionId).writeString(feed).writeVarLong(writerId);
+      reportConflict(partitionId, feed, writerId, writerId);
     }
   }
 
   private void onConfirmation(
       int partitionId, @Nullable IngestTarget target, String feed, int writerId, long token) {
-    recordChain(partitionId, target, feed, writerId, null);
+    if (target != null && writerId != FeedToken.NO_WRITER) {
+      long tokenAgeNs = target.createFeedToken(feed) - token;
+      int newWriterId =
+          chains.recordConfirmation(partitionId, feed, writerId, tokenAgeNs, loop.getNowNs());
+      reportConflict(partitionId, feed, writerId, newWriterId);
+    }
     if (target != null && writers.acceptsConfirmation(feed, writerId, loop.getNowNs())) {
       confirmFeed(target, feed, token);
     }
   }
 
-  private void recordChain(
-      int partitionId,
-      @Nullable IngestTarget target,
-      String feed,
-      int writerId,
-      @Nullable ByteBuffer batch) {
-    if (target != null
-        && writerId != FeedToken.NO_WRITER
-        && chains.recordMessage(partitionId, feed, writerId, batch, loop.getNowNs())) {
-      startReply(IngestMessage.FEED_CONFLICT, partitionId).writeString(feed).writeVarLong(writerId);
+  /** Does nothing if {@code newWriterId} is {@link FeedToken#NO_WRITER}. */
+  private void reportConflict(int partitionId, String feed, int writerId, int newWriterId) {
+    if (newWriterId != FeedToken.NO_WRITER) {
+      startReply(IngestMessage.FEED_CONFLICT, partitionId)
+          .writeString(feed)
+          .writeVarLong(writerId)
+          .writeVarLong(newWriterId);
     }
   }
 

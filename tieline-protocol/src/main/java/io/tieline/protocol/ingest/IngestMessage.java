@@ -53,7 +53,10 @@ public enum IngestMessage {
   HANDLES_DIFFER,
   /** To a client: the feed of a {@link #CLOSE_FEED}, which the partition does not have. */
   FEED_CLOSED,
-  /** To a client: the feed and writer id of a message, if another writer uses that feed. */
+  /**
+   * To a client: the feed and writer id of a message, if another writer uses that feed, and the
+   * writer id with which to continue.
+   */
   FEED_CONFLICT,
   /** To a node: the {@link FeedToken#writerId} of the next {@link #BATCH}. */
   BATCH_WRITER;

@@ -172,12 +172,12 @@ public final class IngestRouter {
     return feed == null ? FeedToken.NO_WRITER : feed.writerId;
   }
 
-  void onFeedConflict(String feedName, int writerId) {
+  void onFeedConflict(String feedName, int writerId, int newWriterId) {
     Feed feed = feeds.get(feedName);
     if (feed != null && feed.writerId == writerId) {
       feed.onConflict();
     }
-    requestFeeds.forEach(requestFeed -> requestFeed.onConflict(writerId));
+    requestFeeds.forEach(requestFeed -> requestFeed.onConflict(writerId, newWriterId));
   }
 
   private static void checkFeed(String feed) {

@@ -142,7 +142,7 @@ final class NodeChannel implements ConnectionListener {
       } else if (type == IngestMessage.BATCH_INTERVAL) {
         batchIntervalNs = input.readVarInt() * 1_000_000L;
       } else if (type == IngestMessage.FEED_CONFLICT) {
-        router.onFeedConflict(input.readString(), input.readVarInt());
+        router.onFeedConflict(input.readString(), input.readVarInt(), input.readVarInt());
       } else if (type == IngestMessage.EDIT_VERSIONS) {
         router.rollbackDetector.onVersions(
             queue.partitionId, EditVersions.read(input), loop.getNowNs());

@@ -44,6 +44,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   private final Map<PartitionQueue, Long> earlyTokenTimesNs = new HashMap<>();
   private boolean collecting;
   private boolean renamed;
+  private int nextWriterId;
   private long topologySum;
 
   /** Whether {@link #queues} has every partition, or comes from a recent token. */
@@ -57,6 +58,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
         previous == null || previous.writerId() == FeedToken.NO_WRITER
             ? stream.router.createWriterId()
             : previous.writerId();
+    nextWriterId = writerId;
     renamed = previous != null && previous.renamed();
     if (renamed) {
       stream.feed = FeedToken.createUniqueName(request.feed(), writerId);
@@ -182,15 +184,19 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     completionTask.run();
   }
 
-  /** Makes the later requests of the chain {@code conflictingId} use a unique name. */
-  void onConflict(int conflictingId) {
+  /**
+   * Makes the later requests of the chain {@code conflictingId} use the unique name of {@code
+   * newWriterId}.
+   */
+  void onConflict(int conflictingId, int newWriterId) {
     if (conflictingId == writerId && !renamed) {
       renamed = true;
+      nextWriterId = newWriterId;
       stream
           .router
           .loop
           .getLog()
-          .logWarning("HTTP gateway: " + FeedToken.describeConflict(stream.feed, writerId));
+          .logWarning("HTTP gateway: " + FeedToken.describeConflict(stream.feed, newWriterId));
     }
   }
 
@@ -201,6 +207,9 @@ final class RequestFeed implements PartitionQueue.TokenListener {
         .getLanes()
         .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
     return new FeedToken(
-        newTokens, stream.locator.isBusy() || !queuesComplete ? 0 : topologySum, writerId, renamed);
+        newTokens,
+        stream.locator.isBusy() || !queuesComplete ? 0 : topologySum,
+        nextWriterId,
+        renamed);
   }
 }

@@ -9,6 +9,8 @@ import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.issue.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two gateways that use one feed name, on the whole simulated system. */
 class SharedFeedNameTest {
@@ -124,6 +126,59 @@ class SharedFeedNameTest {
       fixture.runForMs(100);
     }
     assertThat(fixture.readFreshness("a", "transformer/T1").status()).isNotEqualTo(STALE);
+  }
+
+  /** Each request has other meters than those in flight, and M3 reports only once. */
+  @Test
+  void aPipeliningHttpGatewayKeepsItsName() {
+    FeedToken[] tokens = {fixture.postReading(FEED, 3, false, null), null, null};
+    for (int round = 0; round < 60; round++) {
+      tokens[round % 3] = fixture.postReading(FEED, round % 3, false, tokens[round % 3]);
+      fixture.runForMs(200);
+    }
+    assertThat(tokens).noneMatch(FeedToken::renamed);
+    assertThat(fixture.readFreshness("a", "transformer/T3").status()).isNotEqualTo(STALE);
+  }
+
+  @Test
+  void httpGatewaysWithOldTokensAreRenamedIfTheyStartSeparately() {
+    FeedToken[] tokens = new FeedToken[2];
+    for (int round = 0; round < 20; round++) {
+      for (int meter = 0; meter < (round < 5 ? 1 : 2); meter++) {
+        tokens[meter] = fixture.postReading(FEED, meter, false, tokens[meter]);
+      }
+      fixture.runForMs(600);
+    }
+    assertThat(tokens).allMatch(FeedToken::renamed);
+  }
+
+  @Test
+  void httpGatewaysWithTwoChainsEachGetOneNameEach() {
+    FeedToken[] tokens = new FeedToken[4];
+    for (int round = 0; round < 200; round++) {
+      int meter = round % 2;
+      if (meter == 1 || round < 140) {
+        tokens[round % 4] = fixture.postReading(FEED, meter, false, tokens[round % 4]);
+      }
+      fixture.runForMs(50);
+    }
+    assertStatus(0, STALE);
+    assertStatus(1, FRESH);
+    assertThat(tokens[0].writerId()).isEqualTo(tokens[2].writerId());
+    assertThat(tokens[1].writerId()).isEqualTo(tokens[3].writerId());
+  }
+
+  /** One pipelining gateway and three separate ones send the same requests. */
+  @ParameterizedTest
+  @CsvSource({"1, 100", "3, 200"})
+  void onlyHttpGatewaysThatShareANameAreRenamed(int gatewayCount, long intervalMs) {
+    FeedToken[] tokens = new FeedToken[3];
+    for (int round = 0; round < 60; round++) {
+      tokens[round % 3] = fixture.postReading(FEED, round % 3, false, tokens[round % 3]);
+      fixture.runForMs(intervalMs);
+    }
+    KnownIssue.expectFailure(
+        "renamed", () -> assertThat(tokens[0].renamed()).as("renamed").isEqualTo(gatewayCount > 1));
   }
 
   /** A restarted gateway whose meter M0 has lost its supply sends the same requests. */
