@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the header of a concatenated file: a record with two of the table's column names. One
- * name suffices in a record without a digit, below rows with digits.
+ * name suffices in a record without a digit, unless the rows above it have none either.
  */
 final class LaterHeaders {
   private final List<String> names;
@@ -16,6 +16,7 @@ final class LaterHeaders {
   private final int minLetterCount;
   private final StringBuilder letters = new StringBuilder();
   private boolean followsDigit;
+  private boolean followsRow;
 
   LaterHeaders(List<String> names, int requiredCount) {
     this.names = names;
@@ -30,8 +31,9 @@ final class LaterHeaders {
   /** Returns the header in {@code text[start, end)}, which may lack columns; null for a row. */
   @Nullable Header findHeader(char[] text, int start, int end) {
     boolean hasDigit = collectLetters(text, start, end);
-    int nameCount = followsDigit && !hasDigit ? 1 : minNameCount;
+    int nameCount = (followsDigit || !followsRow) && !hasDigit ? 1 : minNameCount;
     followsDigit |= hasDigit;
+    followsRow = true;
     if (nameCount == minNameCount && !mayContainNames()) {
       return null;
     }

@@ -163,6 +163,12 @@ class CsvTableTest {
   }
 
   @Test
+  void recognizesAHeaderWithOneKnownNameAfterAFileWithoutRows() throws IOException {
+    assertThat(readRows("id,power_w,rating\nid,kVA,kW\nb,400,2"))
+        .containsExactly("line 2: the header in line 2 lacks power_w", "line 3: the header in line 2 lacks power_w");
+  }
+
+  @Test
   void anIdThatEqualsAColumnNameStartsNoHeader() throws IOException {
     assertThat(readRows("id,power_w\na,1\nid,2\nb,3")).containsExactly("a=1", "id=2", "b=3");
   }
