@@ -1,4 +1,7 @@
 package io.tieline.cli.http;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tieline.devtools.emulator.NetworkState.Conditions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -37,8 +40,21 @@ final class HealthReportTest {
   }
 
   @Test
-  void theStatusIsUnhealthyDuringASplit(@TempDir Path directory) throws Exception {
+  void aSlowLinkWithTlsIsNoCut(@TempDir Path directory) throws Exception {
+    try (TestCluster nodes = new TestCluster(directory, true)) {
+      nodes.cluster.getNetwork().changeConditions(conditions -> new Conditions(300, 0, 0));
+      await().atMost(TIMEOUT).until(() -> nodes.get("/v1/sites").parseJson().at("/sites/0/round_trip_ms/b").isNumber());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theStatusIsUnhealthyDuringASplit(boolean isHosted, @TempDir Path directory) throws Exception {
     try (TestCluster nodes = new TestCluster(directory, false)) {
+      if (isHosted) {
+        CommandResult move = TestCluster.runCommand("cluster", "move-site", "b", "--to", "a", "--url", nodes.url);
+        assertThat(move.exitCode()).as(move.errors()).isZero();
+      }
       String[] command = {"cluster", "status", "--check", "--url", nodes.url};
       await().atMost(TIMEOUT).until(() -> TestCluster.runCommand(command).exitCode() == 0);
       nodes.cluster.getNetwork().split(List.of("a"), List.of("b"));

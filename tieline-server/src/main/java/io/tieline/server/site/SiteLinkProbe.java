@@ -38,6 +38,10 @@ public final class SiteLinkProbe {
   public record SiteLinks(String site, @Nullable List<Link> links) {}
 
   private static final long PING_TIMEOUT_NS = 800_000_000L;
+
+  /** A request's timeout closes its connection, and a dial with TLS takes several round trips. */
+  private static final long PING_REQUEST_TIMEOUT_NS = 2_000_000_000L;
+
   private static final long REPORT_TIMEOUT_NS = 1_300_000_000L;
 
   private final EventLoop loop;
@@ -119,15 +123,17 @@ public final class SiteLinkProbe {
 
   private CompletableFuture<Link> pingSite(ClusterMap map, SiteMap site) {
     long startNs = loop.getNowNs();
-    return callSite(
+    CompletableFuture<Link> link = callSite(
             pingClient,
             map,
             site,
             ControlServer.ROLE_METHOD,
-            PING_TIMEOUT_NS,
+            PING_REQUEST_TIMEOUT_NS,
             reply -> Math.ceilDiv(loop.getNowNs() - startNs, 1_000_000))
         .handle((roundTripMs, failure) ->
             new Link(site.name(), failure == null ? roundTripMs : NO_REPLY));
+    loop.createTimer(() -> link.complete(new Link(site.name(), NO_REPLY))).scheduleBy(startNs + PING_TIMEOUT_NS);
+    return link;
   }
 
   /** Completes with the first reply of the site's catalog replicas, and fails if none replies. */
