@@ -102,6 +102,8 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [lead](bug-backups-lead-large-checkpoint-lag.md): The standby of a large partition lagged by over 15 s
 - [lead](bug-backups-lead-restore-heap.md): A restore refused checkpoints that a takeover accepts
 - [lead](bug-backups-lead-rules-of-two-files.md): A backup during `rules apply` had rules of both files
+- [brokers-2](bug-brokers-2-header-after-empty-file.md): A CSV header directly below another was taken for a row
+- [brokers-3](bug-brokers-3-retry-of-a-history.md): The retry of a large HTTP history got `expired`
 - [clients-1](bug-clients-1-blocked-events-fill-buffer.md): Blocked events took the whole buffer
 - [clients-2](bug-clients-2-second-connection.md): A Python subscription went back to lower versions
 - [clients-3](bug-clients-3-close-and-listeners.md): Closing or a throwing listener left futures and feeds behind
@@ -135,6 +137,9 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [console-2](bug-console-2-undelivered-command.md): The console showed undelivered commands as done
 - [console-4](bug-console-4-old-load.md): A transformer's load was older than its power
 - [console-5](bug-console-5-unknown-shown-as-known.md): The console reported what it did not know
+- [copies-2](bug-copies-2-slow-link-reported-as-cut.md): The status called a slow link with TLS cut
+- [copies-3](bug-copies-3-restore-exhausts-heap.md): A restore onto a small heap was not refused
+- [copies-4](bug-copies-4-cut-of-hosted-site.md): The status ignored a cut of a hosted site's own nodes
 - [documents](bug-documents-contradictions.md): Pages contradicted each other
 - [followups-1](bug-followups-1-restart-hides-former-owner.md): A restart hid that former replicas had served after a move
 - [followups-2](bug-followups-2-recovery-with-fast-clock.md): Open: an abandoned recovery with a fast clock erases the other disks
@@ -295,3 +300,5 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [views-13](bug-views-13-rules-with-ca-file.md): A partition refused 1,000 rules with a CA file
 - [views-14](bug-views-14-query-waits-twice.md): Lists waited for two timeouts during a cut
 - [views-15](bug-views-15-early-expiry.md): A pending command expired early after a restart
+- [votes-2](bug-votes-2-archived-service-loader.md): An archived application version could not use ServiceLoader (votes-2)
+- [votes-4](bug-votes-4-manifest-class-path.md): Libraries in a manifest's Class-Path were not archived (votes-4)

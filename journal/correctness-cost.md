@@ -44,3 +44,12 @@ The later fixes, with the same `bench steady`:
 | Traffic between sites, Mbit/s | 143 (123-155) | 145 (133-154) |
 
 The ranges overlap in every row. The host was busy during the first pair of runs, which has be718c4b's worst lag and CPU.
+
+With the same `bench site-loss`, in which dfd1578e's first run exceeded a limit of 170 s on a busy host:
+
+| | dfd1578e, two runs | 7a363a3e |
+|---|---|---|
+| The standby's highest lag, s | 12.7, 14.3 | 12.8 (12.3-12.8) |
+| Move, s | 9.8, 10.7 | 11.6 (11.5-12.9) |
+| Takeover, s | 2.9, 2.9 | 3.2 (2.7-4.0) |
+| Restore, s | 5.4, 5.4 | 5.4 (5.1-5.6) |

@@ -19,6 +19,10 @@ The testers, all models, saw these once or read them in the code. None has a scr
 | recheck | Code | An aborted `topology apply` archives an edit under a version that is used again, so `RemovalLister` may list no earlier removal |
 | recheck | Code | `exceedsCounterRate` rejects up to 60 s of readings of a meter whose reboot skips sequences and sets its clock back |
 | platform | Code | A reported loss has no metric or alert. The certificate metric ignores the authority's expiry |
+| holds | One run | After a rollback that lost two moves, dark meters are held and block their rules |
+| holds | One run | A renamed HTTP gateway that restarts takes its former name, and vouches for the other gateway's dark meter |
+| brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |
+| brokers | Code | A broker's unannounced `message_size_limit` below 64 KiB may refuse every deferred batch |
 
 Failures that the developers, also models, saw and did not trace:
 

@@ -165,7 +165,9 @@ class CsvTableTest {
   @Test
   void recognizesAHeaderWithOneKnownNameAfterAFileWithoutRows() throws IOException {
     assertThat(readRows("id,power_w,rating\nid,kVA,kW\nb,400,2"))
-        .containsExactly("line 2: the header in line 2 lacks power_w", "line 3: the header in line 2 lacks power_w");
+        .containsExactly(
+            "line 2: the header in line 2 lacks power_w",
+            "line 3: the header in line 2 lacks power_w");
   }
 
   @Test

@@ -1,12 +1,10 @@
 package io.tieline.cli.http;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tieline.devtools.emulator.NetworkState.Conditions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tieline.cli.http.TestCluster.CommandResult;
+import io.tieline.devtools.emulator.NetworkState.Conditions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The metrics and the status of real nodes whose views are stale. */
 final class HealthReportTest {
@@ -43,16 +43,21 @@ final class HealthReportTest {
   void aSlowLinkWithTlsIsNoCut(@TempDir Path directory) throws Exception {
     try (TestCluster nodes = new TestCluster(directory, true)) {
       nodes.cluster.getNetwork().changeConditions(conditions -> new Conditions(300, 0, 0));
-      await().atMost(TIMEOUT).until(() -> nodes.get("/v1/sites").parseJson().at("/sites/0/round_trip_ms/b").isNumber());
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> nodes.get("/v1/sites").parseJson().at("/sites/0/round_trip_ms/b").isNumber());
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theStatusIsUnhealthyDuringASplit(boolean isHosted, @TempDir Path directory) throws Exception {
+  void theStatusIsUnhealthyDuringASplit(boolean isHosted, @TempDir Path directory)
+      throws Exception {
     try (TestCluster nodes = new TestCluster(directory, false)) {
       if (isHosted) {
-        CommandResult move = TestCluster.runCommand("cluster", "move-site", "b", "--to", "a", "--url", nodes.url);
+        CommandResult move =
+            TestCluster.runCommand("cluster", "move-site", "b", "--to", "a", "--url", nodes.url);
         assertThat(move.exitCode()).as(move.errors()).isZero();
       }
       String[] command = {"cluster", "status", "--check", "--url", nodes.url};

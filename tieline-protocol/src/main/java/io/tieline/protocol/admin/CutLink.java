@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** No catalog replica of {@code site}, or no idle node if it is hosted, gets a direct reply from {@code otherSite}. */
+/**
+ * No catalog replica of {@code site}, or no idle node if it is hosted, gets a direct reply from
+ * {@code otherSite}.
+ */
 public record CutLink(String site, String otherSite) {
   /** A node reuses a measurement for this long. */
   public static final long REUSE_INTERVAL_NS = 1_000_000_000L;
@@ -26,17 +29,17 @@ public record CutLink(String site, String otherSite) {
   }
 
   private static CompletableFuture<List<CutLink>> measureSites(AdminClient admin, ClusterMap map) {
-    return AdminClient.runForEach(
-            map.getSites(),
-            site -> measureSite(admin, site))
+    return AdminClient.runForEach(map.getSites(), site -> measureSite(admin, site))
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
   private static CompletableFuture<List<CutLink>> measureSite(AdminClient admin, SiteMap site) {
-    List<NodeInfo> nodes = site.isHosted() ? site.epoch().idleNodes() :
-        site.nodes().stream()
-            .filter(node -> site.catalog().replicas().contains(node.name()))
-            .toList();
+    List<NodeInfo> nodes =
+        site.isHosted()
+            ? site.epoch().idleNodes()
+            : site.nodes().stream()
+                .filter(node -> site.catalog().replicas().contains(node.name()))
+                .toList();
     return AdminClient.collectResults(
             nodes,
             node ->

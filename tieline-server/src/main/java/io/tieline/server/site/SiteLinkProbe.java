@@ -123,16 +123,18 @@ public final class SiteLinkProbe {
 
   private CompletableFuture<Link> pingSite(ClusterMap map, SiteMap site) {
     long startNs = loop.getNowNs();
-    CompletableFuture<Link> link = callSite(
-            pingClient,
-            map,
-            site,
-            ControlServer.ROLE_METHOD,
-            PING_REQUEST_TIMEOUT_NS,
-            reply -> Math.ceilDiv(loop.getNowNs() - startNs, 1_000_000))
-        .handle((roundTripMs, failure) ->
-            new Link(site.name(), failure == null ? roundTripMs : NO_REPLY));
-    loop.createTimer(() -> link.complete(new Link(site.name(), NO_REPLY))).scheduleBy(startNs + PING_TIMEOUT_NS);
+    CompletableFuture<Link> link =
+        callSite(
+                pingClient,
+                map,
+                site,
+                ControlServer.ROLE_METHOD,
+                PING_REQUEST_TIMEOUT_NS,
+                reply -> Math.ceilDiv(loop.getNowNs() - startNs, 1_000_000))
+            .handle((roundTripMs, failure) ->
+                new Link(site.name(), failure == null ? roundTripMs : NO_REPLY));
+    loop.createTimer(() -> link.complete(new Link(site.name(), NO_REPLY)))
+        .scheduleBy(startNs + PING_TIMEOUT_NS);
     return link;
   }
 

@@ -1,0 +1,13 @@
+# copies-3: a restore onto a small heap was not refused
+
+**Found by** the copies tester, a model.
+
+**How it showed.** A node with 96 MiB accepted a backup of 500,000 meters whose largest file had 2 MiB, and exited with `OutOfMemoryError`. The backup stays intact.
+
+**Cause.** The check covers one encoded checkpoint, not the decoded state of all of the node's partitions.
+
+**Fix.** None was tried. The backup's source counts could give an estimate.
+
+**Cost.** None.
+
+**Test.** `recovery/copies_3_restore_exhausts_heap.py`, an expected failure.
