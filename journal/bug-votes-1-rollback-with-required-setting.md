@@ -11,7 +11,7 @@
 **Cost.** The list has moved within snapshot version 3. Code outside the partitions does not have it: until the key has a valid value, `cluster set` refuses other keys,
 and `topology apply`, `rebuildGraph` and sources get the refused value.
 
-**Open.** A version that has never run has no former value. If it refuses the logged state of a setting without a default, its replicas stop and keep their data, and `cluster set` does not restart them.
-Loading the state with the map's settings is untried. `IncompatibleVersionTest.newVersionThatRequiresASettingWaitsForIt` is the expected failure.
+**The same mistake.** A version that has never run has no former value, and `cluster set` did not restart its replicas. They now load the archived version's state with the map's
+settings, and a checkpoint with those of its activation. Without the archive they stay stopped until the former version runs again.
 
-**Tests.** `IncompatibleVersionTest.rollbackRevertsASettingWithoutADefault`. `operations/votes_1_rollback_with_required_setting.py`.
+**Tests.** `IncompatibleVersionTest.rollbackRevertsASettingWithoutADefault` and `newVersionThatRequiresASettingWaitsForIt`. `operations/votes_1_rollback_with_required_setting.py`.

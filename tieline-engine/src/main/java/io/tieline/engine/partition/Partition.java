@@ -330,7 +330,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   @Override
   public void onLeadershipGained() {
     // The epoch gate needs the entries that a stopped state has skipped.
-    runner.versioned.recoverFromReference();
+    runner.versioned.recoverFromReference(host.getRequestedSettings());
     leading = true;
     onProgress();
   }

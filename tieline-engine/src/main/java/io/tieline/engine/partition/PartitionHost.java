@@ -150,6 +150,11 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return AcceptedSettings.revertRefusedKeys(application, requested, lastAcceptedSettings);
   }
 
+  Map<String, String> getRequestedSettings() {
+    ClusterMap map = getMap();
+    return map == null ? Map.of() : map.getSettings().applicationSettings();
+  }
+
   @Nullable ClusterMap getMap() {
     return mapSupplier.get();
   }

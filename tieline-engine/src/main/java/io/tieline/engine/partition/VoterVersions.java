@@ -55,7 +55,7 @@ public final class VoterVersions {
           int partitionId = request.readVarInt();
           VersionedState versioned = host.findVersionedState(partitionId);
           if (versioned != null) {
-            versioned.recoverFromReference();
+            versioned.recoverFromReference(host.getRequestedSettings());
           }
           reply.onSuccess(
               new WireWriter()

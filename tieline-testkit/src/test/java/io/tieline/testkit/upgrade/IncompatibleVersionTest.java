@@ -5,7 +5,6 @@ import static io.tieline.testkit.upgrade.SensorApplication.FAILING_VALUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventResult;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
 import java.util.ArrayList;
@@ -102,11 +101,16 @@ final class IncompatibleVersionTest extends UpgradeFixture {
 
   @Test
   void newVersionThatRequiresASettingWaitsForIt() {
-    restartNodes(cluster.listNodes(), new SensorApplication(1, false, Defect.REQUIRED_SCALE));
+    SensorApplication requiring = new SensorApplication(2, false, Defect.REQUIRED_SCALE);
+    saveAmount("b", 5);
+    restartNodes(cluster.listNodes(), requiring);
     changeSettings("a", Map.of("scale", "3"));
     world.runFor(10 * SECOND_NS);
 
-    List<String> problems = getGroup(collectStatus()).problems();
-    KnownIssue.expectFailure("scale is required", () -> assertThat(problems).isEmpty());
+    assertThat(getGroup(collectStatus()).problems()).isEmpty();
+    waitForAmount("total/all", 15);
+    restartNodes(cluster.listNodes(), requiring);
+    saveAmount("b", 1);
+    waitForAmount("total/all", 21);
   }
 }

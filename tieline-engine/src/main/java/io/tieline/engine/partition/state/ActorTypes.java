@@ -34,7 +34,8 @@ final class ActorTypes {
    * @throws IllegalStateException if this node's application is not the cluster's, or lacks a
    *     logged type or field
    */
-  ActorTypes(Application application, ClusterSettings settings, FormerSettings formerSettings) {
+  ActorTypes(
+      Application application, ClusterSettings settings, Map<String, String> fallbackSettings) {
     if (!application.getName().equals(settings.application())) {
       throw new IllegalStateException(
           "the cluster runs application '"
@@ -44,10 +45,7 @@ final class ActorTypes {
               + "'");
     }
     Map<String, String> acceptedSettings =
-        AcceptedSettings.revertRefusedKeys(
-            application,
-            settings,
-            formerSettings.findValues(application.getVersion()).orElse(Map.of()));
+        AcceptedSettings.revertRefusedKeys(application, settings, fallbackSettings);
     types = List.copyOf(application.createTypes(acceptedSettings));
     List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
     int expectedCount = settings.schemas().size();

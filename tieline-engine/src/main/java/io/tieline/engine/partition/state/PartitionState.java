@@ -12,6 +12,7 @@ import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,6 +43,9 @@ public final class PartitionState {
   String definingVersion = "";
 
   FormerSettings formerSettings = FormerSettings.EMPTY;
+
+  /** Replaces refused settings if this version has no former ones. It is not part of a snapshot. */
+  Map<String, String> fallbackSettings = Map.of();
 
   private final Application application;
   private final TreeMap<Integer, byte[]> chunks = new TreeMap<>();
@@ -232,7 +236,11 @@ public final class PartitionState {
   }
 
   private ActorTypes createTypes(ClusterSettings settings) {
-    ActorTypes types = new ActorTypes(application, settings, formerSettings);
+    ActorTypes types =
+        new ActorTypes(
+            application,
+            settings,
+            formerSettings.findValues(application.getVersion()).orElse(fallbackSettings));
     typesCreated = true;
     return types;
   }

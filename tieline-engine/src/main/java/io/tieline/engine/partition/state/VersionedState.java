@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.Application;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -219,14 +220,15 @@ public final class VersionedState {
    * discards the failed state, so the node's version need not be able to apply the earlier entries.
    * It must accept the definition's actors.
    */
-  public void recoverFromReference() {
+  public void recoverFromReference(Map<String, String> requestedSettings) {
     if (!hasFailed()
         || reference == null
         || state.hasRefusedActors()
-        || recoveryIndex == appliedIndex) {
+        || (recoveryIndex == appliedIndex && requestedSettings.equals(state.fallbackSettings))) {
       return;
     }
     recoveryIndex = appliedIndex;
+    state.fallbackSettings = requestedSettings;
     if (reference.getState().prepareSnapshot()) {
       restoreOwnSnapshot(appliedIndex, new WireReader(encodeSnapshot()));
     } else {
@@ -291,6 +293,10 @@ public final class VersionedState {
     if (replacesState) {
       divergent = false;
       recoveryIndex = -1;
+      state.fallbackSettings =
+          nodeVersion.equals(activeVersion)
+              ? activation.settings().applicationSettings()
+              : Map.of();
       replaceState(() -> state.restoreSnapshot(index, staged));
     }
     guard.runTask(() -> state.activateApplication(index, activation));
