@@ -3,8 +3,10 @@ package io.tieline.connectors;
 import io.tieline.protocol.cluster.ActorRemoval;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,9 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Which records of one Kafka partition were first read before their source was removed from the
- * topology. They must not be written again, because a source that is added again starts empty.
+ * topology, or while it was absent. They must not be written again, because a source that is added again starts empty.
  *
- * <p>The client's map may lag behind both changes, so it gives only an upper bound. A record is
+ * <p>The client's map may lag behind both changes, so it proves nothing. A record is
  * omitted only if the catalogs have proven that it was read before its source was added again.
  */
 final class RemovalHistory {
@@ -32,6 +34,9 @@ final class RemovalHistory {
    * The records below {@code offset} were read before the map had these versions, by site index.
    */
   private record Mark(long offset, List<Long> topologyVersions) {}
+
+  /** {@code markOffset} belongs to the first mark whose versions include {@code removal}. */
+  private record MarkedRemoval(ActorRemoval removal, long markOffset) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RemovalHistory.class);
   private static final Pattern METADATA =
@@ -52,10 +57,9 @@ final class RemovalHistory {
   /** This or an earlier process has read the records below this offset. */
   private long readEndOffset;
 
-  /** By source id: the offset below which its records precede its last removal. */
-  private final Map<String, Long> removalOffsets = new HashMap<>();
+  private final Map<String, Set<MarkedRemoval>> removalsById = new HashMap<>();
 
-  /** The marks between which {@link #removalOffsets} is complete. */
+  /** The marks between which {@link #removalsById} is complete. */
   private List<Mark> loadedMarks = List.of();
 
   private List<Mark> requestedMarks = List.of();
@@ -148,7 +152,7 @@ final class RemovalHistory {
       response = null;
     }
     int firstIndex = marks.size() - 1;
-    while (firstIndex > 0 && marks.get(firstIndex).offset() > startOffset) {
+    while (firstIndex > 0 && mayOmitRecords(marks.get(firstIndex), startOffset)) {
       firstIndex--;
     }
     if (firstIndex == marks.size() - 1
@@ -160,6 +164,13 @@ final class RemovalHistory {
       response = reader.listRemovals(requestedMarks.getFirst().topologyVersions());
     }
     return false;
+  }
+
+  /** Returns whether a removal in {@code mark} can cover records from {@code startOffset} on. */
+  private boolean mayOmitRecords(Mark mark, long startOffset) {
+    return mark.offset() > startOffset
+        || mark.topologyVersions().stream()
+            .anyMatch(version -> findClusterOffset(version) > startOffset);
   }
 
   private void readResponse(Future<List<ActorRemoval>> completed) {
@@ -174,39 +185,48 @@ final class RemovalHistory {
     }
     failureLogged = false;
     loadedMarks = requestedMarks;
-    int formerCount = removalOffsets.size();
+    int formerCount = removalsById.size();
     for (ActorRemoval removal : completed.resultNow()) {
       loadedMarks.stream()
           .filter(mark -> removal.isIncludedIn(mark.topologyVersions()))
           .findFirst()
           .ifPresent(mark ->
-              removalOffsets.merge(
-                  removal.address().id(), findRemovalOffset(removal, mark), Math::max));
+              removalsById
+                  .computeIfAbsent(removal.address().id(), id -> new HashSet<>())
+                  .add(new MarkedRemoval(removal, mark.offset())));
     }
-    if (removalOffsets.size() > formerCount) {
+    if (removalsById.size() > formerCount) {
       LOGGER.warn(
           "{} sources, such as {}, have been removed; their earlier records are not written again",
-          removalOffsets.size(),
+          removalsById.size(),
           completed.resultNow().getLast().address());
     }
   }
 
   /**
    * A record precedes the source's next addition if it precedes the removal in its site, or every
-   * later change in all sites. {@code mark} is the first whose versions include the removal.
+   * later change in all sites.
    */
-  private long findRemovalOffset(ActorRemoval removal, Mark mark) {
+  private long findRemovalOffset(MarkedRemoval marked) {
+    ActorRemoval removal = marked.removal();
     long siteOffset = getProofs(removal.siteIndex()).getProvenOffset(removal.topologyVersion() - 1);
-    long clusterOffset =
-        IntStream.range(0, mark.topologyVersions().size())
-            .mapToLong(siteIndex -> getProofs(siteIndex).getProvenOffset(removal.topologyVersion()))
-            .min()
-            .orElse(0);
-    return Math.min(mark.offset(), Math.max(siteOffset, clusterOffset));
+    return Math.max(
+        Math.min(marked.markOffset(), siteOffset), findClusterOffset(removal.topologyVersion()));
   }
 
+  /** Returns the offset below which records were read before any site exceeded the version. */
+  private long findClusterOffset(long topologyVersion) {
+    return IntStream.range(0, marks.getLast().topologyVersions().size())
+        .mapToLong(siteIndex -> getProofs(siteIndex).getProvenOffset(topologyVersion))
+        .min()
+        .orElse(0);
+  }
+
+  /** Also holds for a record that was provably read while the removed source was absent. */
   boolean precedesRemoval(String id, long offset) {
-    return !removalOffsets.isEmpty() && offset < removalOffsets.getOrDefault(id, 0L);
+    Set<MarkedRemoval> removals = removalsById.get(id);
+    return removals != null
+        && removals.stream().anyMatch(removal -> offset < findRemovalOffset(removal));
   }
 
   /** Records that the records from {@code offset} on may be others than those that were read. */
@@ -214,7 +234,7 @@ final class RemovalHistory {
     marks.replaceAll(mark -> new Mark(Math.min(mark.offset(), offset), mark.topologyVersions()));
     readEndOffset = Math.min(readEndOffset, offset);
     proofsBySite.values().forEach(proofs -> proofs.rewindTo(offset));
-    removalOffsets.clear();
+    removalsById.clear();
     loadedMarks = List.of();
     response = null;
   }

@@ -171,6 +171,49 @@ final class PartitionReplayTest {
     assertOmitsBelow(520);
   }
 
+  private void proveAllVersions(long position, List<Long> versions) {
+    for (int siteIndex = 0; siteIndex < versions.size(); siteIndex++) {
+      proveVersion(position, versions, siteIndex);
+    }
+  }
+
+  @Test
+  void omitsTheRecordsBetweenARemovalAndTheAddition() {
+    proveAllVersions(510, List.of(1L, 1L));
+    proveAllVersions(510, List.of(2L, 2L));
+    proveAllVersions(530, List.of(2L, 2L));
+    proveAllVersions(540, List.of(3L, 3L));
+    assertOmitsBelow(530);
+  }
+
+  @Test
+  void omitsTheRecordsAfterARemovalThatPrecedesTheReplayRange() {
+    proveAllVersions(100, List.of(1L, 1L));
+    proveAllVersions(110, List.of(1L, 2L));
+    proveAllVersions(120, List.of(2L, 2L));
+    proveAllVersions(530, List.of(2L, 2L));
+    assertOmitsBelow(530);
+  }
+
+  @Test
+  void appliesTheProofsThatFollowTheRemovalQuery() {
+    proveAllVersions(510, List.of(1L, 1L));
+    proveAllVersions(520, List.of(2L, 2L));
+    assertOmitsBelow(520);
+    proveAllVersions(530, List.of(2L, 2L));
+    assertThat(replay.removals.precedesRemoval("B", 529)).isTrue();
+    assertThat(replay.removals.precedesRemoval("B", 530)).isFalse();
+  }
+
+  @Test
+  void keepsTheRecordsAfterAnAdditionThatATakeoverHasLost() {
+    proveAllVersions(510, List.of(1L, 1L));
+    proveAllVersions(520, List.of(2L, 2L));
+    proveAllVersions(530, List.of(2L, 3L));
+    proveAllVersions(540, List.of(2L, 2L));
+    assertOmitsBelow(520);
+  }
+
   /** Returns the history of cluster 9, which is restored from {@code origin}. */
   private RemovalHistory inheritHistory(OffsetAndMetadata offset, SiteEpoch.Origin origin) {
     RemovalHistory history = createReplay(null, List.of()).removals;
