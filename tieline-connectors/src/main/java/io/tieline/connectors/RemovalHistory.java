@@ -19,10 +19,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Which records of one Kafka partition were first read before their source was removed from the
- * topology, or while it was absent. They must not be written again, because a source that is added again starts empty.
+ * topology, or while it was absent. They must not be written again, because a source that is added
+ * again starts empty.
  *
- * <p>The client's map may lag behind both changes, so it proves nothing. A record is
- * omitted only if the catalogs have proven that it was read before its source was added again.
+ * <p>The client's map may lag behind both changes, so it proves nothing. A record is omitted only
+ * if the catalogs have proven that it was read before its source was added again.
  */
 final class RemovalHistory {
   interface RemovalReader {

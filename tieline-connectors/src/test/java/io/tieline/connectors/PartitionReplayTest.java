@@ -168,6 +168,14 @@ final class PartitionReplayTest {
     proveVersion(520, List.of(2L, 2L), 1);
     proveVersion(530, List.of(2L, 2L), 0);
     proveVersion(530, List.of(2L, 2L), 1);
+    assertOmitsBelow(530);
+  }
+
+  @Test
+  void keepsTheRecordsAboveTheLowestProofOfAnySite() {
+    proveVersion(510, List.of(1L, 1L), 1);
+    proveVersion(520, List.of(2L, 2L), 0);
+    proveVersion(530, List.of(2L, 2L), 1);
     assertOmitsBelow(520);
   }
 
