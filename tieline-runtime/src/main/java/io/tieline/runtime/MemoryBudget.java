@@ -8,11 +8,17 @@ import java.util.concurrent.atomic.AtomicLong;
  * part, the memory must also fit the {@link HeapBudget}. Thread-safe.
  */
 public final class MemoryBudget {
+  /** This many of the smallest accounts always fit, whatever the others hold of the ceiling. */
+  private static final int EXEMPT_ACCOUNT_COUNT = 64;
+
   private final HeapBudget heap;
   private final long limitBytes;
   private final long guaranteedBytes;
   private final long smallAccountBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** What the accounts hold that are small enough to be exempt from the ceiling. */
+  private final AtomicLong exemptBytes = new AtomicLong();
 
   MemoryBudget(HeapBudget heap, long limitBytes, long guaranteedBytes, long smallAccountBytes) {
     this.heap = heap;
@@ -66,18 +72,26 @@ public final class MemoryBudget {
           reservedBytes + byteCount > smallAccountBytes ? getAccountLimitBytes() : limitBytes;
       addSharedBytes(byteCount);
       boolean fitsShare = usedBytes.get() <= maxBytes;
-      if (!fitsShare || (byteCount > 0 && exceedsGuarantee() && heap.getFreeBytes() < 0)) {
+      long addedExemptBytes = getExemptBytes(reservedBytes + byteCount) - getExemptBytes(reservedBytes);
+      boolean isExempt = addedExemptBytes > 0 && exemptBytes.get() + addedExemptBytes <= guaranteedBytes;
+      if (!fitsShare || (byteCount > 0 && !isExempt && exceedsGuarantee() && heap.getFreeBytes() < 0)) {
         addSharedBytes(-byteCount);
         if (fitsShare) {
           heap.recordRefusal();
         }
         return false;
       }
+      exemptBytes.addAndGet(addedExemptBytes);
       reservedBytes += byteCount;
       return true;
     }
 
+    private long getExemptBytes(long accountBytes) {
+      return accountBytes <= Math.min(smallAccountBytes, guaranteedBytes / EXEMPT_ACCOUNT_COUNT) ? accountBytes : 0;
+    }
+
     public void releaseBytes(long byteCount) {
+      exemptBytes.addAndGet(getExemptBytes(reservedBytes - byteCount) - getExemptBytes(reservedBytes));
       reservedBytes -= byteCount;
       addSharedBytes(-byteCount);
     }

@@ -1,4 +1,5 @@
 package io.tieline.testkit.ingest;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +64,17 @@ final class HeapShareTest {
     assertThat(buffer.getLimitBytes()).isEqualTo(250);
     heap.recordOccupancy(linkBytes);
     assertThat(buffer.getLimitBytes()).isEqualTo(1_500);
+  }
+
+  @Test
+  void aLargeAccountExcludesNoSmallOneAtTheCeiling() {
+    fillShare(HeapShare.LINKS);
+    MemoryBudget requests = heap.createBudget(HeapShare.REQUESTS, 100);
+    MemoryBudget.Account largeAccount = requests.openAccount();
+    assertThat(largeAccount.tryReserveBytes(requests.getLimitBytes())).isTrue();
+    assertThat(largeAccount.tryReserveBytes(1)).isFalse();
+    long admittedCount = IntStream.range(0, 1_000).filter(index -> requests.openAccount().tryReserveBytes(4)).count();
+    assertThat(admittedCount).isEqualTo(2_500 / 8 / 4);
   }
 
   private void recordOccupancies(long occupiedBytes) {
