@@ -23,6 +23,8 @@ The testers, all models, saw these once or read them in the code. None has a scr
 | holds | One run | A renamed HTTP gateway that restarts takes its former name, and vouches for the other gateway's dark meter |
 | brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |
 | brokers | Code | A broker's unannounced `message_size_limit` below 64 KiB may refuse every deferred batch |
+| copies | Code | If each holder has a different damaged file after a site's loss, `StoredCopy.verifyCopy` makes both discard their whole copies |
+| copies | Code | `hasNewerCopyThan` prefers a slightly later full copy to a partial one whose other partitions are minutes newer |
 
 Failures that the developers, also models, saw and did not trace:
 

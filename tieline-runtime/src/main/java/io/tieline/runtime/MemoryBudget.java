@@ -72,9 +72,12 @@ public final class MemoryBudget {
           reservedBytes + byteCount > smallAccountBytes ? getAccountLimitBytes() : limitBytes;
       addSharedBytes(byteCount);
       boolean fitsShare = usedBytes.get() <= maxBytes;
-      long addedExemptBytes = getExemptBytes(reservedBytes + byteCount) - getExemptBytes(reservedBytes);
-      boolean isExempt = addedExemptBytes > 0 && exemptBytes.get() + addedExemptBytes <= guaranteedBytes;
-      if (!fitsShare || (byteCount > 0 && !isExempt && exceedsGuarantee() && heap.getFreeBytes() < 0)) {
+      long addedExemptBytes =
+          getExemptBytes(reservedBytes + byteCount) - getExemptBytes(reservedBytes);
+      boolean isExempt =
+          addedExemptBytes > 0 && exemptBytes.get() + addedExemptBytes <= guaranteedBytes;
+      if (!fitsShare
+          || (byteCount > 0 && !isExempt && exceedsGuarantee() && heap.getFreeBytes() < 0)) {
         addSharedBytes(-byteCount);
         if (fitsShare) {
           heap.recordRefusal();
@@ -87,11 +90,14 @@ public final class MemoryBudget {
     }
 
     private long getExemptBytes(long accountBytes) {
-      return accountBytes <= Math.min(smallAccountBytes, guaranteedBytes / EXEMPT_ACCOUNT_COUNT) ? accountBytes : 0;
+      return accountBytes <= Math.min(smallAccountBytes, guaranteedBytes / EXEMPT_ACCOUNT_COUNT)
+          ? accountBytes
+          : 0;
     }
 
     public void releaseBytes(long byteCount) {
-      exemptBytes.addAndGet(getExemptBytes(reservedBytes - byteCount) - getExemptBytes(reservedBytes));
+      exemptBytes.addAndGet(
+          getExemptBytes(reservedBytes - byteCount) - getExemptBytes(reservedBytes));
       reservedBytes -= byteCount;
       addSharedBytes(-byteCount);
     }

@@ -1,5 +1,4 @@
 package io.tieline.testkit.ingest;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.tieline.runtime.Role;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -73,7 +73,10 @@ final class HeapShareTest {
     MemoryBudget.Account largeAccount = requests.openAccount();
     assertThat(largeAccount.tryReserveBytes(requests.getLimitBytes())).isTrue();
     assertThat(largeAccount.tryReserveBytes(1)).isFalse();
-    long admittedCount = IntStream.range(0, 1_000).filter(index -> requests.openAccount().tryReserveBytes(4)).count();
+    long admittedCount =
+        IntStream.range(0, 1_000)
+            .filter(index -> requests.openAccount().tryReserveBytes(4))
+            .count();
     assertThat(admittedCount).isEqualTo(2_500 / 8 / 4);
   }
 
