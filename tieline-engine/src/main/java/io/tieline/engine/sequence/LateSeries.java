@@ -95,7 +95,12 @@ final class LateSeries {
    *     has room for a missing reading.
    */
   boolean recordArrival(
-      long sequence, long timestampMs, long gapMs, int tolerancePercent, long wallClockMs) {
+      long sequence,
+      long timestampMs,
+      long gapMs,
+      int tolerancePercent,
+      boolean unusedIdentity,
+      long wallClockMs) {
     if (!isCurrent() && Math.abs(wallClockMs - firstEvents.wallClockMs) > MAX_BURST_MS) {
       long stepMs = estimateIntervalMs(sequence, timestampMs);
       boolean inGap = hasRoomForEvent(gapMs, stepMs);
@@ -106,9 +111,10 @@ final class LateSeries {
           firstEvents.wallClockMs,
           inGap,
           intervalMs,
-          tolerancePercent);
+          tolerancePercent,
+          unusedIdentity);
       firstEvents.addSample(
-          sequence, timestampMs, wallClockMs, inGap, intervalMs, tolerancePercent);
+          sequence, timestampMs, wallClockMs, inGap, intervalMs, tolerancePercent, unusedIdentity);
       intervalMs = isCurrent() ? intervalMs : stepMs;
     }
     burstEndSequence = sequence;

@@ -213,13 +213,19 @@ final class RecentEvents {
    * Returns whether its {@link LateSeries} shows that it is a current reading.
    */
   boolean recordLateArrival(long gapMs) {
-    return recordLateArrival(gapMs, LateSeries.PACE_TOLERANCE_PERCENT);
+    return recordLateArrival(gapMs, LateSeries.PACE_TOLERANCE_PERCENT, true);
   }
 
-  boolean recordLateArrival(long gapMs, int tolerancePercent) {
+  /** Like {@link #recordLateArrival(long)}, for an event whose identity may be used. */
+  boolean recordPossibleResend(int tolerancePercent) {
+    return recordLateArrival(LateSeries.NO_GAP, tolerancePercent, false);
+  }
+
+  private boolean recordLateArrival(long gapMs, int tolerancePercent, boolean unusedIdentity) {
     return enabled
         && !backfill
-        && (series.recordArrival(sequence, timestampMs, gapMs, tolerancePercent, wallClockMs)
+        && (series.recordArrival(
+                sequence, timestampMs, gapMs, tolerancePercent, unusedIdentity, wallClockMs)
             || (gapMs != LateSeries.KNOWN_GAP && followsDaylightSavingStep()));
   }
 
@@ -392,7 +398,7 @@ final class RecentEvents {
       addSavedDigest(digest | DigestTable.LATE_BIT);
       series.hasLaterBackfill |= backfill && timestampMs > headTimestampMs;
     } else if (outcome == SequenceOutcome.EXPIRED) {
-      recordLateArrival(LateSeries.NO_GAP);
+      recordPossibleResend(LateSeries.PACE_TOLERANCE_PERCENT);
     } else if (outcome == SequenceOutcome.CONFLICT && !wasRejected()) {
       rejectedDigests.addDigest(handle, getAttemptDigest(), true);
       rejectedDigests.setAttribute(handle, getMinute());
