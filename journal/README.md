@@ -102,6 +102,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [lead](bug-backups-lead-large-checkpoint-lag.md): The standby of a large partition lagged by over 15 s
 - [lead](bug-backups-lead-restore-heap.md): A restore refused checkpoints that a takeover accepts
 - [lead](bug-backups-lead-rules-of-two-files.md): A backup during `rules apply` had rules of both files
+- [brokers-1](bug-brokers-1-replay-of-rejected-records.md): A Kafka replay wrote records that were read between a meter's removal and its addition
 - [brokers-2](bug-brokers-2-header-after-empty-file.md): A CSV header directly below another was taken for a row
 - [brokers-3](bug-brokers-3-retry-of-a-history.md): The retry of a large HTTP history got `expired`
 - [clients-1](bug-clients-1-blocked-events-fill-buffer.md): Blocked events took the whole buffer
@@ -137,9 +138,12 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [console-2](bug-console-2-undelivered-command.md): The console showed undelivered commands as done
 - [console-4](bug-console-4-old-load.md): A transformer's load was older than its power
 - [console-5](bug-console-5-unknown-shown-as-known.md): The console reported what it did not know
+- [copies-1](bug-copies-1-posting-timer-hides-series.md): A gateway's own timer hid a current series
 - [copies-2](bug-copies-2-slow-link-reported-as-cut.md): The status called a slow link with TLS cut
 - [copies-3](bug-copies-3-restore-exhausts-heap.md): A restore onto a small heap was not refused
 - [copies-4](bug-copies-4-cut-of-hosted-site.md): The status ignored a cut of a hosted site's own nodes
+- [copies-5](bug-copies-5-unknown-meters-exhaust-heap.md): Large bodies of unknown meters still exhaust a small heap
+- [copies-6](bug-copies-6-small-requests-at-ceiling.md): The heap's ceiling refused small requests
 - [documents](bug-documents-contradictions.md): Pages contradicted each other
 - [followups-1](bug-followups-1-restart-hides-former-owner.md): A restart hid that former replicas had served after a move
 - [followups-2](bug-followups-2-recovery-with-fast-clock.md): Open: an abandoned recovery with a fast clock erases the other disks
@@ -167,6 +171,11 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [history-8](bug-history-8-rows-during-cut.md): A new reader got no last version during a cut
 - [history-9](bug-history-9-change-during-cut.md): A change during a cut was never archived in the other sites
 - [history-10](bug-history-10-false-outage-after-move.md): Reporting meters were outages after a move
+- [holds-1](bug-holds-1-pipelined-gateway-renamed.md): One pipelining HTTP gateway was renamed as two (holds-1)
+- [holds-2](bug-holds-2-delay-taken-for-clock-error.md): A hold passed on readings older than `max_clock_lag_ms` (holds-2)
+- [holds-3](bug-holds-3-alternating-intervals.md): Alternating request intervals hid a current series (holds-3)
+- [holds-4](bug-holds-4-slow-gateways-share-name.md): HTTP gateways with slow replies shared a name undetected (holds-4)
+- [holds-5](bug-holds-5-upgrade-loses-clock-error.md): An upgrade has no proven clock errors (holds-5)
 - [identity-1](bug-identity-1-values-not-compared.md): identity-1, known-75, known-76: other values were acknowledged as duplicates
 - [identity-2](bug-identity-2-backlog-after-clock-correction.md): identity-2: a backlog was rejected after a clock correction
 - [identity-3](bug-identity-3-generator-resends-other-values.md): identity-3: the load generator resent readings with other values
@@ -300,5 +309,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [views-13](bug-views-13-rules-with-ca-file.md): A partition refused 1,000 rules with a CA file
 - [views-14](bug-views-14-query-waits-twice.md): Lists waited for two timeouts during a cut
 - [views-15](bug-views-15-early-expiry.md): A pending command expired early after a restart
+- [votes-1](bug-votes-1-rollback-with-required-setting.md): A rollback stopped every partition if the refused setting had no default (votes-1)
 - [votes-2](bug-votes-2-archived-service-loader.md): An archived application version could not use ServiceLoader (votes-2)
+- [votes-3](bug-votes-3-narrowed-range-stops-upgrade.md): A new version stopped at an event that the former one had applied (votes-3)
 - [votes-4](bug-votes-4-manifest-class-path.md): Libraries in a manifest's Class-Path were not archived (votes-4)

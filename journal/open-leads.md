@@ -36,4 +36,3 @@ From the developers' reading:
 
 - A step of the median clock above 3 s between two quick elections makes the meters silent until they report.
 - A meter that is removed and added again while an MQTT source defers its readings gets them. With two sites down, deferred readings can wait for both.
-- While a catalog does not answer, a Kafka replay can give a re-added meter its former device's last readings.
