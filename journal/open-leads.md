@@ -36,3 +36,5 @@ From the developers' reading:
 
 - A step of the median clock above 3 s between two quick elections makes the meters silent until they report.
 - A meter that is removed and added again while an MQTT source defers its readings gets them. With two sites down, deferred readings can wait for both.
+- After an application's rollback, `topology apply` and the sources do not use a refused setting's former value.
+- A step back onto used identities whose digests are gone may hide more than three requests.
