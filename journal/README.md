@@ -268,6 +268,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [lead](bug-replay-omits-new-device.md): A Kafka replay omitted the readings of a re-added meter's new device
 - [retest-1](bug-retest-1-rejections-after-last-gasp.md): retest-1, retest-2: the wrong rejections ended a known zero
 - [retest-4](bug-retest-4-invalid-before-last-gasp.md): An invalid reading before a last gasp held its meter
+- [second-1](bug-second-1-sparse-gateway-renamed.md): One gateway with few readings was renamed
 - [seed-902](bug-seed-902-spike-masks-old-value.md): A frozen spike masked the need for a delayed value (seed 902)
 - [seed-11313](bug-seed-11313-lost-owner-in-copy.md): A site's return waited for its lost nodes
 - [seed-320263](bug-seed-320263-missing-last-version.md): A restarted holder got no last version of a substation

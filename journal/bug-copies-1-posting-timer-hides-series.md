@@ -7,9 +7,10 @@ Other schedules hid up to 11 requests.
 
 **First attempt.** The fix of [holds-3](bug-holds-3-alternating-intervals.md) covers errors that alternate. With it, 7 of 17 schedules still hid up to 8 requests.
 
-**Fix.** Three samples with unused identities are also current if their delays lie within that waiting time, plus 25% for jitter.
+**Second attempt, undone.** Three samples with unused identities are also current if their delays lie within that waiting time, plus 25% for jitter.
 Possible resends keep the narrower tolerance, so a step back onto used identities whose digests are gone can still take more requests to detect.
 
-**Cost.** By calculation, a backlog of one reading per request that is in no gap and not sent as backfill is rejected at about 0.6 to 1.6 times its pace, instead of 0.6 to 1.4. No format changes.
+**Cost.** By calculation, a backlog of one reading per request that is in no gap and not sent as backfill is rejected at about 0.6 to 1.6 times its pace, instead of 0.6 to 1.4. The tester of this change, a model, then showed that one pause made a backlog at 2 to 10 times its pace current: its 15 later readings were rejected
+(second-2, `views/second_2_paused_backlog_rejected.py`). A broker source would skip those, while hidden readings are at least counted. So only the first attempt remains.
 
-**Tests.** `PostingScheduleTest` and `recovery/copies_1_periodic_posts_stay_hidden.py`.
+**Tests.** `PostingScheduleTest`, in which seven schedules are expected failures, and `recovery/copies_1_periodic_posts_stay_hidden.py`.

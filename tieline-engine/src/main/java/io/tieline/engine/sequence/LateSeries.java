@@ -95,12 +95,7 @@ final class LateSeries {
    *     has room for a missing reading.
    */
   boolean recordArrival(
-      long sequence,
-      long timestampMs,
-      long gapMs,
-      int tolerancePercent,
-      boolean unusedIdentity,
-      long wallClockMs) {
+      long sequence, long timestampMs, long gapMs, int tolerancePercent, long wallClockMs) {
     if (!isCurrent() && Math.abs(wallClockMs - firstEvents.wallClockMs) > MAX_BURST_MS) {
       long stepMs = estimateIntervalMs(sequence, timestampMs);
       boolean inGap = hasRoomForEvent(gapMs, stepMs);
@@ -111,10 +106,9 @@ final class LateSeries {
           firstEvents.wallClockMs,
           inGap,
           intervalMs,
-          tolerancePercent,
-          unusedIdentity);
+          tolerancePercent);
       firstEvents.addSample(
-          sequence, timestampMs, wallClockMs, inGap, intervalMs, tolerancePercent, unusedIdentity);
+          sequence, timestampMs, wallClockMs, inGap, intervalMs, tolerancePercent);
       intervalMs = isCurrent() ? intervalMs : stepMs;
     }
     burstEndSequence = sequence;

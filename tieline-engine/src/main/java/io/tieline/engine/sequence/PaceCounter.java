@@ -39,7 +39,6 @@ final class PaceCounter {
   /**
    * @param inGap whether the sample fills a gap, and so is late at any pace
    * @param intervalMs the source's reporting interval
-   * @param unusedIdentity whether no event was saved with the sample's identity
    */
   void addSample(
       long newSequence,
@@ -47,8 +46,7 @@ final class PaceCounter {
       long newWallClockMs,
       boolean inGap,
       long intervalMs,
-      int maxTolerancePercent,
-      boolean unusedIdentity) {
+      int maxTolerancePercent) {
     if (newSequence == sequence && wallClockMs != 0) {
       // A retry of the burst neither continues nor ends the series.
       return;
@@ -66,7 +64,7 @@ final class PaceCounter {
     boolean mayBeBatched =
         mayBeCurrent
             && maxTolerancePercent > LateSeries.JITTER_TOLERANCE_PERCENT
-            && Math.min(elapsedMs, advanceMs) > (unusedIdentity ? 0 : Math.abs(errorMs));
+            && Math.abs(errorMs) < Math.min(elapsedMs, advanceMs);
     // A sample that waits for the next request lengthens one interval and shortens the next.
     boolean cancelsLastError =
         mayBeBatched
@@ -74,28 +72,12 @@ final class PaceCounter {
             && Math.abs(errorMs - lastErrorMs) < intervalMs
             && Math.abs(errorMs + lastErrorMs)
                 <= computeToleranceMs(elapsedMs + lastElapsedMs, intervalMs, maxTolerancePercent);
-    boolean boundedDelay =
-        unusedIdentity && mayBeBatched && hasBoundedDelay(elapsedMs, errorMs, intervalMs);
-    intervalCount =
-        cancelsLastError || boundedDelay ? CURRENT_INTERVAL_COUNT : paced ? intervalCount + 1 : 0;
+    intervalCount = cancelsLastError ? CURRENT_INTERVAL_COUNT : paced ? intervalCount + 1 : 0;
     lastElapsedMs = mayBeBatched ? elapsedMs : 0;
     lastErrorMs = mayBeBatched ? errorMs : 0;
     wallClockMs = newWallClockMs;
     sequence = newSequence;
     timestampMs = newTimestampMs;
-  }
-
-  /**
-   * Returns whether batching explains the delays of the latest three samples. The last event of a
-   * request has waited for less than {@code intervalMs} and the posting interval, plus jitter.
-   */
-  private boolean hasBoundedDelay(long elapsedMs, long errorMs, long intervalMs) {
-    long delayRangeMs =
-        Math.max(
-            Math.abs(errorMs + lastErrorMs), Math.max(Math.abs(errorMs), Math.abs(lastErrorMs)));
-    long maxDelayMs = Math.min(intervalMs, Math.max(elapsedMs, lastElapsedMs));
-    return lastElapsedMs != 0
-        && delayRangeMs <= maxDelayMs + maxDelayMs * LateSeries.JITTER_TOLERANCE_PERCENT / 100;
   }
 
   /**

@@ -213,19 +213,13 @@ final class RecentEvents {
    * Returns whether its {@link LateSeries} shows that it is a current reading.
    */
   boolean recordLateArrival(long gapMs) {
-    return recordLateArrival(gapMs, LateSeries.PACE_TOLERANCE_PERCENT, true);
+    return recordLateArrival(gapMs, LateSeries.PACE_TOLERANCE_PERCENT);
   }
 
-  /** Like {@link #recordLateArrival(long)}, for an event whose identity may be used. */
-  boolean recordPossibleResend(int tolerancePercent) {
-    return recordLateArrival(LateSeries.NO_GAP, tolerancePercent, false);
-  }
-
-  private boolean recordLateArrival(long gapMs, int tolerancePercent, boolean unusedIdentity) {
+  boolean recordLateArrival(long gapMs, int tolerancePercent) {
     return enabled
         && !backfill
-        && (series.recordArrival(
-                sequence, timestampMs, gapMs, tolerancePercent, unusedIdentity, wallClockMs)
+        && (series.recordArrival(sequence, timestampMs, gapMs, tolerancePercent, wallClockMs)
             || (gapMs != LateSeries.KNOWN_GAP && followsDaylightSavingStep()));
   }
 
@@ -398,7 +392,7 @@ final class RecentEvents {
       addSavedDigest(digest | DigestTable.LATE_BIT);
       series.hasLaterBackfill |= backfill && timestampMs > headTimestampMs;
     } else if (outcome == SequenceOutcome.EXPIRED) {
-      recordPossibleResend(LateSeries.PACE_TOLERANCE_PERCENT);
+      recordLateArrival(LateSeries.NO_GAP);
     } else if (outcome == SequenceOutcome.CONFLICT && !wasRejected()) {
       rejectedDigests.addDigest(handle, getAttemptDigest(), true);
       rejectedDigests.setAttribute(handle, getMinute());

@@ -59,7 +59,7 @@ final class ResendClassifier {
                       && !mayBeRejected
                       && !recent.continuesDifferentEvents()
                       && isIdentifiedByTimestamp(history, range, sequence, timestampMs)
-                      && !recent.recordPossibleResend(tolerancePercent));
+                      && !recent.recordLateArrival(LateSeries.NO_GAP, tolerancePercent));
       outcome = resend ? SequenceOutcome.DUPLICATE : SequenceOutcome.EXPIRED;
     }
     if (outcome == SequenceOutcome.DUPLICATE) {
