@@ -1,13 +1,17 @@
-# copies-5: large bodies of unknown meters still exhaust a small heap
+# copies-5: large bodies of unknown meters exhausted a small heap
 
 **Found by** the copies tester, a model.
 
-**How it showed.** 16 clients each posted 200,000 unknown meters to a node with 512 MiB and 400,000 meters. It exited in 4 of 7 runs. a99bac65 survived two short runs, too few to compare.
+**How it showed.** 16 clients each posted 200,000 unknown meters to a node with 512 MiB and 400,000 meters. It exited in 5 of 8 runs.
 
-**Cause.** Not established. A histogram under that load had about 290 MB live, mostly `long[]` and `byte[]`. The budgets may omit part of the pending look-ups, or large arrays may fragment the rest.
+**Cause.** A request's budgets ended with its reply, but its look-ups stayed in `SiteChannel`'s queue, which had no limit, and kept the whole request reachable.
+A heap dump had 143 MiB of events of ten finished requests, and 449,000 look-ups, 121,000 at most of open requests. The longer queue made further requests time out.
 
-**Fix.** None was tried.
+**Fix.** A finished request drops its events, and its open look-ups keep only their ids. Those continue, because a resend needs their answers, for a quarter as many
+ids as the router's buffer has events. The others are cancelled and leave the queue.
 
-**Cost.** None.
+A `LocateBatch` never ended if one of its owner checks became unnecessary while it was queued. Cancellation would have made that common, so it is fixed too.
 
-**Test.** `recovery/copies_5_unknown_meters_exhaust_heap.py`, an expected failure.
+**Cost.** A resend repeats the cancelled look-ups. No admission limit changed.
+
+**Test.** `AbandonedLookupTest`, of which three cases fail without the fix, and `recovery/copies_5_unknown_meters_exhaust_heap.py`.

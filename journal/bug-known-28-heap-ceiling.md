@@ -16,7 +16,7 @@ closes the connection. All of that totals 96% at the highest ceiling.
 
 **Cost.** A node that is short of heap refuses earlier and repeats look-ups. Old garbage can lower the ceiling needlessly.
 
-**Limits.** Charges are estimates, and the partitions' state is measured but not limited. A node whose state takes most of its heap can still exhaust it.
+**Limits.** Finished requests were still uncounted; see [copies-5](bug-copies-5-unknown-meters-exhaust-heap.md). Charges are estimates, and the partitions' state is measured but not limited. A node whose state takes most of its heap can still exhaust it.
 
 **Tests.** `HeapShareTest`, which fails without the ceiling. `clients/known_28_limits_exceed_heap.py`, also with `--bodies-only`, failed
 before the fix and passes with it.

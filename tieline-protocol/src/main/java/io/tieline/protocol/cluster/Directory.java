@@ -97,6 +97,11 @@ public interface Directory {
       onLocation(idIndex, UNKNOWN);
     }
 
+    /** Returns whether the remaining answers may be omitted. Once true, it must stay true. */
+    default boolean isCancelled() {
+      return false;
+    }
+
     /** Returns whether a match ends the search for the id. Otherwise it is ignored. */
     default boolean acceptsLocation(int idIndex, long location) {
       return true;

@@ -111,6 +111,7 @@ final class LocateBatch {
 
   /** Sites that are merely busy with look-ups must not get further requests. */
   private void checkSilence() {
+    closeCancelledPositions();
     if (sites.stream()
         .anyMatch(site -> site.isSilentSince(loop.getNowNs() - OWNER_CHECK_DELAY_NS))) {
       startOwnerChecks();
@@ -184,6 +185,17 @@ final class LocateBatch {
     }
   }
 
+  private void closeCancelledPositions() {
+    int endPosition = idCount;
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      Segment segment = segments.get(index);
+      if (segment.listener().isCancelled()) {
+        openPositions.clear(segment.offset(), endPosition);
+      }
+      endPosition = segment.offset();
+    }
+  }
+
   private Segment findSegment(int position) {
     int low = 0;
     int high = segments.size() - 1;
@@ -216,11 +228,14 @@ final class LocateBatch {
 
     @Override
     public @Nullable WireWriter createBody() {
+      closeCancelledPositions();
       positions =
           openPositions.stream()
               .filter(position -> scope != LookupScope.OWNERS || needsAbsence(position, siteIndex))
               .toArray();
       if (positions.length == 0) {
+        // Open ids that need no owner check still wait for the end of this round.
+        finishRequest(true);
         return null;
       }
       int expectedLength = (encodedIds.getLength() / idCount + 1) * positions.length;
@@ -253,6 +268,11 @@ final class LocateBatch {
       }
       finishRequest(complete);
       return complete;
+    }
+
+    @Override
+    public boolean isObsolete() {
+      return segments.stream().allMatch(segment -> segment.listener().isCancelled());
     }
 
     @Override

@@ -67,6 +67,11 @@ final class SiteChannel {
 
     void onFailure();
 
+    /** Returns whether a queued request may be dropped without a callback. */
+    default boolean isObsolete() {
+      return false;
+    }
+
     /** A second round passes the queue, so that look-ups finish while new ones keep arriving. */
     default boolean isSecondRound() {
       return false;
@@ -129,6 +134,7 @@ final class SiteChannel {
     if (urgent || request.isSecondRound()) {
       queuedCalls.addFirst(new Call(request, urgent));
     } else {
+      queuedCalls.removeIf(call -> call.request.isObsolete());
       queuedCalls.addLast(new Call(request, false));
     }
     timer.scheduleBy(loop.getNowNs());

@@ -51,6 +51,9 @@ public final class IngestRouter {
   /** Those of stalled partitions are evicted until 1/8 of the buffer is free. */
   private static final int EVICTION_RESERVE_DIVISOR = 8;
 
+  /** The look-ups of closed streams continue for 1/4 as many ids as the buffer has events. */
+  private static final int ABANDONED_ID_DIVISOR = 4;
+
   final EventLoop loop;
   final Directory directory;
   final BatchBuilder.Pool builders;
@@ -73,6 +76,7 @@ public final class IngestRouter {
   private final List<NodeChannel> unflushedChannels = new ArrayList<>();
   private int bufferedCount;
   private int chargedCount;
+  private int abandonedIdCount;
   private int maxBufferedCount;
   private long nextFlushNs;
 
@@ -334,6 +338,19 @@ public final class IngestRouter {
     if (Math.abs(bufferedCount - chargedCount) >= BUDGET_UPDATE_EVENT_COUNT) {
       updateBudgets();
     }
+  }
+
+  /** Returns whether the look-up of {@code idCount} ids may outlive its stream, and counts them. */
+  boolean tryReserveAbandonedIds(int idCount) {
+    if (abandonedIdCount + idCount > options.maxBufferedEvents() / ABANDONED_ID_DIVISOR) {
+      return false;
+    }
+    abandonedIdCount += idCount;
+    return true;
+  }
+
+  void releaseAbandonedIds(int idCount) {
+    abandonedIdCount -= idCount;
   }
 
   private void updateBudgets() {

@@ -33,13 +33,14 @@ final class PendingRequest {
 
   private final BitSet movingIndexes = new BitSet();
   private final EventLoop loop;
-  private final IngestRequest request;
-  private final Consumer<IngestReply> callback;
+  private final long timeoutNs;
   private final IngestStream stream;
   private final @Nullable RequestFeed feed;
   private final Timer timer;
-  private final byte[] results;
   private final long startNs;
+  private Consumer<IngestReply> callback;
+  private EventBuffer events;
+  private byte[] results;
   private long feedDeadlineNs = Long.MAX_VALUE;
   private int acknowledgedCount;
   private int offeredCount;
@@ -50,12 +51,13 @@ final class PendingRequest {
 
   PendingRequest(
       IngestRouter router, ClusterMap map, IngestRequest request, Consumer<IngestReply> callback) {
-    this.request = request;
     this.callback = callback;
+    events = request.events();
+    timeoutNs = request.timeoutNs();
     loop = router.loop;
     timer = loop.createTimer(this::advanceRequest);
     startNs = loop.getNowNs();
-    results = new byte[request.events().getCount()];
+    results = new byte[events.getCount()];
     Arrays.fill(results, (byte) EventResult.OWNER_UNREACHABLE.ordinal());
     stream =
         new IngestStream(
@@ -83,6 +85,9 @@ final class PendingRequest {
   }
 
   private void onResult(long index, EventResult result) {
+    if (stream.isClosed()) {
+      return;
+    }
     if (movingCount > 0 && movingIndexes.get((int) index)) {
       movingCount--;
     }
@@ -95,17 +100,20 @@ final class PendingRequest {
 
   private long computeDeadlineNs() {
     long reserveNs =
-        Math.min(request.timeoutNs() / 2, ERROR_RESERVE_NS * (results.length - acknowledgedCount));
-    return Math.min(feedDeadlineNs, startNs + request.timeoutNs() - reserveNs);
+        Math.min(timeoutNs / 2, ERROR_RESERVE_NS * (results.length - acknowledgedCount));
+    return Math.min(feedDeadlineNs, startNs + timeoutNs - reserveNs);
   }
 
   private void advanceRequest() {
+    if (stream.isClosed()) {
+      return;
+    }
     long nowNs = loop.getNowNs();
     long deadlineNs = computeDeadlineNs();
     if (offeredCount < results.length && nowNs < deadlineNs) {
       int toIndex =
           Math.min(results.length, offeredCount + loop.varyConstant(MAX_EVENTS_PER_STEP, 1, 16));
-      offeredCount = stream.offerRange(request.events(), offeredCount, toIndex, true);
+      offeredCount = stream.offerRange(events, offeredCount, toIndex, true);
       if (offeredCount < results.length) {
         timer.scheduleBy(offeredCount < toIndex ? nowNs + BUSY_DELAY_NS : nowNs);
       }
@@ -147,5 +155,13 @@ final class PendingRequest {
             .orElse("");
     stream.close();
     callback.accept(new IngestReply(results, token, stopMessage));
+    releaseMemory();
+  }
+
+  /** The caller's budget ends with the reply, but open look-ups keep this request reachable. */
+  private void releaseMemory() {
+    callback = reply -> {};
+    events = new EventBuffer(0);
+    results = new byte[0];
   }
 }

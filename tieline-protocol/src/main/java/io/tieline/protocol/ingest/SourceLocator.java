@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +76,10 @@ final class SourceLocator {
   private final IngestRouter router;
   private final int rowLength;
   private final Timer timer;
-  private final Map<String, Lookup> lookups = new HashMap<>();
-  private final ArrayDeque<Lookup> newLookups = new ArrayDeque<>();
-  private final ArrayDeque<Lookup> delayedLookups = new ArrayDeque<>();
+  private final Set<LocateCall> openCalls = new LinkedHashSet<>();
+  private Map<String, Lookup> lookups = new HashMap<>();
+  private ArrayDeque<Lookup> newLookups = new ArrayDeque<>();
+  private ArrayDeque<Lookup> delayedLookups = new ArrayDeque<>();
 
   /** The {@code absentSites} and {@code oldestNs} of the lookups that have events. */
   private final WaitingTimes oldestTimes = new WaitingTimes();
@@ -281,9 +284,12 @@ final class SourceLocator {
     }
     timer.cancel();
     router.addBufferedEvents(-waitingCount - unreachableCount);
-    lookups.clear();
-    newLookups.clear();
-    delayedLookups.clear();
+    // Open calls keep this locator reachable, and clear() would retain the collections' arrays.
+    lookups = new HashMap<>();
+    newLookups = new ArrayDeque<>(0);
+    delayedLookups = new ArrayDeque<>(0);
+    openCalls.forEach(LocateCall::abandonLookups);
+    openCalls.clear();
   }
 
   private Lookup getLookup(String id, boolean delayed) {
@@ -374,37 +380,9 @@ final class SourceLocator {
         lookup -> completeLookup(lookup, lookup.frozenLocation, nowNs, startEpoch));
     if (!started.isEmpty()) {
       started.forEach(lookup -> lookup.attemptEpoch = startEpoch);
-      router.directory.locate(
-          stream.typeIndex,
-          started.stream().map(lookup -> lookup.id).toList(),
-          new Directory.LocationListener() {
-            @Override
-            public void onLocation(int idIndex, long location) {
-              completeAttempt(started.get(idIndex), location, nowNs, startEpoch);
-            }
-
-            @Override
-            public void onUnknown(int idIndex, List<Long> topologyVersions) {
-              if (unknownSources != null) {
-                confirmedVersions = topologyVersions;
-                unknownSources.addId(started.get(idIndex).id, topologyVersions);
-              }
-              onLocation(idIndex, Directory.UNKNOWN);
-            }
-
-            @Override
-            public boolean needsAbsence(int idIndex, int siteIndex) {
-              Lookup lookup = started.get(idIndex);
-              return hasFeedEvents(lookup) && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
-            }
-
-            @Override
-            public void onAbsent(int idIndex, int siteIndex) {
-              if (startEpoch == routeEpoch) {
-                excludeSite(started.get(idIndex), siteIndex);
-              }
-            }
-          });
+      LocateCall call = new LocateCall(started, nowNs, startEpoch);
+      openCalls.add(call);
+      router.directory.locate(stream.typeIndex, call.ids, call);
     }
   }
 
@@ -429,10 +407,6 @@ final class SourceLocator {
 
   private void completeLookup(Lookup lookup, long location, long startNs, int startEpoch) {
     if (stream.isClosed()) {
-      // The request has timed out, and its resend will need the route.
-      if (location >= 0) {
-        cacheRoute(lookup.id, location);
-      }
       return;
     }
     unansweredIdCount -= startNs >= windowStartNs ? 1 : 0;
@@ -489,5 +463,84 @@ final class SourceLocator {
     stream.verifier.setLocation(source, location);
     stream.verifier.prefetcher.onLocated(source, location);
     return source;
+  }
+
+  /**
+   * One call of {@link Directory#locate}. After the stream has closed, its answers are cached for a
+   * resend. It is cancelled instead if the router has too many such ids.
+   */
+  private final class LocateCall implements Directory.LocationListener {
+    private final long startNs;
+    private final int startEpoch;
+    private List<Lookup> startedLookups;
+    private List<String> ids;
+    private int answerCount;
+    private boolean abandoned;
+
+    LocateCall(List<Lookup> startedLookups, long startNs, int startEpoch) {
+      this.startedLookups = startedLookups;
+      this.startNs = startNs;
+      this.startEpoch = startEpoch;
+      ids = startedLookups.stream().map(lookup -> lookup.id).toList();
+    }
+
+    void abandonLookups() {
+      abandoned = true;
+      startedLookups = List.of();
+      if (!router.tryReserveAbandonedIds(ids.size())) {
+        ids = List.of();
+      }
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return ids.isEmpty();
+    }
+
+    @Override
+    public void onLocation(int idIndex, long location) {
+      if (isCancelled()) {
+        return;
+      }
+      boolean isLastAnswer = ++answerCount == ids.size();
+      if (!abandoned) {
+        if (isLastAnswer) {
+          openCalls.remove(this);
+        }
+        completeAttempt(startedLookups.get(idIndex), location, startNs, startEpoch);
+        return;
+      }
+      if (location >= 0 && startEpoch == stream.verifier.getOutdatedRoutes().getEpoch()) {
+        cacheRoute(ids.get(idIndex), location);
+      }
+      if (isLastAnswer) {
+        router.releaseAbandonedIds(ids.size());
+      }
+    }
+
+    @Override
+    public void onUnknown(int idIndex, List<Long> topologyVersions) {
+      if (unknownSources != null && !isCancelled()) {
+        confirmedVersions = topologyVersions;
+        unknownSources.addId(ids.get(idIndex), topologyVersions);
+      }
+      onLocation(idIndex, Directory.UNKNOWN);
+    }
+
+    @Override
+    public boolean needsAbsence(int idIndex, int siteIndex) {
+      if (abandoned) {
+        return false;
+      }
+      Lookup lookup = startedLookups.get(idIndex);
+      return hasFeedEvents(lookup) && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
+    }
+
+    @Override
+    public void onAbsent(int idIndex, int siteIndex) {
+      if (!abandoned && startEpoch == routeEpoch) {
+        excludeSite(startedLookups.get(idIndex), siteIndex);
+      }
+    }
   }
 }
