@@ -6,8 +6,6 @@
 
 **Cause.** The 4,096 events in flight at the reply's timeout are saved afterward. Their resend exceeds the meter's digests, as in connectors-8.
 
-**Fix.** None was tried. Keeping the events in flight per source within the digests may fix both.
+**Fix and cost.** Those of [connectors-8](bug-connectors-8-irregular-history-stalls.md): the owner keeps the digests of more events than a request has in flight.
 
-**Cost.** None.
-
-**Test.** `IrregularHistoryTest.recognizesAResendOfTheLastBatch` is the expected failure of the cause. `connectors/brokers_3_http_history_retry_expired.py` still fails.
+**Tests.** `HistoryRetryTest` and `IrregularHistoryTest`. `connectors/brokers_3_http_history_retry_expired.py` passes in both orders, with 4,096 duplicates per retry.

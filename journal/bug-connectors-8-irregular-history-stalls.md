@@ -10,13 +10,18 @@ history fell from 4,469 to 1,015 ns, and one with microseconds as its sequence f
 That did not suffice: 3 of 8 runs on shared cores failed, with stalls of up to 2.3 s and about 50,000 saved readings reported as `expired`. So `SendWindow` also limits a batch above
 2,048 events to 128 per source, on average. The longest stall of five runs was then 1.4 s. Elections still occur on those cores, also in the control.
 
-**Open.** After a change of owner, the client resends its unanswered batches. Each irregular step may hide a reading, so a source at its cap has already dropped them, and only its last 767 events have digests.
-The others get `expired`, although they are saved: about 6,500 in runs with two resends. None is lost or counted twice. A file that is ordered by time passed, also with paused nodes.
+**Second cause.** After a change of owner, the client resends its unanswered batches. A source at its cap had already dropped their steps, and only its last 767 events had digests.
+The others got `expired`, although they were saved. The same happened to short histories once the partition's budget was exceeded, and in [brokers-3](bug-brokers-3-retry-of-a-history.md).
 
 **Rejected attempt.** Sparing 350 pages at each end of a history made one resent batch a duplicate. That takes 700 of a source's 896 pages from the gaps in which a reading is really missing, which would
 then be rejected. A window that fits the digests would allow 767 readings per round trip, and only 7 in a large partition.
 
-**Cost.** One counter in the snapshot. The history of one source is sent at 4,096 events per round trip, as backfill is.
+**Second fix.** `RetryDigests` keeps the digests of the latest 5,120 events of a source that is near either limit. An event in an unknown step is a duplicate if its digest is there; no other outcome changes.
+`SendWindow` limits each source's unanswered events to 4,096, also in batches with many other sources.
 
-**Tests.** `BoundedWorkTest.workPerEventStaysSmallAtTheCapOfPages` and `RouterBufferTest.sendsTheHistoryOfOneSourceInSmallBatchesAndOtherEventsInLargeOnes`.
-`IrregularHistoryTest` is an expected failure. `connectors/ingest_history_stalls_partition.py` can fail whenever its owner changes, which `--pause` forces.
+**Limit.** A resend can still get `expired` after 10 minutes, after 5,120 later events of its source, as with parallel uploads of one meter, or after up to 524,288 later digests in its partition.
+
+**Cost.** Up to 4 MiB of digests per partition, plus their objects, and about 6 B per digest in a snapshot. The history of one source is sent at 4,096 events per round trip, as backfill is.
+
+**Tests.** `BoundedWorkTest.workPerEventStaysSmallAtTheCapOfPages`, `HistoryRetryTest`, `IrregularHistoryTest`, `RouterBufferTest.sendsTheHistoryOfOneSourceInSmallBatchesAndOtherEventsInLargeOnes`
+and `limitsTheUnansweredEventsOfASourceAmongOthers`. `connectors/ingest_history_stalls_partition.py --pause` passes, with 8,192 duplicates after two elections.

@@ -29,9 +29,9 @@ final class DigestTable {
     UNKNOWN
   }
 
-  private static final int HASH_BYTES = 3;
-  private static final int HASH_BITS = HASH_BYTES * Byte.SIZE;
-  private static final long HASH_MASK = (1L << HASH_BITS) - 1;
+  static final int HASH_BYTES = 3;
+  static final int HASH_BITS = HASH_BYTES * Byte.SIZE;
+  static final long HASH_MASK = (1L << HASH_BITS) - 1;
   private static final int KEY_BITS = Long.SIZE - 1 - HASH_BITS;
 
   /** A stored list has one bitmap of late events for this many digests. */

@@ -38,6 +38,9 @@ final class GapRetention {
   private static final int SOFT_PAGE_LIMIT =
       MAX_PAGE_COUNT - MAX_PAGE_COUNT / MAX_COMPACTIONS_PER_VISIT;
 
+  /** From at most this many pages, a source's unanswered events do not reach the soft limit. */
+  private static final int MAX_SAFE_PAGE_COUNT = 64;
+
   /** A source's share of the partition's budget, and its limit while that budget is exceeded. */
   private static final int RESERVED_PAGE_COUNT = 8;
 
@@ -110,6 +113,21 @@ final class GapRetention {
     }
   }
 
+  /**
+   * Returns whether a limit may compact the page of a new event of {@code handle} before its retry.
+   *
+   * @param delayed whether the event is not current. Otherwise the partition's budget is ignored,
+   *     because few of its source's events are unanswered, and the reserved pages hold those.
+   */
+  boolean isNearLimit(int handle, boolean delayed) {
+    return countPages(handle) > MAX_SAFE_PAGE_COUNT
+        || (delayed && pageStore.getTotalBytes() > getBudgetBytes() - sharedBytes / 4);
+  }
+
+  private long getBudgetBytes() {
+    return sharedBytes + (long) summaries.getSourceCount() * RESERVED_PAGE_COUNT * PAGE_BYTES;
+  }
+
   private void compactSource(int handle, long minute, boolean amortized) {
     long totalBytes = pageStore.getTotalBytes();
     if (countPages(handle) <= (totalBytes > sharedBytes / 2 ? 1 : SOFT_PAGE_LIMIT)) {
@@ -120,9 +138,7 @@ final class GapRetention {
         && countPages(handle) <= MAX_PAGE_COUNT) {
       return;
     }
-    long budgetBytes =
-        sharedBytes + (long) summaries.getSourceCount() * RESERVED_PAGE_COUNT * PAGE_BYTES;
-    int pageLimit = totalBytes > budgetBytes ? RESERVED_PAGE_COUNT : SOFT_PAGE_LIMIT;
+    int pageLimit = totalBytes > getBudgetBytes() ? RESERVED_PAGE_COUNT : SOFT_PAGE_LIMIT;
     source.loadHeader(handle);
     int compactionCount = 0;
     int maxCount = MAX_COMPACTIONS_PER_VISIT * visitInterval;

@@ -130,7 +130,7 @@ final class HistoryEditor {
       return outcome;
     }
     boolean missing = membership == Membership.MISSING;
-    if (!missing && recent.isEnabled() && recent.compareWithSaved() == DigestTable.Match.SAME) {
+    if (!missing && recent.provesResend()) {
       return SequenceOutcome.DUPLICATE;
     }
     long step = missing ? steps.getFoundStep() : 0;

@@ -51,6 +51,9 @@ final class RecentEvents {
   /** The attribute of a list is the Unix minute of its last change. */
   private final DigestTable rejectedDigests = new DigestTable(MAX_REJECTED_DIGEST_COUNT);
 
+  /** Not part of {@link #writeSource}, because its limit applies across sources. */
+  final RetryDigests retryDigests = new RetryDigests();
+
   private final RecordStore seriesRecords = new RecordStore();
 
   /**
@@ -90,6 +93,7 @@ final class RecentEvents {
     wallClockMs = batchWallClockMs;
     backfill = batchBackfill;
     enabled = formatVersion > 2;
+    retryDigests.startBatch(batchWallClockMs);
     headAttribute =
         (getMinute() & MINUTE_MASK) << FLAG_BITS | (backfill ? 0 : SHOWS_UNDECLARED_EVENT);
   }
@@ -126,6 +130,7 @@ final class RecentEvents {
   void addNextEvent(int sourceHandle, long eventDigest, long eventTimestampMs, long headMs) {
     boolean repeatable = isRepeatable(eventTimestampMs, headMs);
     int flags = savedDigests.addDigest(sourceHandle, eventDigest, repeatable);
+    retryDigests.addDigest(sourceHandle, eventDigest);
     if ((flags & ~HAS_ONE_CLOCK) != headAttribute) {
       savedDigests.setAttribute(sourceHandle, (flags & HAS_ONE_CLOCK) | headAttribute);
       seriesRecords.resizeRecord(sourceHandle, 0);
@@ -179,6 +184,12 @@ final class RecentEvents {
       }
     }
     return match;
+  }
+
+  /** Returns whether a digest proves that an event in an unknown step is saved. */
+  boolean provesResend() {
+    return enabled
+        && (compareWithSaved() == Match.SAME || retryDigests.containsDigest(handle, digest));
   }
 
   /**
@@ -411,6 +422,7 @@ final class RecentEvents {
 
   private void addSavedDigest(long listedDigest) {
     savedDigests.addDigest(handle, listedDigest, repeatableTimestamp || hasRejections(handle));
+    retryDigests.addDigest(handle, digest);
   }
 
   private int getMinute() {
@@ -425,6 +437,7 @@ final class RecentEvents {
 
   void removeSource(int sourceHandle) {
     savedDigests.removeList(sourceHandle);
+    retryDigests.removeSource(sourceHandle);
     rejectedDigests.removeList(sourceHandle);
     counterOffsets.resizeRecord(sourceHandle, 0);
     seriesRecords.resizeRecord(sourceHandle, 0);

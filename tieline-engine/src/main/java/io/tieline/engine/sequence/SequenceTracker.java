@@ -226,6 +226,12 @@ public final class SequenceTracker {
     long pageBytes = pages.getTotalBytes();
     SequenceOutcome outcome =
         editor.recordEvent(row, offset, handle, generation, sequence, timestampMs);
+    if (recent.isEnabled()
+        && (outcome == SequenceOutcome.NEWEST || outcome == SequenceOutcome.LATE)
+        && retention.isNearLimit(
+            handle, wallClockMs - timestampMs > EventOrder.MAX_CURRENT_OFFSET_MS)) {
+      recent.retryDigests.startRecording(handle);
+    }
     if (pages.getTotalBytes() > pageBytes) {
       retention.reclaimPages(handle, handleLimit, wallClockMs, batchFormatVersion > 2);
     }
@@ -267,6 +273,7 @@ public final class SequenceTracker {
       version1.exportSource(handle, output);
     } else {
       createCodec().writeSource(handle, output.writeByte(0).writeByte(HISTORY_VERSION));
+      recent.retryDigests.writeSource(handle, output);
     }
   }
 
@@ -292,6 +299,9 @@ public final class SequenceTracker {
     if (pageCount != expectedCount) {
       throw new MalformedDataException(
           "sequence state has " + pageCount + " pages; expected " + expectedCount);
+    }
+    if (input.getRemaining() > 0) {
+      recent.retryDigests.readSource(handle, input);
     }
   }
 
@@ -329,6 +339,7 @@ public final class SequenceTracker {
     for (int handle = 0; handle < handleLimit; handle += STAGE_SOURCE_COUNT) {
       writeSources(codec, handle, Math.min(handle + STAGE_SOURCE_COUNT, handleLimit), output);
     }
+    recent.retryDigests.writeSnapshot(output);
     version1.writeSnapshot(output);
   }
 
@@ -363,6 +374,9 @@ public final class SequenceTracker {
         if (version == VERSION) {
           recent.readSource(handle, input);
         }
+      }
+      if (version == VERSION) {
+        recent.retryDigests.restoreSnapshot(input, handleLimit);
       }
     } else if (version != Version1Tracker.VERSION) {
       throw new MalformedDataException(

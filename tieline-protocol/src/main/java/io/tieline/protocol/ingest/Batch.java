@@ -18,6 +18,7 @@ import java.util.function.LongSupplier;
  * @param checkedEpochs by site index, the cache of {@link OutdatedRoutes#mayHaveMovedTo(int,
  *     Batch)}
  * @param sources each event's number in the {@link SourceTable}
+ * @param maxEventsPerSource an upper bound on the number of events of any one source
  */
 record Batch(
     Lane lane,
@@ -29,7 +30,8 @@ record Batch(
     byte[] bytes,
     int[] sources,
     long[] tags,
-    int[] checkedEpochs)
+    int[] checkedEpochs,
+    int maxEventsPerSource)
     implements Comparable<Batch> {
   /**
    * Replaces the source of an event that another partition's batch has taken over. The event stays
@@ -39,6 +41,9 @@ record Batch(
 
   /** This many events fit in a batch whatever their fields, and pass a slow link in time. */
   static final int SMALL_EVENT_COUNT = 1024;
+
+  private static final int MAX_BUCKET_BITS = 9;
+  private static final int HASH_MULTIPLIER = 0x9E3779B9;
 
   Batch(
       Lane lane,
@@ -60,7 +65,21 @@ record Batch(
         bytes,
         sources,
         tags,
-        new int[OutdatedRoutes.CACHED_SITE_COUNT]);
+        new int[OutdatedRoutes.CACHED_SITE_COUNT],
+        computeMaxEventsPerSource(sources));
+  }
+
+  /** Counts {@code sources} in hash buckets, so a collision can only raise the result. */
+  private static int computeMaxEventsPerSource(int[] sources) {
+    int bucketBits =
+        Math.min(MAX_BUCKET_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(sources.length));
+    int[] counts = new int[1 << bucketBits];
+    int maxCount = 0;
+    for (int source : sources) {
+      int bucket = (source * HASH_MULTIPLIER) >>> (Integer.SIZE - bucketBits);
+      maxCount = Math.max(maxCount, ++counts[bucket]);
+    }
+    return maxCount;
   }
 
   /**

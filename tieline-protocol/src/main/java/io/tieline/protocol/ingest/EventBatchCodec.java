@@ -21,6 +21,12 @@ public final class EventBatchCodec {
   /** The limit on the number of events in a batch. */
   public static final int MAX_EVENT_COUNT = 100_000;
 
+  /**
+   * The limit on a router's unanswered current events of one source, and on its unanswered
+   * backfill. The owner recognizes a resend of that many.
+   */
+  public static final int MAX_UNANSWERED_EVENTS_PER_SOURCE = 4096;
+
   /** The limit on the length of a batch. */
   public static final int MAX_BYTES = 1_720_000;
 

@@ -275,7 +275,10 @@ final class PartitionQueue {
   private void sendBatches(NodeChannel channel) {
     int sentCount = 0;
     int sentBackfillCount = 0;
+    // Index 0 is for current events, and 1 for backfill.
+    int[] sentCountsPerSource = new int[2];
     for (Batch batch : sentBatches.values()) {
+      sentCountsPerSource[batch.isBackfill() ? 1 : 0] += batch.maxEventsPerSource();
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
     }
@@ -299,14 +302,19 @@ final class PartitionQueue {
               && (!window.allowsBatch(true, sentBackfillCount) || nowNs < backfillResumeNs))) {
         return;
       }
-      waitingBatches.remove();
       if (!batch.isBackfill()) {
         window.limitEventsPerSource(batch.sources());
       }
-      if (batch.getCount() > window.getBatchEventLimit(batch.isBackfill())) {
-        batch.lane().splitBatch(batch);
+      if (window.exceedsLimit(batch)) {
+        batch.lane().splitBatch(waitingBatches.remove());
         continue;
       }
+      int kindIndex = batch.isBackfill() ? 1 : 0;
+      if (!window.allowsSourceEvents(batch, sentCountsPerSource[kindIndex])) {
+        return;
+      }
+      sentCountsPerSource[kindIndex] += batch.maxEventsPerSource();
+      waitingBatches.remove();
       window.onSent(nowNs);
       sentBatches.put(batch.number(), batch);
       sentCount += batch.getCount();

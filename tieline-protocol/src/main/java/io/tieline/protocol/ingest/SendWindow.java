@@ -13,7 +13,8 @@ import java.util.Set;
  * are prompt, as in TCP's slow start, and starts anew after a timeout.
  *
  * <p>The history of a few sources is the exception. A large batch of it blocks the owner's event
- * loop, and exceeds the range in which the owner can recognize a resend.
+ * loop. The unanswered events of each source also stay within the range in which the owner can
+ * recognize a resend.
  */
 final class SendWindow {
   /** Two of these may be unanswered, which bounds how long backfill delays a current batch. */
@@ -73,6 +74,21 @@ final class SendWindow {
   /** {@code unansweredCount} counts the events of the kind that {@code backfill} selects. */
   boolean allowsBatch(boolean backfill, int unansweredCount) {
     return unansweredCount < 2 * getBatchEventLimit(backfill);
+  }
+
+  /** Returns whether {@code batch} must be split before it is sent. */
+  boolean exceedsLimit(Batch batch) {
+    return batch.getCount() > getBatchEventLimit(batch.isBackfill())
+        || batch.maxEventsPerSource() > EventBatchCodec.MAX_UNANSWERED_EVENTS_PER_SOURCE / 2;
+  }
+
+  /**
+   * {@code unansweredCountPerSource} is the sum of {@link Batch#maxEventsPerSource} over the
+   * unanswered batches of the same kind as {@code batch}.
+   */
+  boolean allowsSourceEvents(Batch batch, int unansweredCountPerSource) {
+    return unansweredCountPerSource + batch.maxEventsPerSource()
+        <= EventBatchCodec.MAX_UNANSWERED_EVENTS_PER_SOURCE;
   }
 
   void onSent(long nowNs) {

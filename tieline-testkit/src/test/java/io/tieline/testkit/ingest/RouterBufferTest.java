@@ -72,6 +72,22 @@ final class RouterBufferTest {
     assertThat(local.maxBatchEventCount).isGreaterThan(8192);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitsTheUnansweredEventsOfASourceAmongOthers(boolean backfill) {
+    IngestRouter largeRouter =
+        cluster.createRouter(cluster.startClient(Role.INGEST), RouterOptions.DEFAULT);
+    ScriptedGateway upload = new ScriptedGateway(cluster, largeRouter, "", backfill);
+    local.commitDelayNs = 20 * MS;
+    for (int count = 4_000; count <= (backfill ? 16_000 : 64_000); count *= 2) {
+      IntStream.range(0, count)
+          .forEach(index -> upload.writeEvent("a" + (index % 2 == 0 ? 1 : index % 1000)));
+      upload.writeFor(1000);
+    }
+    assertThat(upload.writes).allMatch(write -> write.result == SAVED);
+    assertThat(local.maxUnansweredCountPerSource).isBetween(2048, 4096);
+  }
+
   @Test
   void backfillWaitsForFrozenSources() {
     ScriptedGateway backlog = new ScriptedGateway(cluster, router, "", true);

@@ -10,8 +10,10 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -30,9 +32,11 @@ final class ScriptedPartition {
   boolean refusesBackfill;
   int incompleteBatchCount;
   int maxBatchEventCount;
+  int maxUnansweredCountPerSource;
   long feedProofNs = Long.MIN_VALUE / 2;
   LongConsumer confirmationListener = proofNs -> {};
   private final SimulatedWorld world;
+  private final Map<Long, Integer> unansweredCounts = new HashMap<>();
 
   ScriptedPartition(SimulatedWorld world, int id, String owner) {
     this.world = world;
@@ -56,6 +60,10 @@ final class ScriptedPartition {
         EventColumns events = new EventColumns();
         EventBatchReader reader = new EventBatchReader().openBatch(batch);
         reader.decodeEvents(0, reader.getCount(), events);
+        for (int index = 0; index < events.getCount(); index++) {
+          int count = unansweredCounts.merge(events.getHandles()[index], 1, Integer::sum);
+          maxUnansweredCountPerSource = Math.max(maxUnansweredCountPerSource, count);
+        }
         world.schedule(
             commitDelayNs, () -> node.execute(() -> commitBatch(node, feed, events, callback)));
       }
@@ -92,6 +100,9 @@ final class ScriptedPartition {
   private void commitBatch(
       SimulatedLoop node, String feed, EventColumns events, IngestTarget.Callback callback) {
     maxBatchEventCount = Math.max(maxBatchEventCount, events.getCount());
+    for (int index = 0; index < events.getCount(); index++) {
+      unansweredCounts.merge(events.getHandles()[index], -1, Integer::sum);
+    }
     if (!owner.equals(node.getHost())) {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
       return;

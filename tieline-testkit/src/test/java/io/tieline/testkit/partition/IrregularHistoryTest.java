@@ -7,7 +7,6 @@ import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventResult;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,6 @@ final class IrregularHistoryTest {
 
     List<EventResult> results = cluster.save(batch.toArray(Reading[]::new));
 
-    assertThat(results).isSubsetOf(DUPLICATE, EventResult.EXPIRED);
-    KnownIssue.expectFailure("EXPIRED", () -> assertThat(results).containsOnly(DUPLICATE));
+    assertThat(results).containsOnly(DUPLICATE);
   }
 }
