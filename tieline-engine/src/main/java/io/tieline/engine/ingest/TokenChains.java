@@ -4,14 +4,13 @@ import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventStage;
 import io.tieline.protocol.ingest.FeedToken;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.function.IntConsumer;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects an HTTP gateway that shares its feed name with another writer.
@@ -25,15 +24,18 @@ final class TokenChains {
   /** Exceeds the duration of a request, during which its chain sends no other. */
   private static final long CHAIN_TIMEOUT_NS = 2_000_000_000L;
 
-  /** Sources are sampled for this long, and compared after {@link #COMPARISON_NS}. */
-  private static final long SAMPLING_NS = 1_000_000_000L;
+  /**
+   * A sample's warm-up ends once each chain has sent a message this long after its start. An event
+   * from before the sample that is still unacknowledged has then been repeated in each chain.
+   */
+  private static final long WARM_UP_NS = 500_000_000L;
 
-  private static final long COMPARISON_NS = SAMPLING_NS + CHAIN_TIMEOUT_NS;
+  private static final long MIN_SAMPLE_DURATION_NS = 3_000_000_000L;
 
   /** A gateway whose tokens are older at their confirmation cannot keep a feed live. */
   private static final long MAX_TIMELY_TOKEN_AGE_NS = 500_000_000L;
 
-  private static final int MAX_SAMPLES_PER_CHAIN = 64;
+  private static final int MAX_SINGLE_PROCESS_BALANCE = 2;
   private static final int MAX_CHAIN_COUNT = 64;
 
   private record FeedKey(int partitionId, String feed) {}
@@ -46,9 +48,6 @@ final class TokenChains {
     /** The writer id under whose unique name the chain must continue, if any. */
     int newWriterId = FeedToken.NO_WRITER;
 
-    /** The number of sources that the chain has added to the sample. */
-    int sampledCount;
-
     /** The confirmations with timely tokens minus the others, since the sample started. */
     int timelyTokenBalance;
 
@@ -60,55 +59,63 @@ final class TokenChains {
 
   private static final class FeedChains {
     final Map<Integer, Chain> chainsByWriterId = new HashMap<>();
-    final Int2ObjectHashMap<Set<Integer>> writerIdsByHandle = new Int2ObjectHashMap<>();
-    long sampleStartNs;
+
+    /** Null while there is only one chain. */
+    @Nullable WriterSample sample;
+
+    /**
+     * The samples in which the present chains shared their sources, minus the others. One late reply
+     * can keep a chain from repeating all of the few events of a sample.
+     */
+    int singleProcessBalance;
 
     /** Removes the chains that have ended, and returns whether none remains. */
     boolean removeEndedChains(long nowNs) {
       chainsByWriterId.values().removeIf(chain -> nowNs - chain.lastSeenNs > CHAIN_TIMEOUT_NS);
       if (chainsByWriterId.size() < 2) {
-        writerIdsByHandle.clear();
+        sample = null;
       }
       return chainsByWriterId.isEmpty();
     }
 
-    /** Ends the sample once each chain from before it has outlasted the comparison, or ended. */
-    void compareSources() {
-      var concurrentChains =
-          chainsByWriterId.values().stream()
-              .filter(chain -> chain.firstSeenNs <= sampleStartNs)
-              .toList();
-      if (concurrentChains.stream()
-          .anyMatch(chain -> chain.lastSeenNs - sampleStartNs < COMPARISON_NS)) {
-        return;
+    void updateSample(long nowNs) {
+      if (sample != null && sample.getFirstWriteNs() <= nowNs - CHAIN_TIMEOUT_NS) {
+        compareSources(sample, nowNs);
       }
-      long sharedCount = writerIdsByHandle.values().stream().filter(ids -> ids.size() > 1).count();
-      boolean repeatsEvents = 2 * sharedCount >= writerIdsByHandle.size();
-      List<Integer> processIds =
-          concurrentChains.stream()
-              .map(chain -> repeatsEvents ? findProcessId(chain.writerId) : chain.writerId)
-              .toList();
-      if (Set.copyOf(processIds).size() > 1
-          && (repeatsEvents || !mayBePipelined(concurrentChains))) {
-        for (int index = 0; index < processIds.size(); index++) {
-          concurrentChains.get(index).newWriterId = processIds.get(index);
-        }
+      if (sample == null && chainsByWriterId.size() > 1) {
+        sample = new WriterSample(nowNs);
+        chainsByWriterId.values().forEach(chain -> chain.timelyTokenBalance = 0);
       }
-      writerIdsByHandle.clear();
     }
 
-    /** Returns the lowest writer id that shared sources connect to {@code writerId}. */
-    private int findProcessId(int writerId) {
-      Set<Integer> connectedIds = new HashSet<>(Set.of(writerId));
-      for (boolean changed = true; changed; ) {
-        changed = false;
-        for (Set<Integer> writerIds : writerIdsByHandle.values()) {
-          if (!Collections.disjoint(connectedIds, writerIds)) {
-            changed |= connectedIds.addAll(writerIds);
-          }
+    /** Ends the sample once each chain from before its first write has had time to repeat it. */
+    private void compareSources(WriterSample current, long nowNs) {
+      var concurrentChains =
+          chainsByWriterId.values().stream()
+              .filter(chain -> chain.firstSeenNs <= current.getFirstWriteNs())
+              .toList();
+      long endNs =
+          Math.max(
+              current.startNs + MIN_SAMPLE_DURATION_NS,
+              current.getFirstWriteNs() + CHAIN_TIMEOUT_NS);
+      if (concurrentChains.stream().anyMatch(chain -> chain.lastSeenNs < endNs)) {
+        return;
+      }
+      sample = null;
+      boolean repeatsEvents = current.hasMostlySharedSources(nowNs - CHAIN_TIMEOUT_NS);
+      ToIntFunction<Chain> findProcessId =
+          chain -> repeatsEvents ? current.findProcessId(chain.writerId) : chain.writerId;
+      if (concurrentChains.stream().mapToInt(findProcessId).distinct().count() <= 1) {
+        if (concurrentChains.size() == chainsByWriterId.size()) {
+          singleProcessBalance = Math.min(singleProcessBalance + 1, MAX_SINGLE_PROCESS_BALANCE);
+        }
+      } else if (singleProcessBalance >= (current.hasOldToken ? 0 : 1)) {
+        singleProcessBalance--;
+      } else if (repeatsEvents || !mayBePipelined(concurrentChains)) {
+        for (Chain chain : chainsByWriterId.values()) {
+          chain.newWriterId = findProcessId.applyAsInt(chain);
         }
       }
-      return Collections.min(connectedIds);
     }
   }
 
@@ -135,8 +142,12 @@ final class TokenChains {
     if (chain == null) {
       return FeedToken.NO_WRITER;
     }
-    if (feed.chainsByWriterId.size() > 1) {
-      sampleSources(feed, chain, batch, nowNs);
+    WriterSample sample = feed.sample;
+    if (sample != null) {
+      boolean inWarmUp =
+          feed.chainsByWriterId.values().stream()
+              .anyMatch(other -> other.lastSeenNs - sample.startNs < WARM_UP_NS);
+      forEachHandle(batch, handle -> sample.recordWrite(handle, writerId, inWarmUp, nowNs));
     }
     return chain.newWriterId;
   }
@@ -144,13 +155,16 @@ final class TokenChains {
   /** Returns the same as {@link #recordBatch}. {@code tokenAgeNs} is unsigned. */
   int recordConfirmation(
       int partitionId, String feedName, int writerId, long tokenAgeNs, long nowNs) {
-    Chain chain =
-        recordMessage(partitionId, feedName, writerId, nowNs).chainsByWriterId.get(writerId);
+    FeedChains feed = recordMessage(partitionId, feedName, writerId, nowNs);
+    Chain chain = feed.chainsByWriterId.get(writerId);
     if (chain == null) {
       return FeedToken.NO_WRITER;
     }
-    chain.timelyTokenBalance +=
-        Long.compareUnsigned(tokenAgeNs, MAX_TIMELY_TOKEN_AGE_NS) <= 0 ? 1 : -1;
+    boolean timely = Long.compareUnsigned(tokenAgeNs, MAX_TIMELY_TOKEN_AGE_NS) <= 0;
+    chain.timelyTokenBalance += timely ? 1 : -1;
+    if (feed.sample != null) {
+      feed.sample.hasOldToken |= !timely;
+    }
     return chain.newWriterId;
   }
 
@@ -162,40 +176,25 @@ final class TokenChains {
     FeedChains feed =
         feeds.computeIfAbsent(new FeedKey(partitionId, feedName), _ -> new FeedChains());
     feed.removeEndedChains(nowNs);
-    if (feed.chainsByWriterId.size() == MAX_CHAIN_COUNT
-        && !feed.chainsByWriterId.containsKey(writerId)) {
-      return feed;
+    if (!feed.chainsByWriterId.containsKey(writerId)) {
+      if (feed.chainsByWriterId.size() == MAX_CHAIN_COUNT) {
+        return feed;
+      }
+      feed.singleProcessBalance = 0;
     }
     Chain chain = feed.chainsByWriterId.computeIfAbsent(writerId, _ -> new Chain(writerId, nowNs));
     chain.lastSeenNs = nowNs;
-    if (!feed.writerIdsByHandle.isEmpty() && nowNs - feed.sampleStartNs >= COMPARISON_NS) {
-      feed.compareSources();
-    }
+    feed.updateSample(nowNs);
     return feed;
   }
 
-  private void sampleSources(FeedChains feed, Chain chain, ByteBuffer batch, long nowNs) {
-    if (feed.writerIdsByHandle.isEmpty()) {
-      feed.sampleStartNs = nowNs;
-      for (Chain other : feed.chainsByWriterId.values()) {
-        other.sampledCount = 0;
-        other.timelyTokenBalance = 0;
-      }
-    }
-    boolean sampling = nowNs - feed.sampleStartNs < SAMPLING_NS;
+  private void forEachHandle(ByteBuffer batch, IntConsumer consumer) {
     stage.openBatch(reader.openBatch(batch));
     for (int start = 0; start < reader.getCount(); start += EventStage.CAPACITY) {
       stage.selectEvents(start, EventStage.CAPACITY);
       stage.decodeColumns(EventStage.HANDLES, EventStage.HANDLES + EventStage.CAPACITY);
       for (int index = 0; index < stage.getCount(); index++) {
-        int handle = (int) stage.values[EventStage.HANDLES + index];
-        Set<Integer> writerIds = feed.writerIdsByHandle.get(handle);
-        if (writerIds != null) {
-          writerIds.add(chain.writerId);
-        } else if (sampling && chain.sampledCount < MAX_SAMPLES_PER_CHAIN) {
-          chain.sampledCount++;
-          feed.writerIdsByHandle.put(handle, new HashSet<>(Set.of(chain.writerId)));
-        }
+        consumer.accept((int) stage.values[EventStage.HANDLES + index]);
       }
     }
     reader.closeBatch();
