@@ -64,8 +64,8 @@ final class TokenChains {
     @Nullable WriterSample sample;
 
     /**
-     * The samples in which the present chains shared their sources, minus the others. One late reply
-     * can keep a chain from repeating all of the few events of a sample.
+     * The samples in which the present chains shared their sources, minus the others. One late
+     * reply can keep a chain from repeating all of the few events of a sample.
      */
     int singleProcessBalance;
 

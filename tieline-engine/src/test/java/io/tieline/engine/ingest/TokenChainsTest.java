@@ -114,8 +114,16 @@ final class TokenChainsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0.1, 260, 0", "1, 260, 0", "1, 460, 0", "1, 1500, 0", "1, 260, 100", "1, 460, 100",
-    "0.3, 190, 60", "0.3, 260, 400", "0.3, 700, 400", "1000, 260, 0"
+    "0.1, 260, 0",
+    "1, 260, 0",
+    "1, 460, 0",
+    "1, 1500, 0",
+    "1, 260, 100",
+    "1, 460, 100",
+    "0.3, 190, 60",
+    "0.3, 260, 400",
+    "0.3, 700, 400",
+    "1000, 260, 0"
   })
   void aSingleGatewayKeepsItsName(double eventsPerSecond, int roundTripMs, int jitterMs) {
     List<Gateway> gateways =
@@ -130,7 +138,14 @@ final class TokenChainsTest {
 
   /** A gateway without events stands for one whose sources are in another partition. */
   @ParameterizedTest
-  @CsvSource({"5, 5, 20", "5, 0, 20", "5, 5, 260", "1000, 1000, 260", "1000, 5, 20", "1000, 50, 260"})
+  @CsvSource({
+    "5, 5, 20",
+    "5, 0, 20",
+    "5, 5, 260",
+    "1000, 1000, 260",
+    "1000, 5, 20",
+    "1000, 50, 260"
+  })
   void twoGatewaysGetOneNameEach(double firstRate, double secondRate, int roundTripMs) {
     Gateway first = new Gateway("shared", firstRate, roundTripMs, 0);
     Gateway second = new Gateway("shared", secondRate, roundTripMs, 0);

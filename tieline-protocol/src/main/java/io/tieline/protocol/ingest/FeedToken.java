@@ -56,8 +56,19 @@ public record FeedToken(
   }
 
   /** Returns the name under which a writer continues if another one also uses {@code name}. */
-  static String createUniqueName(String name, int writerId) {
+  public static String createUniqueName(String name, int writerId) {
     return appendSuffix(name, "~" + HexFormat.of().toHexDigits(writerId));
+  }
+
+  /**
+   * Returns the writer id in a {@linkplain #createUniqueName unique name}, or {@link #NO_WRITER}.
+   */
+  public static int parseWriterId(String name) {
+    int start = name.length() - Integer.BYTES * 2;
+    return name.startsWith("~", start - 1)
+            && name.chars().skip(start).allMatch(HexFormat::isHexDigit)
+        ? HexFormat.fromHexDigits(name, start, name.length())
+        : NO_WRITER;
   }
 
   static String describeConflict(String name, int writerId) {

@@ -8,9 +8,11 @@ import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.issue.KnownIssue;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two gateways that use one feed name, on the whole simulated system. */
 class SharedFeedNameTest {
@@ -101,6 +103,61 @@ class SharedFeedNameTest {
     }
     assertStatus(1, FRESH);
     assertStatus(0, STALE);
+  }
+
+  /** M2 and M12 report only once. In site b, neither gateway writes under its new name. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 12})
+  void aRenamedHttpGatewayThatRestartsDoesNotVouchForTheOther(int darkMeter) {
+    FeedToken[] tokens = {fixture.postReading(FEED, darkMeter, false, null), null};
+    for (int round = 0; round < 80; round++) {
+      tokens[round % 2] = fixture.postReading(FEED, round % 2, false, tokens[round % 2]);
+      fixture.runForMs(100);
+    }
+    assertThat(tokens).allMatch(FeedToken::renamed);
+    fixture.transferOwnership(darkMeter < 12 ? "a" : "b", "transformer/T" + darkMeter);
+    fixture.runForMs(2_000);
+
+    FeedToken token = null;
+    for (int round = 0; round < 20; round++) {
+      token = fixture.postReading(FEED, 1, false, token);
+      fixture.runForMs(150);
+    }
+    assertStatus(1, FRESH);
+    assertStatus(darkMeter, STALE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 12})
+  void aRenamedStreamThatRestartsDoesNotVouchForTheOther(int darkMeter) {
+    fixture.postReading(FEED, darkMeter, false, null);
+    List<IngestStream> streams =
+        List.of(fixture.startFeed(FEED, 0, 1), fixture.startFeed(FEED, 1, 2));
+    fixture.runForMs(6_000);
+    streams.forEach(IngestStream::close);
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(3_000);
+    assertStatus(1, FRESH);
+    assertStatus(darkMeter, STALE);
+
+    fixture.startFeed("other", darkMeter, darkMeter + 1);
+    fixture.runForMs(2_000);
+    assertStatus(darkMeter, FRESH);
+  }
+
+  /** M2 reports only once, to the restarted gateway. */
+  @Test
+  void aRestartedGatewayKeepsItsOwnMetersAcrossAPause() {
+    fixture.startFeed(FEED, 0, 1);
+    IngestStream second = fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(10_000);
+    second.close();
+    FeedToken token = fixture.postReading(FEED, 2, false, null);
+    for (int round = 0; round < 20; round++) {
+      token = fixture.postReading(FEED, 1, false, token);
+      fixture.runForMs(round == 5 ? 2_000 : 150);
+    }
+    assertThat(fixture.readFreshness("a", "transformer/T2").status()).isNotEqualTo(STALE);
   }
 
   @Test

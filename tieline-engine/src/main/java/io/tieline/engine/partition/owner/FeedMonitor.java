@@ -6,6 +6,7 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
@@ -58,6 +59,9 @@ final class FeedMonitor {
   /** The proof of a feed without sources is discarded at this age. */
   private static final int UNUSED_PROOF_AGE_PERCENT = 30;
 
+  /** The last writer of a shared name gives it up at most this long after the first. */
+  private static final long MAX_RENAME_DELAY_NS = 3_000_000_000L;
+
   private static final class FeedProof {
     /** {@link Proof#NO_TIME} for a feed that the partition had before this owner. */
     private final long firstSeenNs;
@@ -88,6 +92,9 @@ final class FeedMonitor {
     private long joinNumber;
 
     private long joinNs;
+
+    /** A loss before this time is followed by {@link FeedStatus#SHARED}. */
+    private long sharedUntilNs = Long.MIN_VALUE;
 
     FeedProof(long firstSeenNs, long firstDeadlineNs) {
       this.firstDeadlineNs = firstDeadlineNs;
@@ -166,6 +173,7 @@ final class FeedMonitor {
       continued.restorable = proof.restorable;
       continued.provenNs = proof.provenNs;
       continued.restoredNs = proof.restoredNs;
+      continued.sharedUntilNs = proof.sharedUntilNs;
       proofs.put(name, continued);
     });
     for (int id = 0; id < feeds.getIdBound(); id++) {
@@ -213,8 +221,30 @@ final class FeedMonitor {
     return feeds.findFeed(name) != null || feeds.findTransitFeed(name) != null;
   }
 
+  /** If {@code name} is a writer's unique name and not yet confirmed, marks its former feed. */
+  void markFormerFeedShared(String name) {
+    int writerId = FeedToken.parseWriterId(name);
+    if (writerId == FeedToken.NO_WRITER) {
+      return;
+    }
+    FeedProof proof = proofs.get(name);
+    if (proof != null && proof.confirmedNs != Proof.NO_TIME) {
+      return;
+    }
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      Feed feed = feeds.findFeed(id);
+      if (feed != null
+          && !feed.getWriterName().equals(name)
+          && FeedToken.createUniqueName(feed.getWriterName(), writerId).equals(name)) {
+        getFeedProof(feed).sharedUntilNs =
+            log.getNowNs() + log.getStaleAfterNs() + MAX_RENAME_DELAY_NS;
+      }
+    }
+  }
+
   /** Records a confirmation, and returns whether {@link #writeStatusChanges} is due. */
   boolean confirmFeed(String name, long token) {
+    markFormerFeedShared(name);
     long timeNs = tokens.findIssueTimeNs(token);
     Feed feed = feeds.findFeed(name);
     if (timeNs == Proof.NO_TIME || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
@@ -365,6 +395,10 @@ final class FeedMonitor {
             feed.getName(),
             lost ? FeedStatus.LOST : FeedStatus.RESTORED,
             lost ? estimateWallClockMs(proof) : 0);
+      } else if (lost
+          && log.getNowNs() < proof.sharedUntilNs
+          && !unpublishedLosses.contains(feed.getName())) {
+        ActorGraph.writeFeedStatus(output, feed.getName(), FeedStatus.SHARED, 0);
       }
     }
   }

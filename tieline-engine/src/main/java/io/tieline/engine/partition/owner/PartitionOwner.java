@@ -267,6 +267,7 @@ public final class PartitionOwner implements IngestTarget {
 
   @Override
   public long createFeedToken(String feed) {
+    feeds.markFormerFeedShared(feed);
     return feeds.tokens.createToken(feed);
   }
 

@@ -26,7 +26,12 @@ public enum FeedStatus {
    * The released sources of a transit feed return to their feed. The record has the release version
    * instead of a time, and has no effect after a later release.
    */
-  MERGED;
+  MERGED,
+  /**
+   * Several writers have given up the name of this lost feed. Its sources change to the lost feed
+   * {@code NAME~shared}, so that the next writer of the name does not confirm them.
+   */
+  SHARED;
 
   static final FeedStatus[] VALUES = values();
 }

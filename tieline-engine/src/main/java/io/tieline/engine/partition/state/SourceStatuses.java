@@ -6,6 +6,7 @@ import static io.tieline.engine.partition.state.SourceTable.SILENT;
 import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
 
 import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.runtime.wire.WireReader;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +149,8 @@ final class SourceStatuses {
         mergeTransitFeed(feed, argument, version);
       } else if (feed != null && status == FeedStatus.JOIN_CONFIRMED) {
         feed.joinNumber = feed.joinNumber == argument ? 0 : feed.joinNumber;
+      } else if (feed != null && status == FeedStatus.SHARED) {
+        moveToSharedFeed(feed, version);
       } else if (feed != null) {
         applyFeedStatus(feed, status, argument, version);
       }
@@ -216,6 +219,14 @@ final class SourceStatuses {
             handle, FEED_MASK | FEED_LOST, createActiveStatus(findOrAddFeed(name)), version);
       }
     }
+  }
+
+  private void moveToSharedFeed(Feed feed, long version) {
+    Feed successor = findOrAddFeed(FeedToken.appendSuffix(feed.getWriterName(), "~shared"));
+    long proofMs = feed.getProofWallClockMs();
+    applyFeedStatus(successor, FeedStatus.LOST, proofMs, version);
+    successor.setStatus(true, Math.min(successor.getProofWallClockMs(), proofMs));
+    replaceFeedStatus(feed, createActiveStatus(successor), version);
   }
 
   /** In a full table, the result is {@link FeedTable#EVICTED_FEEDS}. */
