@@ -144,8 +144,7 @@ final class NodeChannel implements ConnectionListener {
       } else if (type == IngestMessage.FEED_CONFLICT) {
         router.onFeedConflict(input.readString(), input.readVarInt(), input.readVarInt());
       } else if (type == IngestMessage.EDIT_VERSIONS) {
-        router.rollbackDetector.onVersions(
-            queue.partitionId, EditVersions.read(input), loop.getNowNs());
+        onEditVersions(queue.partitionId, EditVersions.read(input));
       } else {
         if (type == IngestMessage.OWNER) {
           router.rollbackDetector.onReply(queue.partitionId, loop.getNowNs());
@@ -163,5 +162,12 @@ final class NodeChannel implements ConnectionListener {
     } else {
       attempts.remove(source);
     }
+  }
+
+  private void onEditVersions(int partitionId, EditVersions versions) {
+    if (router.rollbackDetector.hasLostEdit(partitionId, versions, router.directory.getMap())) {
+      router.routeCache.invalidateRoutes(router);
+    }
+    router.rollbackDetector.onVersions(partitionId, versions, loop.getNowNs());
   }
 }

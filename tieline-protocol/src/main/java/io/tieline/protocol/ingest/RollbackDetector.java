@@ -1,8 +1,10 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects that this router uses a partition which a rollback has set back to before some sources
@@ -25,6 +27,17 @@ final class RollbackDetector {
   }
 
   private final Map<Integer, Report> reportsByPartition = new HashMap<>();
+
+  /**
+   * Returns whether {@code versions} lacks an edit that the partition has reported before, or that
+   * {@code map} publishes. The partition may then have sources whose cached routes lead elsewhere.
+   */
+  boolean hasLostEdit(int partitionId, EditVersions versions, @Nullable ClusterMap map) {
+    Report report = reportsByPartition.get(partitionId);
+    return (report != null && versions.editVersion() < report.versions.editVersion())
+        || (map != null
+            && versions.editVersion() < EditVersions.findPublished(map, partitionId).editVersion());
+  }
 
   /** Handles {@link IngestMessage#EDIT_VERSIONS}. */
   void onVersions(int partitionId, EditVersions versions, long nowNs) {

@@ -35,6 +35,12 @@ final class RouteCache {
     return !exceedsLimit(table, 2);
   }
 
+  /** Marks every cached route as {@linkplain OutdatedRoutes outdated}. */
+  void invalidateRoutes(IngestRouter router) {
+    sourceTables.forEach(
+        (typeIndex, table) -> table.getVerifier(router, typeIndex).invalidateRoutes());
+  }
+
   void updateBudget() {
     long usedBytes = 0;
     for (SourceTable table : sourceTables.values()) {

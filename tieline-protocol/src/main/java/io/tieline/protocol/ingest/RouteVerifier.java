@@ -131,7 +131,7 @@ final class RouteVerifier {
     }
   }
 
-  private void invalidateRoutes() {
+  void invalidateRoutes() {
     verifiedSources.clear();
     outdatedRoutes.onTopologyChanged(sources.getCount(), router.loop.getNowNs());
   }

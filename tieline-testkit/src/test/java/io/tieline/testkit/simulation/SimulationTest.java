@@ -37,6 +37,12 @@ class SimulationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {501244, 502069, 502363, 503266, 503533})
+  void aFeedIsNotConfirmedToAPartitionThatARollbackHasReturnedItsMeterTo(long seed) {
+    assertThat(WorkloadKind.ROLLED_BACK_COMMANDS.runSeed(seed, line -> {}).failure()).isNull();
+  }
+
+  @ParameterizedTest
   @EnumSource
   void seedDeterminesEveryFrameAndLogLine(WorkloadKind workload) {
     for (long seed = 1; seed <= 4; seed++) {
