@@ -13,15 +13,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class LineReader {
   private static final int MAX_RECORD_LINE_COUNT = 1_000;
+  private static final int BUFFER_LENGTH = 4096;
 
   private final Reader reader;
   private final List<String> lookahead = new ArrayList<>();
-  private char[] buffer = new char[4096];
+  private char[] buffer = new char[BUFFER_LENGTH];
   private int position;
   private int limit;
   private boolean afterCarriageReturn;
 
-  /** The current line is {@code text[start, end)}, until the next read or peek. */
+  /** The current line is {@code text[start, end)}, until the next read. A peek preserves it. */
   char[] text = buffer;
 
   int start;
@@ -40,7 +41,7 @@ final class LineReader {
       text = lookahead.removeFirst().toCharArray();
       start = 0;
       end = text.length;
-    } else if (!scanLine()) {
+    } else if (!scanLine(false)) {
       return false;
     }
     lineCount++;
@@ -57,10 +58,9 @@ final class LineReader {
   /** Returns a later line, or null after the last. {@code index} starts at 0 and has no gaps. */
   @Nullable String peekLine(int index) throws IOException {
     if (index == lookahead.size()) {
-      if (!scanLine()) {
+      if (!scanLine(true)) {
         return null;
       }
-      lookahead.add(copyLine());
     }
     return lookahead.get(index);
   }
@@ -96,20 +96,31 @@ final class LineReader {
     lineCount += count;
   }
 
-  private boolean scanLine() throws IOException {
-    if (afterCarriageReturn && (position < limit || fillBuffer()) && buffer[position] == '\n') {
+  /** Makes the next line the current one, or with {@code isPeek} appends it to the lookahead. */
+  private boolean scanLine(boolean isPeek) throws IOException {
+    if (afterCarriageReturn
+        && (position < limit || fillBuffer(isPeek))
+        && buffer[position] == '\n') {
       position++;
     }
     int length = findLineEnd(position) - position;
-    while (position + length == limit && fillBuffer()) {
+    while (position + length == limit && fillBuffer(isPeek)) {
       length = findLineEnd(position + length) - position;
     }
-    text = buffer;
-    start = position;
-    end = position + length;
-    afterCarriageReturn = end < limit && buffer[end] == '\r';
-    position = Math.min(limit, end + 1);
-    return start < limit;
+    if (position == limit) {
+      return false;
+    }
+    int lineEnd = position + length;
+    if (isPeek) {
+      lookahead.add(new String(buffer, position, length));
+    } else {
+      text = buffer;
+      start = position;
+      end = lineEnd;
+    }
+    afterCarriageReturn = lineEnd < limit && buffer[lineEnd] == '\r';
+    position = Math.min(limit, lineEnd + 1);
+    return true;
   }
 
   private int findLineEnd(int fromIndex) {
@@ -123,10 +134,14 @@ final class LineReader {
   }
 
   /** Appends input to the unread characters, and returns false at the end. */
-  private boolean fillBuffer() throws IOException {
+  private boolean fillBuffer(boolean preservesLine) throws IOException {
     if (position > 0) {
-      System.arraycopy(buffer, position, buffer, 0, limit - position);
+      char[] source = buffer;
       limit -= position;
+      if (preservesLine) {
+        buffer = new char[limit + BUFFER_LENGTH];
+      }
+      System.arraycopy(source, position, buffer, 0, limit);
       position = 0;
     } else if (limit == buffer.length) {
       buffer = Arrays.copyOf(buffer, 2 * limit);

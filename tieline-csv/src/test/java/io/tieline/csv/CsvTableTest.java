@@ -52,6 +52,22 @@ class CsvTableTest {
     assertThat(readRows(text)).containsExactly("a=1921", "b=-7");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "\r\n"})
+  void aTitleChangesNoRowWhereverTheBufferEnds(String lastLineBreak) throws IOException {
+    for (int rowCount : List.of(1, 2, 150)) {
+      for (int noteLength = 0; noteLength < 80; noteLength++) {
+        StringBuilder text = new StringBuilder("id,power_w,note");
+        List<String> expectedRows = new ArrayList<>();
+        for (int index = 1; index <= rowCount; index++) {
+          text.append("\nM%d,-%d,%s".formatted(index, index, "x".repeat(noteLength)));
+          expectedRows.add("M%d=-%d".formatted(index, index));
+        }
+        assertThat(readRows("Meter export\n" + text + lastLineBreak)).isEqualTo(expectedRows);
+      }
+    }
+  }
+
   @Test
   void unbalancedQuotesAffectOnlyTheirOwnRows() throws IOException {
     assertThat(readRows("id,power_w,note\na,1,\"x\nb,2,y\nc,3,z\"\n\"d,4,\ne,5,\n"))
