@@ -162,6 +162,14 @@ public final class CheckpointClient {
                             ? CompletableFuture.completedFuture(true)
                             : CompletableFuture.failedFuture(failure)))
         .thenCompose(ignored -> {
+          // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs
+          // old.
+          long completeUnixMs =
+              startMs
+                  + checkpoints.keySet().stream()
+                      .map(clockOffsetsMsByGroup::get)
+                      .reduce(ownClockOffsetMs, Math::min)
+                  - map.getSettings().staleAfterMs();
           if (previous != null && checkpoints.size() < site.partitions().size()) {
             previous
                 .listPartitionCheckpoints()
@@ -172,17 +180,10 @@ public final class CheckpointClient {
                         copyId,
                         previous.epoch(),
                         previous.completeUnixMs(),
-                        List.copyOf(checkpoints.values())),
+                        List.copyOf(checkpoints.values()),
+                        completeUnixMs),
                     Map.copyOf(endpoints)));
           }
-          // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs
-          // old.
-          long completeUnixMs =
-              startMs
-                  + checkpoints.keySet().stream()
-                      .map(clockOffsetsMsByGroup::get)
-                      .reduce(ownClockOffsetMs, Math::min)
-                  - map.getSettings().staleAfterMs();
           long editVersion =
               checkpoints.values().stream().mapToLong(CheckpointInfo::editVersion).max().orElse(0);
           if (pendingSeedId != 0 || editVersion <= site.topologyVersion()) {

@@ -87,7 +87,7 @@ final class OwnerCopier {
         site.partitions().stream()
             .filter(partition -> unreachable || omittedPartitionIds.contains(partition.id()))
             .toList());
-    SiteCopy copy = stored.getCopy();
+    SiteCopy copy = stored.findIntactCopy();
     if (!unreachable
         && loop.getNowNs() >= resumeNs + extraDelayNs
         && (copy == null
@@ -135,7 +135,7 @@ final class OwnerCopier {
             site.getIndex(),
             0,
             Math.ceilDiv(site.partitions().size(), PacedDownloader.PARTITIONS_PER_LANE),
-            stored.getCopy())
+            stored.findIntactCopy())
         .thenCompose(located -> addArchive(site, located))
         .thenCompose(located ->
             (located.listReusedCheckpoints().isEmpty()

@@ -50,6 +50,9 @@ final class PacedDownloader {
   /** Completes once {@code checkpoints}, which are among those of {@code located}, are durable. */
   CompletableFuture<Boolean> downloadCheckpoints(
       LocatedCopy located, List<CheckpointInfo> checkpoints) {
+    if (checkpoints.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
     SiteCopy copy = located.copy();
     int laneCount =
         (int)
@@ -61,7 +64,7 @@ final class PacedDownloader {
     return client
         .readChunk(
             located.getEndpoint(checkpoints.getFirst()),
-            copy.id(),
+            checkpoints.getFirst().getFileIdIn(copy.id()),
             checkpoints.getFirst().groupId(),
             0,
             0)

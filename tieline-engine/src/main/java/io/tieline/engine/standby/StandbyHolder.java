@@ -12,6 +12,7 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The first candidate that works copies from the owners, and the next from the first, so each
  * checkpoint crosses between the sites once. A candidate whose predecessors are late, for whatever
  * reason, copies from the owners too. Neither kind of download waits for the other. A node that is
- * no longer needed keeps its copy until others have one that is as new.
+ * no longer needed keeps its copy until others have all of its data.
  */
 final class StandbyHolder {
   static final long CHECK_INTERVAL_NS = 1_000_000_000;
@@ -97,7 +98,7 @@ final class StandbyHolder {
     return stored.createReport(ownerCopier.isFailing());
   }
 
-  /** Reads every file of the copy, and forgets the copy if one is damaged. */
+  /** Reads every file of the copy, and records which are damaged. */
   CompletableFuture<StandbyReport> verifyCopy() {
     return stored.verifyCopy().thenApply(ignored -> createReport());
   }
@@ -109,7 +110,7 @@ final class StandbyHolder {
   /** Implements {@link StandbyService#PREPARE_METHOD}. */
   boolean prepareCopy(long epochSum, List<NodeInfo> candidates, long maxLagMs) {
     preparation = new Preparation(epochSum, candidates, loop.getNowNs() + PREPARATION_TIMEOUT_NS);
-    if (stored.getCopy() != null && createReport().lagMs() <= maxLagMs) {
+    if (stored.findIntactCopy() != null && createReport().lagMs() <= maxLagMs) {
       return true;
     }
     if (!checking && !isCopying()) {
@@ -143,7 +144,7 @@ final class StandbyHolder {
 
   /** Implements {@link StandbyService#listLagsMs}. */
   OptionalLong findLagMs() {
-    if (needed && stored.getCopy() != null) {
+    if (needed && stored.findIntactCopy() != null) {
       return OptionalLong.of(createReport().lagMs());
     }
     return needed && loop.getNowNs() - creationNs > FIRST_COPY_TIMEOUT_NS
@@ -175,7 +176,7 @@ final class StandbyHolder {
             .takeWhile(node -> !node.name().equals(directory.getSelf().name()))
             .toList();
     long requestNs = loop.getNowNs();
-    boolean idle = stored.getCopy() == null && predecessors.size() == candidates.size();
+    boolean idle = !stored.hasFiles() && predecessors.size() == candidates.size();
     StandbyReport.collectReports(admin, idle ? List.of() : predecessors, site)
         .thenCompose(reports -> {
           needed =
@@ -185,7 +186,7 @@ final class StandbyHolder {
           if (!needed) {
             return discardIfSuperseded(reports, predecessors.size());
           }
-          if (stored.getCopy() == null) {
+          if (stored.findIntactCopy() == null) {
             // An attempt to copy a lost site takes seconds to fail, so the other candidates come
             // first.
             offeringNodes.addAll(candidates.subList(predecessors.size() + 1, candidates.size()));
@@ -221,8 +222,7 @@ final class StandbyHolder {
                 : 0);
     List<StandbyReport> working = reports.stream().filter(report -> !report.failing()).toList();
     Optional<StandbyReport> newer =
-        StandbyReport.findNewest(Stream.concat(reports.stream(), offers.stream()).toList())
-            .filter(report -> report.hasNewerCopyThan(createReport()));
+        findPeerSource(Stream.concat(reports.stream(), offers.stream()).toList());
     boolean startsPeerCopy = newer.isPresent() && !copyingFromPeer;
     if (startsPeerCopy) {
       if (ownerCopier.isCopying()) {
@@ -237,6 +237,20 @@ final class StandbyHolder {
     } else {
       ownerCopier.clearOutage();
     }
+  }
+
+  /** Returns a node whose copy supersedes this one, or that has the damaged files of this copy. */
+  private Optional<StandbyReport> findPeerSource(List<StandbyReport> reports) {
+    StandbyReport own = createReport();
+    return StandbyReport.findNewest(reports.stream().filter(own::isSupersededBy).toList())
+        .filter(report -> report.hasNewerCopyThan(own))
+        .or(() ->
+            reports.stream()
+                .filter(report ->
+                    !own.damagedGroupIds().isEmpty()
+                        && own.requireCopy().equals(report.copy())
+                        && Collections.disjoint(own.damagedGroupIds(), report.damagedGroupIds()))
+                .findFirst());
   }
 
   /** Returns whether the node of {@code report} has been due a copy for over {@code timeoutMs}. */
@@ -260,7 +274,7 @@ final class StandbyHolder {
           copyingFromPeer = false;
           peerCopyFailed = failure != null;
           if (peerCopyFailed) {
-            // The source stops reporting its copy if that is damaged.
+            // The source then reports which of its files are damaged.
             StandbyReport.collectVerifiedReports(admin, List.of(source.node()), site);
           }
         });
@@ -269,9 +283,8 @@ final class StandbyHolder {
   private CompletableFuture<Boolean> discardIfSuperseded(
       List<StandbyReport> reports, int candidateCount) {
     stored.markUnneeded();
-    long successorCount =
-        reports.stream().filter(report -> !createReport().hasNewerCopyThan(report)).count();
-    return stored.getCopy() == null
+    long successorCount = reports.stream().filter(createReport()::isSupersededBy).count();
+    return !stored.hasFiles()
             || isCopying()
             || isMoveExpected()
             || successorCount < Math.clamp(candidateCount, 1, StandbyLayout.HOLDER_COUNT)

@@ -132,7 +132,7 @@ public final class StandbyService {
   }
 
   private StandbyReport createEmptyReport() {
-    return new StandbyReport(directory.getSelf(), null, 0, 0, true);
+    return new StandbyReport(directory.getSelf(), null, List.of(), 0, 0, true);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

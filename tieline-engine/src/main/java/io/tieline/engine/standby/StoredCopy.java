@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The copy of one other site on this node's disk. A copy replaces the previous one only when all of
- * it is durable and has been read back intact.
+ * it is durable and has been read back intact. A damaged copy keeps its files until then.
  */
 final class StoredCopy {
   static final String FILE_PREFIX = "standby-";
@@ -38,6 +38,7 @@ final class StoredCopy {
   private final AtomicFile manifest;
   private final List<SiteCopy> incomingCopies = new ArrayList<>();
   private @Nullable SiteCopy copy;
+  private List<CheckpointInfo> damagedCheckpoints = List.of();
 
   /**
    * {@link SiteCopy#completeUnixMs} on the monotonic clock; without a copy, since when one is
@@ -68,7 +69,7 @@ final class StoredCopy {
     this.store = store;
     manifest = new AtomicFile(loop, disk, FILE_PREFIX + siteIndex, FILE_VERSION);
     WireReader saved = hasFile ? manifest.read() : null;
-    copy = saved == null || !saved.hasRemaining() ? null : SiteCopy.read(saved);
+    copy = saved == null || !saved.hasRemaining() ? null : SiteCopy.readForStandby(saved);
     estimatedLagMs = copy == null ? 0 : Math.max(1, loop.getWallClockMs() - copy.completeUnixMs());
     completeNs = loop.getNowNs() - estimatedLagMs * 1_000_000;
     nextVerificationNs = loop.getNowNs();
@@ -83,8 +84,12 @@ final class StoredCopy {
             .anyMatch(checkpoint -> checkpoint.getFileIdIn(held.id()) == fileId);
   }
 
-  @Nullable SiteCopy getCopy() {
-    return copy;
+  @Nullable SiteCopy findIntactCopy() {
+    return damagedCheckpoints.isEmpty() ? copy : null;
+  }
+
+  boolean hasFiles() {
+    return copy != null;
   }
 
   long getCompleteNs() {
@@ -108,24 +113,28 @@ final class StoredCopy {
   void markUnneeded() {
     corruptCopyCount = 0;
     if (copy == null) {
-      forgetCopy();
+      completeNs = loop.getNowNs();
     }
   }
 
-  private void forgetCopy() {
-    copy = null;
-    completeNs = loop.getNowNs();
-    estimatedLagMs = 0;
-  }
-
   StandbyReport createReport(boolean failing) {
-    return createReport(copy, completeNs, estimatedLagMs, failing);
+    return createReport(copy, damagedCheckpoints, completeNs, estimatedLagMs, failing);
   }
 
   private StandbyReport createReport(
-      @Nullable SiteCopy reported, long reportedCompleteNs, long estimateMs, boolean failing) {
+      @Nullable SiteCopy reported,
+      List<CheckpointInfo> damaged,
+      long reportedCompleteNs,
+      long estimateMs,
+      boolean failing) {
     long lagMs = Math.ceilDiv(loop.getNowNs() - reportedCompleteNs, 1_000_000);
-    return new StandbyReport(directory.getSelf(), reported, lagMs, lagMs - estimateMs, failing);
+    return new StandbyReport(
+        directory.getSelf(),
+        reported,
+        damaged.stream().map(CheckpointInfo::groupId).toList(),
+        lagMs,
+        lagMs - estimateMs,
+        failing);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -135,38 +144,40 @@ final class StoredCopy {
     }
   }
 
-  /** Reads every file of the copy, and forgets the copy if one is damaged. */
+  /** Reads every file of the copy, and records which are damaged. */
   CompletableFuture<?> verifyCopy() {
     nextVerificationNs = loop.getNowNs() + VERIFICATION_INTERVAL_NS;
     SiteCopy verified = copy;
     if (verified == null) {
       return CompletableFuture.completedFuture(true);
     }
-    return listDamagedFiles(verified)
-        .thenAccept(names -> {
-          if (!names.isEmpty() && verified.equals(copy)) {
-            loop.getLog()
-                .logWarning(
-                    "discarded a standby's copy: the file "
-                        + names.getFirst()
-                        + " is missing or corrupt");
-            forgetCopy();
+    return listDamagedCheckpoints(verified)
+        .thenAccept(damaged -> {
+          if (!verified.equals(copy)) {
+            return;
           }
+          damaged.stream()
+              .filter(checkpoint -> !damagedCheckpoints.contains(checkpoint))
+              .forEach(checkpoint ->
+                  loop.getLog()
+                      .logWarning(
+                          "a standby's copy is damaged: the file "
+                              + checkpoint.getFileNameIn(verified.id())
+                              + " is missing or corrupt"));
+          damagedCheckpoints = damaged;
         });
   }
 
-  private CompletableFuture<List<String>> listDamagedFiles(SiteCopy verified) {
-    List<String> names = new ArrayList<>();
+  private CompletableFuture<List<CheckpointInfo>> listDamagedCheckpoints(SiteCopy verified) {
+    List<CheckpointInfo> damaged = new ArrayList<>();
     return AdminClient.runInLanes(
             verified.checkpoints().iterator(),
             1,
-            checkpoint -> {
-              String name = checkpoint.getFileNameIn(verified.id());
-              return store
-                  .verifyFile(name, checkpoint)
-                  .thenApply(intact -> intact || names.add(name));
-            })
-        .thenApply(ignored -> names);
+            checkpoint ->
+                store
+                    .verifyFile(checkpoint.getFileNameIn(verified.id()), checkpoint)
+                    .thenApply(intact -> intact || damaged.add(checkpoint)))
+        .thenApply(ignored -> damaged);
   }
 
   CompletableFuture<Optional<CheckpointInfo>> findIntactArchive() {
@@ -181,12 +192,15 @@ final class StoredCopy {
 
   /**
    * Makes {@code located} this node's copy, unless a newer one arrives meanwhile. A checkpoint
-   * without an endpoint is taken from the present copy.
+   * without an endpoint is taken from the present copy. If {@code located} is the present copy,
+   * only its damaged files are written.
    */
   CompletableFuture<Boolean> downloadCopy(
       PacedDownloader downloader, LocatedCopy located, long newCompleteNs, long newEstimatedLagMs) {
     SiteCopy incoming = located.copy();
     SiteCopy former = copy;
+    List<CheckpointInfo> missing =
+        incoming.equals(former) ? damagedCheckpoints : incoming.checkpoints();
     incomingCopies.add(incoming);
     return AdminClient.runInLanes(
             located.listReusedCheckpoints().iterator(),
@@ -196,22 +210,23 @@ final class StoredCopy {
         .thenCompose(archive ->
             downloader.downloadCheckpoints(
                 located,
-                incoming.checkpoints().stream()
+                missing.stream()
                     .filter(located::hasEndpoint)
                     .filter(checkpoint -> !archive.equals(Optional.of(checkpoint)))
                     .toList()))
-        .thenCompose(ignored -> listDamagedFiles(incoming))
-        .thenCompose(damagedNames -> {
-          corruptCopyCount = damagedNames.isEmpty() ? 0 : corruptCopyCount + 1;
+        .thenCompose(ignored -> listDamagedCheckpoints(incoming))
+        .thenCompose(damaged -> {
+          corruptCopyCount = damaged.isEmpty() ? 0 : corruptCopyCount + 1;
           if (corruptCopyCount > 0) {
-            throw reportCorruption(damagedNames.getFirst());
+            throw reportCorruption(damaged.getFirst().getFileNameIn(incoming.id()));
           }
           lastReplacement =
               lastReplacement.thenCompose(ignored ->
                   !Objects.equals(copy, former)
-                          && createReport(false)
-                              .hasNewerCopyThan(
-                                  createReport(incoming, newCompleteNs, newEstimatedLagMs, false))
+                          && !createReport(false)
+                              .isSupersededBy(
+                                  createReport(
+                                      incoming, List.of(), newCompleteNs, newEstimatedLagMs, false))
                       ? CompletableFuture.completedFuture(true)
                       : writeManifest(incoming, newCompleteNs, newEstimatedLagMs));
           return lastReplacement;
@@ -255,11 +270,12 @@ final class StoredCopy {
       @Nullable SiteCopy newCopy, long newCompleteNs, long newEstimatedLagMs) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     manifest.write(
-        newCopy == null ? new WireWriter(0) : newCopy.write(new WireWriter()),
+        newCopy == null ? new WireWriter(0) : newCopy.writeForStandby(new WireWriter()),
         store.backlog.addJob(
             0,
             () -> {
               copy = newCopy;
+              damagedCheckpoints = List.of();
               completeNs = newCompleteNs;
               estimatedLagMs = newEstimatedLagMs;
               nextVerificationNs = loop.getNowNs() + VERIFICATION_INTERVAL_NS;

@@ -48,6 +48,16 @@ public record CheckpointInfo(
     return PartitionInfo.isCatalog(groupId);
   }
 
+  /**
+   * Returns whether a copy stays consistent with {@code other}, of the same group and epoch,
+   * instead of this checkpoint. That needs the same actors in both. A copy can have any archive.
+   */
+  public boolean isInterchangeableWith(CheckpointInfo other) {
+    return equals(other)
+        || (editVersion == other.editVersion
+            && !(index <= other.index ? changing : other.changing));
+  }
+
   public boolean matchesBytes(byte[] bytes) {
     return bytes.length == length && computeChecksum(bytes, length) == checksum;
   }

@@ -137,7 +137,8 @@ public record ClusterStatus(
                 .map(standby ->
                     new Standby(
                         standby.name(),
-                        StandbyReport.findNewest(reports)
+                        MergedCopy.mergeReports(reports)
+                            .map(MergedCopy::timeSource)
                             .map(report -> report.getCheckedLagMs(admin.getLoop().getWallClockMs()))
                             .orElse(null))));
   }

@@ -13,8 +13,22 @@ import java.util.stream.Stream;
  *
  * @param id a random number that names the checkpoints
  * @param completeUnixMs every event that was acknowledged before this time is included
+ * @param partialUnixMs when some checkpoints were renewed while others could not be; otherwise 0
  */
-public record SiteCopy(long id, long epoch, long completeUnixMs, List<CheckpointInfo> checkpoints) {
+public record SiteCopy(
+    long id,
+    long epoch,
+    long completeUnixMs,
+    List<CheckpointInfo> checkpoints,
+    long partialUnixMs) {
+  public SiteCopy(long id, long epoch, long completeUnixMs, List<CheckpointInfo> checkpoints) {
+    this(id, epoch, completeUnixMs, checkpoints, 0);
+  }
+
+  public Optional<CheckpointInfo> findCheckpoint(int groupId) {
+    return checkpoints.stream().filter(checkpoint -> checkpoint.groupId() == groupId).findFirst();
+  }
+
   /** Returns the checkpoints without that of the archive. */
   public List<CheckpointInfo> listPartitionCheckpoints() {
     return checkpoints.stream().filter(checkpoint -> !checkpoint.isArchive()).toList();
@@ -31,7 +45,8 @@ public record SiteCopy(long id, long epoch, long completeUnixMs, List<Checkpoint
         id,
         epoch,
         completeUnixMs,
-        Stream.concat(listPartitionCheckpoints().stream(), archive.stream()).toList());
+        Stream.concat(listPartitionCheckpoints().stream(), archive.stream()).toList(),
+        partialUnixMs);
   }
 
   long sumIndexes() {
@@ -48,6 +63,22 @@ public record SiteCopy(long id, long epoch, long completeUnixMs, List<Checkpoint
         .writeVarLong(epoch)
         .writeVarLong(completeUnixMs)
         .writeList(checkpoints, (writer, checkpoint) -> checkpoint.write(writer));
+  }
+
+  /** Appends {@link #partialUnixMs}, which a backup lacks. */
+  public WireWriter writeForStandby(WireWriter output) {
+    return write(output).writeVarLong(partialUnixMs);
+  }
+
+  /** The file of an earlier release ends before {@link #partialUnixMs}. */
+  public static SiteCopy readForStandby(WireReader input) {
+    SiteCopy copy = read(input);
+    return new SiteCopy(
+        copy.id,
+        copy.epoch,
+        copy.completeUnixMs,
+        copy.checkpoints,
+        input.hasRemaining() ? input.readVarLong() : 0);
   }
 
   public static SiteCopy read(WireReader input) {

@@ -10,6 +10,7 @@ import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedWorld;
@@ -52,6 +53,30 @@ final class SiteLossFixture {
     nodes.forEach(SimulatedNode::losePower);
     nodes.forEach(SimulatedNode::markRemoved);
     return nodes;
+  }
+
+  /** Destroys every replica of a partition of site a. */
+  void discardReplicas(int partitionId) {
+    cluster
+        .listNodes("a")
+        .forEach(node -> node.getNode().getReplicationHost().discardReplica(partitionId));
+  }
+
+  /** Returns the report of {@code node} about site a. */
+  StandbyReport getStandbyReport(SimulatedNode node) {
+    return cluster
+        .waitForResult(
+            StandbyReport.collectReports(
+                cluster.createAdminClient("b"),
+                List.of(node.getInfo()),
+                getMap().getSites().getFirst()))
+        .getFirst();
+  }
+
+  /** Returns how many acknowledged readings of gateway a the view of {@code meter} lacks. */
+  long countLostReadings(int meter) {
+    return topology.getGateway("a").countAcknowledged(meter, world.getTimeNs())
+        - topology.getSnapshot("b", "meter/M" + meter).getField("reading_count");
   }
 
   CompletableFuture<SiteTakeover.Result> startTakeover(String site) {

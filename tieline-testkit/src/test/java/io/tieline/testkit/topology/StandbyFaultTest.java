@@ -9,7 +9,6 @@ import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
-import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.raft.storage.AtomicFile;
 import io.tieline.runtime.wire.WireWriter;
@@ -112,7 +111,7 @@ final class StandbyFaultTest {
     int servingId = partitions.get(1 - partitionIndex).id();
     fixture.topology.checksCounts = false;
     long outageUnixMs = getUnixMs();
-    discardReplicas(lostId);
+    fixture.discardReplicas(lostId);
     fixture.world.runFor(15_000 * MS);
     long expectedIndex =
         Objects.requireNonNull(
@@ -125,7 +124,7 @@ final class StandbyFaultTest {
     assertThat(cluster.findOwner(lostId)).isNull();
     assertThat(getLagMs()).isGreaterThan(30_000);
     fixture.destroySite("a");
-    assertThat(Objects.requireNonNull(getReport(holder).copy()).checkpoints())
+    assertThat(Objects.requireNonNull(fixture.getStandbyReport(holder).copy()).checkpoints())
         .filteredOn(checkpoint -> checkpoint.groupId() == servingId)
         .singleElement()
         .satisfies(
@@ -142,10 +141,10 @@ final class StandbyFaultTest {
     fixture.topology.draft.transformers[0] = 3;
     fixture.topology.applyDraft();
     fixture.topology.checksCounts = false;
-    discardReplicas(fixture.getMap().getSites().getFirst().partitions().getLast().id());
-    SiteCopy former = Objects.requireNonNull(getReport(holder).copy());
+    fixture.discardReplicas(fixture.getMap().getSites().getFirst().partitions().getLast().id());
+    SiteCopy former = Objects.requireNonNull(fixture.getStandbyReport(holder).copy());
     fixture.world.runFor(20_000 * MS);
-    SiteCopy last = Objects.requireNonNull(getReport(holder).copy());
+    SiteCopy last = Objects.requireNonNull(fixture.getStandbyReport(holder).copy());
     fixture.destroySite("a");
     long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
     fixture.waitUntilFresh(30_000);
@@ -269,13 +268,7 @@ final class StandbyFaultTest {
     secondHolder.getDisk().erase();
     secondHolder.start();
     fixture.world.runFor(15_000 * MS);
-    assertThat(getReport(secondHolder).copy()).isNotNull();
-  }
-
-  private void discardReplicas(int partitionId) {
-    cluster
-        .listNodes("a")
-        .forEach(node -> node.getNode().getReplicationHost().discardReplica(partitionId));
+    assertThat(fixture.getStandbyReport(secondHolder).copy()).isNotNull();
   }
 
   private long getMetricLagMs() {
@@ -284,16 +277,6 @@ final class StandbyFaultTest {
             node.getNode().getStandbyService().listLagsMs().getOrDefault("a", Long.MAX_VALUE))
         .min()
         .orElseThrow();
-  }
-
-  private StandbyReport getReport(SimulatedNode node) {
-    return cluster
-        .waitForResult(
-            StandbyReport.collectReports(
-                cluster.createAdminClient("b"),
-                List.of(node.getInfo()),
-                fixture.getMap().getSites().getFirst()))
-        .getFirst();
   }
 
   private static void corruptCheckpoints(SimulatedNode node) {

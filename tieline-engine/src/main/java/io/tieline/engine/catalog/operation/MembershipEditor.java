@@ -125,11 +125,11 @@ public final class MembershipEditor {
             .toList();
     return StandbyReport.collectReports(admin, others.isEmpty() ? List.of() : List.of(node), site)
         .thenCompose(own ->
-            StandbyReport.findNewest(own).isEmpty()
+            own.stream().allMatch(report -> report.copy() == null)
                 ? CompletableFuture.completedFuture(true)
                 : StandbyReport.collectReports(admin, others, site)
                     .thenApply(reports -> {
-                      if (reports.stream().allMatch(own.getFirst()::hasNewerCopyThan)) {
+                      if (reports.stream().noneMatch(own.getFirst()::isSupersededBy)) {
                         throw new AdminException(
                             "no other node has its standby copy of site " + site.name() + " yet");
                       }

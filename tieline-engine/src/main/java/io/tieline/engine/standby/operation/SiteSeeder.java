@@ -33,6 +33,11 @@ final class SiteSeeder {
   interface CheckpointSource {
     CompletableFuture<Endpoint> provideCheckpoint(CheckpointInfo checkpoint, Endpoint firstVoter);
 
+    /** Returns the id under which the provider has {@code checkpoint} of {@code copy}. */
+    default long getCopyId(SiteCopy copy, CheckpointInfo checkpoint) {
+      return copy.id();
+    }
+
     /** Returns the time since the owner time of {@code checkpoint}. */
     default long getAgeNs(CheckpointInfo checkpoint) {
       return Seed.UNKNOWN_AGE;
@@ -145,7 +150,7 @@ final class SiteSeeder {
                   seed.stageOn(
                       admin,
                       first,
-                      checkpoint.getFileIdIn(copy.id()),
+                      checkpoint.getFileIdIn(source.getCopyId(copy, checkpoint)),
                       endpoint,
                       source.getAgeNs(checkpoint)))
               .thenCompose(ignored ->

@@ -5,6 +5,8 @@ import io.tieline.engine.standby.StandbyService;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.MergedCopy;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.admin.StandbyLayout;
@@ -14,12 +16,13 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -250,25 +253,55 @@ public final class SiteTakeover {
       SiteCopy copy = backup.copies().get(site.getIndex());
       return placeSite(survey, site, copy, copy.completeUnixMs(), backup.createSource(admin, copy));
     }
-    StandbyReport holder =
-        StandbyReport.findNewest(reports)
+    MergedCopy merged =
+        MergedCopy.mergeReports(reports)
             .orElseThrow(() ->
                 new IllegalStateException(
                     "no reachable node has a copy of site "
                         + site.name()
+                        + describeDamagedFiles(reports)
                         + "; start those of "
                         + StandbyLayout.listCandidates(survey.map(), site).stream()
                             .map(NodeInfo::name)
                             .toList()
                         + " that are down, or pass --backup"));
-    SiteCopy copy = Objects.requireNonNull(holder.copy());
+    SiteCopy copy = merged.createCopy();
+    StandbyReport holder = merged.timeSource();
     // The earlier time is right if either this machine's clock or the holder's is.
     return placeSite(
         survey,
         site,
         copy,
         Math.min(copy.completeUnixMs(), requestUnixMs - holder.lagMs()),
-        (checkpoint, firstVoter) -> CompletableFuture.completedFuture(holder.node().endpoint()));
+        new SiteSeeder.CheckpointSource() {
+          @Override
+          public CompletableFuture<Endpoint> provideCheckpoint(
+              CheckpointInfo checkpoint, Endpoint firstVoter) {
+            return CompletableFuture.completedFuture(
+                merged.getSource(checkpoint).node().endpoint());
+          }
+
+          @Override
+          public long getCopyId(SiteCopy staged, CheckpointInfo checkpoint) {
+            return checkpoint.length() == 0
+                ? staged.id()
+                : merged.getSource(checkpoint).requireCopy().id();
+          }
+        });
+  }
+
+  private static String describeDamagedFiles(List<StandbyReport> reports) {
+    List<String> files = new ArrayList<>();
+    for (StandbyReport report : reports) {
+      for (int groupId : report.damagedGroupIds()) {
+        SiteCopy copy = report.requireCopy();
+        files.add(
+            report.node().name()
+                + ": "
+                + copy.findCheckpoint(groupId).orElseThrow().getFileNameIn(copy.id()));
+      }
+    }
+    return files.isEmpty() ? "" : " that is intact: the files " + files + " are missing or corrupt";
   }
 
   private Plan placeSite(
