@@ -4,14 +4,15 @@ A lead of the platform tester, a model, from the code. The simulator confirmed i
 
 **Cause.** A copy needed a new checkpoint of every partition.
 
-**Fix.** A partition without a reachable owner keeps its previous checkpoint, and the others get new ones. The copy keeps the previous time, so the lag and
-the reported loss stay true.
+**Fix.** A partition without a reachable owner gets the committed state of its most advanced follower, or else keeps its previous checkpoint. The others get new ones,
+if `PartialCapture` finds that the result has the published topology. The copy keeps the previous time, so the lag and the reported loss stay true: a follower may lack the last
+acknowledged entries, or not know that they are committed.
 
-**Open.** If a topology change was in progress at the previous copy, or has edited one of the other partitions since, no copy is made until the owner
-returns. A meter that has moved into the ownerless partition would be in neither checkpoint. The lag and the alert show this case. Also, what the ownerless partition
-saved after its last checkpoint is not copied while it has no owner.
+**Open.** If a change has edited the ownerless partition since its checkpoint, and no running replica has that edit, only the unedited partitions are copied.
+A meter that has moved into the ownerless partition would be in neither checkpoint. The lag and the alert show this case.
 
 **Cost.** Both holders copy from the owners during the outage.
 
-**Tests.** `StandbyFaultTest.aPartitionWithoutAnOwnerDoesNotStopTheCopiesOfTheOthers`. Expected to fail:
+**Tests.** `StandbyFaultTest.aPartitionWithoutAnOwnerDoesNotStopTheCopiesOfTheOthers`, `theLastWritesBeforeALossOfQuorumAreCopiedFromAFollower`,
+`anEditDoesNotStopTheCopiesIfAnUneditedPartitionLosesEveryReplica`. On real processes, `recovery/standby_1_last_writes_before_quorum_loss.py`. Expected to fail:
 `theOtherPartitionsAreCopiedIfOneLosesItsOwnerRightAfterAnEdit`.

@@ -477,6 +477,12 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public long requireCommittedEntries() {
+    applier.requireCommittedEntries();
+    return log.getCommitIndex();
+  }
+
+  @Override
   public boolean hasJoined() {
     return applier.getAppliedIndex() >= joinIndex;
   }

@@ -37,6 +37,11 @@ public interface Replica {
    */
   boolean isLagging();
 
+  /** Makes a follower start to apply the entries that it knows as committed, and returns the last one's index. */
+  default long requireCommittedEntries() {
+    return 0;
+  }
+
   /** Returns the name of the presumed leader; empty if unknown. */
   String getLeaderName();
 

@@ -126,6 +126,14 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return state;
   }
 
+  @Nullable PartitionState writeAppliedState(WireWriter output) {
+    if (runner.isBlocked() || !prepareSnapshot() || !runner.versioned.hasOriginalState()) {
+      return null;
+    }
+    writeSnapshot(output);
+    return state;
+  }
+
   boolean isChanging() {
     return state.getChange().getStatus().isInProgress()
         || state.getChange().getVersions().abandonedVersion() > 0

@@ -296,6 +296,15 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   /**
+   * Like {@link #writeCheckpoint} on any replica, whose state may lack committed entries. Returns
+   * null unless the partition's active application has computed that state.
+   */
+  public @Nullable PartitionState writeAppliedState(int partitionId, WireWriter output) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.writeAppliedState(output);
+  }
+
+  /**
    * Returns the time since the owner time of the state that {@link #writeCheckpoint} has just
    * written.
    */

@@ -12,6 +12,11 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.protocol.admin.NodeStatus;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -29,8 +34,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates checkpoints at their owners, and transfers checkpoints from and to nodes. */
 public final class CheckpointClient {
-  /** A copy, and the node that has each of its checkpoints, by group id. */
-  public record LocatedCopy(SiteCopy copy, Map<Integer, Endpoint> endpoints) {
+  /**
+   * A copy, and the node that has each of its checkpoints, by group id.
+   *
+   * @param ownerlessIds the partitions whose owners have created no checkpoint for it
+   */
+  public record LocatedCopy(SiteCopy copy, Map<Integer, Endpoint> endpoints, List<Integer> ownerlessIds) {
+    LocatedCopy(SiteCopy copy, Map<Integer, Endpoint> endpoints) {
+      this(copy, endpoints, List.of());
+    }
+
     /** Returns the copy that {@code report} has. */
     public static LocatedCopy create(StandbyReport report) {
       SiteCopy copy = Objects.requireNonNull(report.copy());
@@ -107,10 +120,11 @@ public final class CheckpointClient {
                 createCheckpoint(
                     site.catalog().id(), located.copy().id(), pendingSeedId, endpoints))
         .thenApply(archive ->
-            new LocatedCopy(located.copy().withArchive(Optional.of(archive)), endpoints));
+            new LocatedCopy(located.copy().withArchive(Optional.of(archive)), endpoints, located.ownerlessIds()));
   }
 
-  /** A partition without a reachable owner keeps its checkpoint of {@code previous}, if any. */
+  /** Unless {@code previous} is null, a partition without a reachable owner gets the checkpoint of a
+ * follower or keeps its previous one, and the copy keeps the previous time. */
   CompletableFuture<LocatedCopy> capturePartitions(
       int siteIndex, long pendingSeedId, int laneCount, @Nullable SiteCopy previous) {
     return capturePartitions(
@@ -140,6 +154,7 @@ public final class CheckpointClient {
     long ownClockOffsetMs = loop.getWallClockMs() - startMs;
     Map<Integer, CheckpointInfo> checkpoints = new TreeMap<>();
     Map<Integer, Endpoint> endpoints = new HashMap<>();
+    List<NodeStatus> statuses = new ArrayList<>();
     Map<PartitionInfo, CompletableFuture<Boolean>> captures = new HashMap<>();
     Function<PartitionInfo, CompletableFuture<Boolean>> capture =
         partition ->
@@ -149,40 +164,33 @@ public final class CheckpointClient {
                     attempt -> createCheckpoint(partition.id(), copyId, pendingSeedId, endpoints))
                 .thenAccept(checkpoint -> checkpoints.put(partition.id(), checkpoint))
                 .thenApply(ignored -> true);
+    // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs old.
+    ToLongFunction<Set<Integer>> captureTimeFinder =
+        groupIds ->
+            startMs
+                + groupIds.stream().map(clockOffsetsMsByGroup::get).reduce(ownClockOffsetMs, Math::min)
+                - map.getSettings().staleAfterMs();
     return AdminClient.runInLanes(
             site.partitions().iterator(),
             laneCount,
             partition -> captures.computeIfAbsent(partition, capture))
-        .exceptionallyCompose(failure ->
-            previous == null || previous.epoch() != site.epoch().number()
-                ? CompletableFuture.failedFuture(failure)
-                : captureRemainingPartitions(site, captures, capture)
-                    .thenCompose(ignored ->
-                        canReuseCheckpoints(site, previous, checkpoints)
-                            ? CompletableFuture.completedFuture(true)
-                            : CompletableFuture.failedFuture(failure)))
-        .thenCompose(ignored -> {
-          // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs
-          // old.
-          long completeUnixMs =
-              startMs
-                  + checkpoints.keySet().stream()
-                      .map(clockOffsetsMsByGroup::get)
-                      .reduce(ownClockOffsetMs, Math::min)
-                  - map.getSettings().staleAfterMs();
+        .handle((ignored, failure) -> Optional.ofNullable(failure))
+        .thenCompose(failure -> {
+          if (failure.isEmpty()) {
+            return CompletableFuture.completedFuture(failure);
+          }
+          if (previous == null || previous.epoch() != site.epoch().number()) {
+            return CompletableFuture.failedFuture(failure.get());
+          }
+          // Only the nodes that answer meanwhile are asked for checkpoints, so a cut adds no timeout.
+          var unused = AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint()).thenApply(statuses::add));
+          return captureRemainingPartitions(site, captures, capture).thenApply(ignored -> failure);
+        })
+        .thenCompose(failure -> {
           if (previous != null && checkpoints.size() < site.partitions().size()) {
-            previous
-                .listPartitionCheckpoints()
-                .forEach(checkpoint -> checkpoints.putIfAbsent(checkpoint.groupId(), checkpoint));
-            return CompletableFuture.completedFuture(
-                new LocatedCopy(
-                    new SiteCopy(
-                        copyId,
-                        previous.epoch(),
-                        previous.completeUnixMs(),
-                        List.copyOf(checkpoints.values()),
-                        completeUnixMs),
-                    Map.copyOf(endpoints)));
+            // A capture that has timed out may still add to the original maps.
+            return new PartialCapture(this, map, site, previous, copyId, checkpoints, endpoints)
+                .completeCopy(List.copyOf(statuses), captureTimeFinder, failure.orElseThrow());
           }
           long editVersion =
               checkpoints.values().stream().mapToLong(CheckpointInfo::editVersion).max().orElse(0);
@@ -192,7 +200,7 @@ public final class CheckpointClient {
                     new SiteCopy(
                         copyId,
                         site.epoch().number(),
-                        completeUnixMs,
+captureTimeFinder.applyAsLong(checkpoints.keySet()),
                         List.copyOf(checkpoints.values())),
                     endpoints));
           }
@@ -229,24 +237,22 @@ public final class CheckpointClient {
         });
   }
 
-  /**
-   * Checkpoints of {@code previous} and {@code created} are consistent if no actor has moved
-   * between their partitions, so if no edit was in progress then or has reached {@code created}
-   * since.
-   */
-  private static boolean canReuseCheckpoints(
-      SiteMap site, SiteCopy previous, Map<Integer, CheckpointInfo> created) {
-    List<CheckpointInfo> reusable = previous.listPartitionCheckpoints();
-    return !created.isEmpty()
-        && reusable.stream()
-            .map(CheckpointInfo::groupId)
-            .collect(Collectors.toSet())
-            .equals(site.partitions().stream().map(PartitionInfo::id).collect(Collectors.toSet()))
-        && reusable.stream()
-            .allMatch(checkpoint ->
-                !checkpoint.changing()
-                    && created.getOrDefault(checkpoint.groupId(), checkpoint).editVersion()
-                        == checkpoint.editVersion());
+  /** Fails unless the replica at {@code node} has applied entries after {@code previous}. */
+  CompletableFuture<CheckpointInfo> createReplicaCheckpoint(Endpoint node, int partitionId, long copyId, SiteCopy previous) {
+    long requestNs = loop.getNowNs();
+    return admin.call(
+        node,
+        CheckpointStore.CREATE_AT_REPLICA_METHOD,
+        new WireWriter().writeVarLong(partitionId).writeLong(copyId).writeVarLong(previous.epoch())
+            .writeVarLong(previous.findCheckpoint(partitionId).map(CheckpointInfo::index).orElse(0L)),
+        reply -> readCheckpoint(reply, requestNs));
+  }
+
+  private CheckpointInfo readCheckpoint(WireReader reply, long requestNs) {
+    CheckpointInfo checkpoint = CheckpointInfo.read(reply);
+    logTimesNsByGroup.put(checkpoint.groupId(), requestNs - reply.readVarLong() * 1_000_000);
+    clockOffsetsMsByGroup.put(checkpoint.groupId(), reply.readLong() - Math.floorDiv(loop.getNowNs(), 1_000_000));
+    return checkpoint;
   }
 
   private CompletableFuture<CheckpointInfo> createCheckpoint(
@@ -271,11 +277,7 @@ public final class CheckpointClient {
               reply -> {
                 ownersByPartition.put(partitionId, owner);
                 endpoints.put(partitionId, owner.endpoint());
-                CheckpointInfo checkpoint = CheckpointInfo.read(reply);
-                logTimesNsByGroup.put(partitionId, requestNs - reply.readVarLong() * 1_000_000);
-                clockOffsetsMsByGroup.put(
-                    partitionId, reply.readLong() - Math.floorDiv(loop.getNowNs(), 1_000_000));
-                return checkpoint;
+return readCheckpoint(reply, requestNs);
               });
         });
   }

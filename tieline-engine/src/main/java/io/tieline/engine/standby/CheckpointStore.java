@@ -6,6 +6,7 @@ import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
@@ -29,8 +30,11 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoints that other processes can read from this node: in memory for a short time after an
@@ -44,11 +48,20 @@ final class CheckpointStore {
    */
   static final String CREATE_METHOD = "checkpoint.create";
 
+  /**
+   * The same on any replica. Request: a partition id, a copy id, the epoch, and the index that the
+   * checkpoint must exceed. The reply's age is 0.
+   */
+  static final String CREATE_AT_REPLICA_METHOD = "checkpoint.create-at-replica";
+
   /** Request: a copy id, a group id, an offset, a length. Reply: those bytes. */
   static final String READ_METHOD = "checkpoint.read";
 
   /** Request: a copy id, a group id, an offset, bytes. Reply: empty. */
   static final String UPLOAD_METHOD = "checkpoint.upload";
+
+  /** The time for a follower's replay. The next copy gets what it applies later. */
+  private static final long REPLAY_WAIT_NS = 200_000_000;
 
   private static final long UNREAD_TIMEOUT_NS = 120_000_000_000L;
 
@@ -105,6 +118,7 @@ final class CheckpointStore {
       }
     }
     server.register(CREATE_METHOD, Role.ADMIN, this::handleCreate);
+    server.register(CREATE_AT_REPLICA_METHOD, Role.ADMIN, this::handleCreateAtReplica);
     server.register(READ_METHOD, Role.ADMIN, this::handleRead);
     server.register(UPLOAD_METHOD, Role.ADMIN, this::handleUpload);
   }
@@ -209,9 +223,39 @@ final class CheckpointStore {
       createArchiveCheckpoint(partitionId, copyId, request.readLong(), reply);
       return;
     }
+    long pendingSeedId = request.readLong();
+    createPartitionCheckpoint(
+        partitionId, copyId, bytes -> partitions.writeCheckpoint(partitionId, pendingSeedId, bytes),
+        () -> partitions.estimateCheckpointAgeMs(partitionId), reply);
+  }
+
+  private void handleCreateAtReplica(WireReader request, ControlCallback reply) {
+    int partitionId = request.readVarInt();
+    long copyId = request.readLong();
+    long epoch = request.readVarLong();
+    long previousIndex = request.readVarLong();
+    Replica replica = partitions.findReplica(partitionId);
+    String problem = "this node has no state of partition " + partitionId + " after index " + previousIndex;
+    if (replica == null || replica.getEpoch() != epoch || replica.requireCommittedEntries() <= previousIndex) {
+      reply.onFailure(problem);
+      return;
+    }
+    loop.createTimer(() -> {
+          if (partitions.findReplica(partitionId) == replica
+              && Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex() > previousIndex) {
+            createPartitionCheckpoint(partitionId, copyId, bytes -> partitions.writeAppliedState(partitionId, bytes), () -> 0, reply);
+          } else {
+            reply.onFailure(problem);
+          }
+        })
+        .scheduleBy(loop.getNowNs() + REPLAY_WAIT_NS);
+  }
+
+  private void createPartitionCheckpoint(
+      int partitionId, long copyId, Function<WireWriter, @Nullable PartitionState> stateWriter, LongSupplier ageMs, ControlCallback reply) {
     String name = CheckpointInfo.getFileName(copyId, partitionId);
     WireWriter bytes = takeBuffer(partitionId);
-    PartitionState state = partitions.writeCheckpoint(partitionId, request.readLong(), bytes);
+    PartitionState state = stateWriter.apply(bytes);
     if (state == null) {
       reply.onFailure("this node cannot create a checkpoint of partition " + partitionId + " now");
       return;
@@ -232,7 +276,7 @@ final class CheckpointStore {
                     : state.getChange().getVersions().editVersion(),
                 partitions.isChanging(partitionId))
             .write(new WireWriter())
-            .writeVarLong(partitions.estimateCheckpointAgeMs(partitionId))
+            .writeVarLong(ageMs.getAsLong())
             .writeLong(getMedianWallClockMs(partitionId)));
   }
 

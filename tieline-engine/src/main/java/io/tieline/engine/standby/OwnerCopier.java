@@ -2,9 +2,9 @@ package io.tieline.engine.standby;
 
 import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
 import io.tieline.protocol.admin.AdminClient;
-import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
@@ -29,6 +29,7 @@ final class OwnerCopier {
   private final StoredCopy stored;
   private final PacedDownloader downloader;
   private long lastCaptureNs = NEVER_NS;
+  private long lastAttemptNs;
   private long lastDurationNs;
   private long outageStartNs;
   private long resumeNs = NEVER_NS;
@@ -36,10 +37,10 @@ final class OwnerCopier {
   private boolean probing;
   private boolean failing;
 
-  /** Whether the last attempt failed in a long outage, and no owner has answered since. */
+  /** Whether the last attempt failed in a long outage, and no node has answered since. */
   private boolean unreachable;
 
-  /** The partitions whose previous checkpoints the last copy has reused. */
+  /** The partitions that had no reachable owner for the last copy. */
   private List<Integer> omittedPartitionIds = List.of();
 
   OwnerCopier(
@@ -83,7 +84,7 @@ final class OwnerCopier {
       return;
     }
     probeOwners(
-        map,
+        map, site,
         site.partitions().stream()
             .filter(partition -> unreachable || omittedPartitionIds.contains(partition.id()))
             .toList());
@@ -98,9 +99,12 @@ final class OwnerCopier {
     }
   }
 
-  /** Schedules a copy once any of {@code partitions} has a reachable owner. */
+  /**
+   * Schedules a copy once any of {@code partitions} has a reachable owner, or a node of an
+   * unreachable site answers, whose followers may be ahead of the copy.
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void probeOwners(ClusterMap map, List<PartitionInfo> partitions) {
+  private void probeOwners(ClusterMap map, SiteMap site, List<PartitionInfo> partitions) {
     if (probing || partitions.isEmpty()) {
       return;
     }
@@ -109,7 +113,11 @@ final class OwnerCopier {
     AdminClient.collectResults(
             partitions,
             partition -> admin.findOwner(map, partition).thenApply(owner -> result.complete(true)))
-        .thenRun(() -> result.complete(false));
+        .runAfterBoth(
+            AdminClient.collectResults(
+                unreachable && loop.getNowNs() - lastAttemptNs >= LONG_OUTAGE_NS ? site.nodes() : List.<NodeInfo>of(),
+                node -> admin.getStatus(node.endpoint()).thenApply(status -> result.complete(true))),
+            () -> result.complete(false));
     result.thenAccept(found -> {
       probing = false;
       if (found) {
@@ -127,6 +135,7 @@ final class OwnerCopier {
   private void startCopy(ClusterMap map, SiteMap site) {
     copying = true;
     long startNs = loop.getNowNs();
+    lastAttemptNs = startNs;
     outageStartNs = failing ? outageStartNs : startNs;
     long formerCompleteNs = stored.getCompleteNs();
     long formerEstimatedLagMs = stored.getEstimatedLagMs();
@@ -138,7 +147,7 @@ final class OwnerCopier {
             stored.findIntactCopy())
         .thenCompose(located -> addArchive(site, located))
         .thenCompose(located ->
-            (located.listReusedCheckpoints().isEmpty()
+            (located.ownerlessIds().isEmpty()
                     ? stored.downloadCopy(
                         downloader,
                         located,
@@ -146,8 +155,8 @@ final class OwnerCopier {
                         0)
                     : stored.downloadCopy(
                         downloader, located, formerCompleteNs, formerEstimatedLagMs))
-                .thenApply(ignored -> located.listReusedCheckpoints()))
-        .whenComplete((reused, failure) -> {
+                .thenApply(ignored -> located.ownerlessIds()))
+        .whenComplete((ownerlessIds, failure) -> {
           copying = false;
           unreachable = failure != null && isOutageLong();
           if (failure != null) {
@@ -156,15 +165,15 @@ final class OwnerCopier {
           }
           lastCaptureNs = startNs;
           lastDurationNs = loop.getNowNs() - startNs;
-          omittedPartitionIds = reused.stream().map(CheckpointInfo::groupId).toList();
-          if (reused.isEmpty()) {
+          omittedPartitionIds = ownerlessIds;
+          if (ownerlessIds.isEmpty()) {
             failing = false;
           } else {
             recordFailure(
                 site,
                 "the partitions "
                     + omittedPartitionIds
-                    + " have no reachable owner, so only the others are copied");
+                    + " have no reachable owner, so the copy may lack their last events");
           }
         });
   }
@@ -192,6 +201,6 @@ final class OwnerCopier {
             stored
                 .findIntactArchive()
                 .thenApply(archive ->
-                    new LocatedCopy(located.copy().withArchive(archive), located.endpoints())));
+                    new LocatedCopy(located.copy().withArchive(archive), located.endpoints(), located.ownerlessIds())));
   }
 }

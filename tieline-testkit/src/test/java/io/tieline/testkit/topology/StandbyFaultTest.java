@@ -155,6 +155,45 @@ final class StandbyFaultTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastWritesBeforeALossOfQuorumAreCopiedFromAFollower(boolean editsTopology) {
+    cluster.waitUntil("a copy is new", 20_000 * MS, () -> getMetricLagMs() < 3_000);
+    if (editsTopology) {
+      fixture.topology.draft.transformers[0] = 3;
+      fixture.topology.applyDraft();
+    }
+    cluster.waitUntil("the copy is old", 20_000 * MS, () -> getMetricLagMs() > 7_000);
+    fixture.topology.checksCounts = false;
+    cluster.getNode("a-1").kill();
+    cluster.getNode("a-2").kill();
+    fixture.world.runFor(20_000 * MS);
+    fixture.destroySite("a");
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    fixture.waitUntilFresh(30_000);
+    for (int meter = 0; meter < 12; meter++) {
+      // A follower may not know that its last entry is committed.
+      assertThat(fixture.countLostReadings(meter)).as("lost readings of M%d", meter).isLessThanOrEqualTo(1);
+    }
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  @Test
+  void anEditDoesNotStopTheCopiesIfAnUneditedPartitionLosesEveryReplica() {
+    cluster.waitUntil("a copy is new", 20_000 * MS, () -> getMetricLagMs() < 3_000);
+    fixture.topology.draft.transformers[0] = 1;
+    int lostId = fixture.getMap().getSites().getFirst().partitions().getLast().id();
+    assertThat(fixture.topology.applyDraft().edits()).doesNotContainKey(lostId);
+    fixture.topology.checksCounts = false;
+    fixture.discardReplicas(lostId);
+    fixture.world.runFor(35_000 * MS);
+    fixture.destroySite("a");
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    fixture.waitUntilFresh(30_000);
+    assertThat(fixture.countLostReadings(0)).as("lost readings of M0").isLessThan(75);
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"b-1", "b-2", "b-3"})
   void aTakeoverOmitsANodeWhoseDiskCorruptsItsSeeds(String nodeName) {
     fixture.world.runFor(3_000 * MS);
