@@ -6,8 +6,8 @@
 
 **Cause.** The check covers one encoded checkpoint, not the decoded state of all of the node's partitions.
 
-**Fix.** None was tried. The backup's source counts could give an estimate.
+**Fix.** Before the commit, `RestoreHeapCheck` decodes one checkpoint at a time, and sums the sizes of its tables. The node refuses once that lower bound exceeds its heap.
 
-**Cost.** None.
+**Cost.** A restore decodes each checkpoint once more.
 
-**Test.** `recovery/copies_3_restore_exhausts_heap.py`, an expected failure.
+**Test.** `BackupTest.aRestoreIsRefusedBeforeItsCommitIfTheDecodedStateExceedsTheHeap`. On real processes, `recovery/copies_3_restore_exhausts_heap.py`.

@@ -37,7 +37,10 @@ public interface Replica {
    */
   boolean isLagging();
 
-  /** Makes a follower start to apply the entries that it knows as committed, and returns the last one's index. */
+  /**
+   * Makes a follower start to apply the entries that it knows as committed, and returns the last
+   * one's index.
+   */
   default long requireCommittedEntries() {
     return 0;
   }

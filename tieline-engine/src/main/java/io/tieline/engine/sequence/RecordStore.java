@@ -83,6 +83,10 @@ final class RecordStore {
     expectedHandleCount = handleCount;
   }
 
+  long countMinHeapBytes() {
+    return totalBytes + (long) Long.BYTES * locations.length;
+  }
+
   long getTotalBytes() {
     return totalBytes;
   }

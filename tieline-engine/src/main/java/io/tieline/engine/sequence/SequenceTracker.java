@@ -384,4 +384,12 @@ public final class SequenceTracker {
     }
     version1.restoreSnapshot(input);
   }
+
+  /** Returns a lower bound on the heap that this tracker retains. */
+  public long countMinHeapBytes() {
+    return summaries.countHeapBytes()
+        + rings.countHeapBytes()
+        + headers.countMinHeapBytes()
+        + pages.countMinHeapBytes();
+  }
 }

@@ -151,4 +151,8 @@ final class StepRings {
   private static long createStepMask(int wordBytes) {
     return ((1L << (wordBytes * Byte.SIZE / STEPS_PER_WORD)) - 1) * UNIT_STEPS;
   }
+
+  long countHeapBytes() {
+    return (long) Long.BYTES * words.length;
+  }
 }

@@ -125,4 +125,8 @@ final class SummaryTable {
     sourceCount += hasFlag(handle, PRESENT) ? increment : 0;
     fastSourceCount += History.isFastStep(getUsualStepMs(handle)) ? increment : 0;
   }
+
+  long countHeapBytes() {
+    return (long) Long.BYTES * values.length;
+  }
 }

@@ -3,6 +3,7 @@ package io.tieline.engine.standby;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -11,11 +12,8 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
-import io.tieline.runtime.wire.WireWriter;
 import io.tieline.runtime.wire.WireReader;
-import io.tieline.protocol.admin.NodeStatus;
-import java.util.Set;
-import java.util.function.ToLongFunction;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,10 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,8 @@ public final class CheckpointClient {
    *
    * @param ownerlessIds the partitions whose owners have created no checkpoint for it
    */
-  public record LocatedCopy(SiteCopy copy, Map<Integer, Endpoint> endpoints, List<Integer> ownerlessIds) {
+  public record LocatedCopy(
+      SiteCopy copy, Map<Integer, Endpoint> endpoints, List<Integer> ownerlessIds) {
     LocatedCopy(SiteCopy copy, Map<Integer, Endpoint> endpoints) {
       this(copy, endpoints, List.of());
     }
@@ -120,11 +121,16 @@ public final class CheckpointClient {
                 createCheckpoint(
                     site.catalog().id(), located.copy().id(), pendingSeedId, endpoints))
         .thenApply(archive ->
-            new LocatedCopy(located.copy().withArchive(Optional.of(archive)), endpoints, located.ownerlessIds()));
+            new LocatedCopy(
+                located.copy().withArchive(Optional.of(archive)),
+                endpoints,
+                located.ownerlessIds()));
   }
 
-  /** Unless {@code previous} is null, a partition without a reachable owner gets the checkpoint of a
- * follower or keeps its previous one, and the copy keeps the previous time. */
+  /**
+   * Unless {@code previous} is null, a partition without a reachable owner gets the checkpoint of a
+   * follower or keeps its previous one, and the copy keeps the previous time.
+   */
   CompletableFuture<LocatedCopy> capturePartitions(
       int siteIndex, long pendingSeedId, int laneCount, @Nullable SiteCopy previous) {
     return capturePartitions(
@@ -168,7 +174,9 @@ public final class CheckpointClient {
     ToLongFunction<Set<Integer>> captureTimeFinder =
         groupIds ->
             startMs
-                + groupIds.stream().map(clockOffsetsMsByGroup::get).reduce(ownClockOffsetMs, Math::min)
+                + groupIds.stream()
+                    .map(clockOffsetsMsByGroup::get)
+                    .reduce(ownClockOffsetMs, Math::min)
                 - map.getSettings().staleAfterMs();
     return AdminClient.runInLanes(
             site.partitions().iterator(),
@@ -182,8 +190,11 @@ public final class CheckpointClient {
           if (previous == null || previous.epoch() != site.epoch().number()) {
             return CompletableFuture.failedFuture(failure.get());
           }
-          // Only the nodes that answer meanwhile are asked for checkpoints, so a cut adds no timeout.
-          var unused = AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint()).thenApply(statuses::add));
+          // Only the nodes that answer meanwhile are asked for checkpoints, so a cut adds no
+          // timeout.
+          var unused =
+              AdminClient.collectResults(
+                  site.nodes(), node -> admin.getStatus(node.endpoint()).thenApply(statuses::add));
           return captureRemainingPartitions(site, captures, capture).thenApply(ignored -> failure);
         })
         .thenCompose(failure -> {
@@ -200,7 +211,7 @@ public final class CheckpointClient {
                     new SiteCopy(
                         copyId,
                         site.epoch().number(),
-captureTimeFinder.applyAsLong(checkpoints.keySet()),
+                        captureTimeFinder.applyAsLong(checkpoints.keySet()),
                         List.copyOf(checkpoints.values())),
                     endpoints));
           }
@@ -238,20 +249,26 @@ captureTimeFinder.applyAsLong(checkpoints.keySet()),
   }
 
   /** Fails unless the replica at {@code node} has applied entries after {@code previous}. */
-  CompletableFuture<CheckpointInfo> createReplicaCheckpoint(Endpoint node, int partitionId, long copyId, SiteCopy previous) {
+  CompletableFuture<CheckpointInfo> createReplicaCheckpoint(
+      Endpoint node, int partitionId, long copyId, SiteCopy previous) {
     long requestNs = loop.getNowNs();
     return admin.call(
         node,
         CheckpointStore.CREATE_AT_REPLICA_METHOD,
-        new WireWriter().writeVarLong(partitionId).writeLong(copyId).writeVarLong(previous.epoch())
-            .writeVarLong(previous.findCheckpoint(partitionId).map(CheckpointInfo::index).orElse(0L)),
+        new WireWriter()
+            .writeVarLong(partitionId)
+            .writeLong(copyId)
+            .writeVarLong(previous.epoch())
+            .writeVarLong(
+                previous.findCheckpoint(partitionId).map(CheckpointInfo::index).orElse(0L)),
         reply -> readCheckpoint(reply, requestNs));
   }
 
   private CheckpointInfo readCheckpoint(WireReader reply, long requestNs) {
     CheckpointInfo checkpoint = CheckpointInfo.read(reply);
     logTimesNsByGroup.put(checkpoint.groupId(), requestNs - reply.readVarLong() * 1_000_000);
-    clockOffsetsMsByGroup.put(checkpoint.groupId(), reply.readLong() - Math.floorDiv(loop.getNowNs(), 1_000_000));
+    clockOffsetsMsByGroup.put(
+        checkpoint.groupId(), reply.readLong() - Math.floorDiv(loop.getNowNs(), 1_000_000));
     return checkpoint;
   }
 
@@ -277,7 +294,7 @@ captureTimeFinder.applyAsLong(checkpoints.keySet()),
               reply -> {
                 ownersByPartition.put(partitionId, owner);
                 endpoints.put(partitionId, owner.endpoint());
-return readCheckpoint(reply, requestNs);
+                return readCheckpoint(reply, requestNs);
               });
         });
   }

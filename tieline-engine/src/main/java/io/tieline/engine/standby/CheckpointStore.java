@@ -225,8 +225,11 @@ final class CheckpointStore {
     }
     long pendingSeedId = request.readLong();
     createPartitionCheckpoint(
-        partitionId, copyId, bytes -> partitions.writeCheckpoint(partitionId, pendingSeedId, bytes),
-        () -> partitions.estimateCheckpointAgeMs(partitionId), reply);
+        partitionId,
+        copyId,
+        bytes -> partitions.writeCheckpoint(partitionId, pendingSeedId, bytes),
+        () -> partitions.estimateCheckpointAgeMs(partitionId),
+        reply);
   }
 
   private void handleCreateAtReplica(WireReader request, ControlCallback reply) {
@@ -235,24 +238,38 @@ final class CheckpointStore {
     long epoch = request.readVarLong();
     long previousIndex = request.readVarLong();
     Replica replica = partitions.findReplica(partitionId);
-    String problem = "this node has no state of partition " + partitionId + " after index " + previousIndex;
-    if (replica == null || replica.getEpoch() != epoch || replica.requireCommittedEntries() <= previousIndex) {
+    String problem =
+        "this node has no state of partition " + partitionId + " after index " + previousIndex;
+    if (replica == null
+        || replica.getEpoch() != epoch
+        || replica.requireCommittedEntries() <= previousIndex) {
       reply.onFailure(problem);
       return;
     }
-    loop.createTimer(() -> {
-          if (partitions.findReplica(partitionId) == replica
-              && Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex() > previousIndex) {
-            createPartitionCheckpoint(partitionId, copyId, bytes -> partitions.writeAppliedState(partitionId, bytes), () -> 0, reply);
-          } else {
-            reply.onFailure(problem);
-          }
-        })
+    loop.createTimer(
+            () -> {
+              if (partitions.findReplica(partitionId) == replica
+                  && Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex()
+                      > previousIndex) {
+                createPartitionCheckpoint(
+                    partitionId,
+                    copyId,
+                    bytes -> partitions.writeAppliedState(partitionId, bytes),
+                    () -> 0,
+                    reply);
+              } else {
+                reply.onFailure(problem);
+              }
+            })
         .scheduleBy(loop.getNowNs() + REPLAY_WAIT_NS);
   }
 
   private void createPartitionCheckpoint(
-      int partitionId, long copyId, Function<WireWriter, @Nullable PartitionState> stateWriter, LongSupplier ageMs, ControlCallback reply) {
+      int partitionId,
+      long copyId,
+      Function<WireWriter, @Nullable PartitionState> stateWriter,
+      LongSupplier ageMs,
+      ControlCallback reply) {
     String name = CheckpointInfo.getFileName(copyId, partitionId);
     WireWriter bytes = takeBuffer(partitionId);
     PartitionState state = stateWriter.apply(bytes);

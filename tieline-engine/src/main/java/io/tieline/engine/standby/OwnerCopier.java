@@ -84,7 +84,8 @@ final class OwnerCopier {
       return;
     }
     probeOwners(
-        map, site,
+        map,
+        site,
         site.partitions().stream()
             .filter(partition -> unreachable || omittedPartitionIds.contains(partition.id()))
             .toList());
@@ -115,8 +116,11 @@ final class OwnerCopier {
             partition -> admin.findOwner(map, partition).thenApply(owner -> result.complete(true)))
         .runAfterBoth(
             AdminClient.collectResults(
-                unreachable && loop.getNowNs() - lastAttemptNs >= LONG_OUTAGE_NS ? site.nodes() : List.<NodeInfo>of(),
-                node -> admin.getStatus(node.endpoint()).thenApply(status -> result.complete(true))),
+                unreachable && loop.getNowNs() - lastAttemptNs >= LONG_OUTAGE_NS
+                    ? site.nodes()
+                    : List.<NodeInfo>of(),
+                node ->
+                    admin.getStatus(node.endpoint()).thenApply(status -> result.complete(true))),
             () -> result.complete(false));
     result.thenAccept(found -> {
       probing = false;
@@ -201,6 +205,9 @@ final class OwnerCopier {
             stored
                 .findIntactArchive()
                 .thenApply(archive ->
-                    new LocatedCopy(located.copy().withArchive(archive), located.endpoints(), located.ownerlessIds())));
+                    new LocatedCopy(
+                        located.copy().withArchive(archive),
+                        located.endpoints(),
+                        located.ownerlessIds())));
   }
 }

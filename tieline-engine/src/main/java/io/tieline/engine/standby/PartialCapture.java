@@ -1,24 +1,24 @@
 package io.tieline.engine.standby;
 
+import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
-import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
-import io.tieline.protocol.admin.AdminClient;
-import io.tieline.protocol.admin.NodeStatus;
-import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import java.util.ArrayList;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** Completes one copy for which some partitions' owners have created no checkpoint. */
 final class PartialCapture {
@@ -31,8 +31,14 @@ final class PartialCapture {
   private final Map<Integer, Endpoint> endpoints;
 
   /** {@code map} is from before the creation of any checkpoint in {@code created}. */
-  PartialCapture(CheckpointClient client, ClusterMap map, SiteMap site, SiteCopy previous, long copyId,
-      Map<Integer, CheckpointInfo> created, Map<Integer, Endpoint> endpoints) {
+  PartialCapture(
+      CheckpointClient client,
+      ClusterMap map,
+      SiteMap site,
+      SiteCopy previous,
+      long copyId,
+      Map<Integer, CheckpointInfo> created,
+      Map<Integer, Endpoint> endpoints) {
     this.client = client;
     this.map = map;
     this.site = site;
@@ -48,8 +54,15 @@ final class PartialCapture {
    * @param statuses of the site's reachable nodes
    * @param captureTimeFinder returns the time of the given groups' new checkpoints
    */
-  CompletableFuture<LocatedCopy> completeCopy(List<NodeStatus> statuses, ToLongFunction<Set<Integer>> captureTimeFinder, Throwable failure) {
-    List<Integer> ownerlessIds = site.partitions().stream().map(PartitionInfo::id).filter(id -> !created.containsKey(id)).toList();
+  CompletableFuture<LocatedCopy> completeCopy(
+      List<NodeStatus> statuses,
+      ToLongFunction<Set<Integer>> captureTimeFinder,
+      Throwable failure) {
+    List<Integer> ownerlessIds =
+        site.partitions().stream()
+            .map(PartitionInfo::id)
+            .filter(id -> !created.containsKey(id))
+            .toList();
     return AdminClient.runForEach(ownerlessIds, id -> captureAtFollowers(id, statuses))
         .thenCompose(ignored -> {
           List<CheckpointInfo> selected = selectCheckpoints();
@@ -59,18 +72,27 @@ final class PartialCapture {
               ? CompletableFuture.failedFuture(failure)
               : CompletableFuture.completedFuture(
                   new LocatedCopy(
-                      new SiteCopy(copyId, previous.epoch(), previous.completeUnixMs(), selected, captureTimeFinder.applyAsLong(created.keySet())),
-                      endpoints, ownerlessIds));
+                      new SiteCopy(
+                          copyId,
+                          previous.epoch(),
+                          previous.completeUnixMs(),
+                          selected,
+                          captureTimeFinder.applyAsLong(created.keySet())),
+                      endpoints,
+                      ownerlessIds));
         });
   }
 
   /** Does nothing if the partition has an owner again, whose copy this would delay. */
-  private CompletableFuture<Boolean> captureAtFollowers(int partitionId, List<NodeStatus> statuses) {
+  private CompletableFuture<Boolean> captureAtFollowers(
+      int partitionId, List<NodeStatus> statuses) {
     List<Endpoint> followers = new ArrayList<>();
     for (NodeStatus status : statuses) {
       ReplicaStatus replica = status.findCurrentReplica(site, partitionId);
       NodeInfo node = map.findNode(status.node().name());
-      if (replica != null && node != null && status.mapVersions().clusterId() == map.getSettings().clusterId()) {
+      if (replica != null
+          && node != null
+          && status.mapVersions().clusterId() == map.getSettings().clusterId()) {
         if (replica.owner()) {
           return CompletableFuture.completedFuture(true);
         }
@@ -80,9 +102,11 @@ final class PartialCapture {
     return AdminClient.collectResults(
             followers,
             follower ->
-                client.createReplicaCheckpoint(follower, partitionId, copyId, previous)
+                client
+                    .createReplicaCheckpoint(follower, partitionId, copyId, previous)
                     .thenAccept(checkpoint -> {
-                      if (checkpoint.index() >= created.getOrDefault(partitionId, checkpoint).index()) {
+                      if (checkpoint.index()
+                          >= created.getOrDefault(partitionId, checkpoint).index()) {
                         created.put(partitionId, checkpoint);
                         endpoints.put(partitionId, follower);
                       }
@@ -91,9 +115,9 @@ final class PartialCapture {
   }
 
   /**
-   * Uses all of {@code created} if the result has exactly the published topology. Otherwise an actor
-   * may have moved into a partition whose checkpoint lacks it, so each edited partition keeps its
-   * checkpoint of {@code previous}.
+   * Uses all of {@code created} if the result has exactly the published topology. Otherwise an
+   * actor may have moved into a partition whose checkpoint lacks it, so each edited partition keeps
+   * its checkpoint of {@code previous}.
    */
   private List<CheckpointInfo> selectCheckpoints() {
     List<CheckpointInfo> former = previous.listPartitionCheckpoints();
@@ -103,19 +127,20 @@ final class PartialCapture {
     Map<Integer, CheckpointInfo> newest = new TreeMap<>(created);
     former.forEach(checkpoint -> newest.putIfAbsent(checkpoint.groupId(), checkpoint));
     return newest.size() == site.partitions().size()
-                && newest.values().stream().allMatch(this::hasPublishedTopology)
-            ? List.copyOf(newest.values())
-            : former.stream()
-                .map(checkpoint -> {
-                  CheckpointInfo renewed = created.getOrDefault(checkpoint.groupId(), checkpoint);
-                  return checkpoint.isInterchangeableWith(renewed) ? renewed : checkpoint;
-                })
-                .toList();
+            && newest.values().stream().allMatch(this::hasPublishedTopology)
+        ? List.copyOf(newest.values())
+        : former.stream()
+            .map(checkpoint -> {
+              CheckpointInfo renewed = created.getOrDefault(checkpoint.groupId(), checkpoint);
+              return checkpoint.isInterchangeableWith(renewed) ? renewed : checkpoint;
+            })
+            .toList();
   }
 
   /** Only the last published change may be unfinished, as in a copy that starts during it. */
   private boolean hasPublishedTopology(CheckpointInfo checkpoint) {
-    return checkpoint.editVersion() == EditVersions.findPublished(map, checkpoint.groupId()).editVersion()
+    return checkpoint.editVersion()
+            == EditVersions.findPublished(map, checkpoint.groupId()).editVersion()
         && (checkpoint.changing()
             ? checkpoint.editVersion() == site.topologyVersion()
             : checkpoint.editVersion() <= site.topologyVersion());

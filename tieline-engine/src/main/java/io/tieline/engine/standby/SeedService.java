@@ -64,6 +64,7 @@ final class SeedService implements EpochPolicy {
   private final ReplicationHost replication;
   private final PartitionHost partitions;
   private final CatalogService catalogs;
+  private final RestoreHeapCheck heapCheck;
   private final AtomicFile file;
   private final Timer timer;
   private final Timer trialTimer;
@@ -96,6 +97,7 @@ final class SeedService implements EpochPolicy {
     this.replication = replication;
     loop = admin.getLoop();
     client = new CheckpointClient(admin, () -> Objects.requireNonNull(directory.getMap()));
+    heapCheck = new RestoreHeapCheck(loop, partitions, directory.getSelf().name());
     file = new AtomicFile(loop, disk, FILE_NAME, FILE_VERSION);
     WireReader saved = file.read();
     if (saved != null) {
@@ -178,10 +180,16 @@ final class SeedService implements EpochPolicy {
     String fileName = CheckpointInfo.getFileName(seed.id(), seed.checkpoint().groupId());
     return client
         .downloadCheckpoint(source, copyId, seed.checkpoint())
-        .thenApply(bytes ->
-            seed.trial() && bytes.length > 0 && !seed.checkpoint().isArchive()
-                ? runTrial(seed, bytes)
-                : bytes)
+        .thenApply(bytes -> {
+          if (bytes.length == 0 || seed.checkpoint().isArchive()) {
+            return bytes;
+          }
+          // Only a restore stages on a node without a map.
+          if (directory.getMap() == null) {
+            heapCheck.checkSeed(seed, bytes);
+          }
+          return seed.trial() ? runTrial(seed, bytes) : bytes;
+        })
         .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes))
         .thenCompose(ignored -> store.verifyFile(fileName, seed.checkpoint()))
         .thenCompose(intact -> {

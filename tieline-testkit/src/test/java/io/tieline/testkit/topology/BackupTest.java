@@ -8,8 +8,12 @@ import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
@@ -24,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,6 +159,50 @@ final class BackupTest {
     ClusterMap map =
         restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster());
     assertThat(map.listSiteNames()).isEqualTo(GridDraft.SITES);
+  }
+
+  @Test
+  void aRestoreIsRefusedBeforeItsCommitIfTheDecodedStateExceedsTheHeap() {
+    List<Transformer> transformers =
+        IntStream.range(0, 200)
+            .mapToObj(number ->
+                new Transformer(
+                    "T" + number,
+                    "S" + number / 10,
+                    "R0",
+                    "a",
+                    0,
+                    IntStream.range(0, 50).mapToObj(meter -> "M" + (50 * number + meter)).toList()))
+            .toList();
+    SimulatedCluster original = createEmptyCluster();
+    original.initialize(
+        GridGraph.build(new Topology(transformers), GridDraft.SITES, Map.of()),
+        Map.of(),
+        definition -> definition);
+    Backup backup =
+        original.waitForResult(
+            new BackupWriter(
+                    original.createAdminClient("a"),
+                    original.getNewestMap("a"),
+                    new MemoryBackupStorage(new HashMap<>()))
+                .writeBackup());
+    SimulatedCluster restored = createEmptyCluster();
+    List<NodeInfo> nodes = restored.listNodes().stream().map(SimulatedNode::getInfo).toList();
+    AdminClient admin = restored.createAdminClient("a", 3_000 * MS);
+    restored.getWorld().setMaxHeapBytes(1 << 20);
+    assertThatThrownBy(() ->
+            restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster()))
+        .hasMessageContaining("the partitions of node a-1 take at least");
+    assertThat(restored.getNode("a-1").getNode().getDirectory().getMap()).isNull();
+
+    restored.getWorld().setMaxHeapBytes(2 << 20);
+    assertThat(
+            restored
+                .waitForResult(
+                    new ClusterRestorer(restored.createAdminClient("a"), backup, nodes)
+                        .restoreCluster())
+                .listSiteNames())
+        .isEqualTo(GridDraft.SITES);
   }
 
   private static SimulatedCluster createEmptyCluster() {

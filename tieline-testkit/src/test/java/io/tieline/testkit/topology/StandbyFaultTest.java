@@ -172,7 +172,9 @@ final class StandbyFaultTest {
     fixture.waitUntilFresh(30_000);
     for (int meter = 0; meter < 12; meter++) {
       // A follower may not know that its last entry is committed.
-      assertThat(fixture.countLostReadings(meter)).as("lost readings of M%d", meter).isLessThanOrEqualTo(1);
+      assertThat(fixture.countLostReadings(meter))
+          .as("lost readings of M%d", meter)
+          .isLessThanOrEqualTo(1);
     }
     fixture.checkExactAfterReplay(completeUnixMs);
   }

@@ -322,4 +322,11 @@ final class SourceIds {
       tags[bucket] = getTag(hash);
     }
   }
+
+  long countMinHeapBytes() {
+    return (long) Integer.BYTES * (keyOffsets.length + checksums.length + buckets.length)
+        + keys.length
+        + encodedKeys.length
+        + tags.length;
+  }
 }

@@ -329,4 +329,11 @@ public final class SourceTable {
     ids.restoreSnapshot(input, formatVersion, replaced.ids);
     sequences.restoreSnapshot(input);
   }
+
+  /** Returns the size of the largest arrays, which is a lower bound on this table's heap. */
+  public long countMinHeapBytes() {
+    return (long) Long.BYTES * rows.length
+        + ids.countMinHeapBytes()
+        + sequences.countMinHeapBytes();
+  }
 }
