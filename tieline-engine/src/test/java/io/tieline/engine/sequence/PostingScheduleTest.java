@@ -14,6 +14,7 @@ class PostingScheduleTest {
   private static final int SEED_COUNT = 400;
   private static final int REQUEST_COUNT = 30;
   private static final int MAX_HIDDEN_COUNT = 3;
+  private static final int MAX_KNOWN_HIDDEN_COUNT = 11;
   private static final long STEP_BACK_MS = 600_700;
 
   private record Schedule(int intervalMs, int jitterMs, int minPostingMs, int maxPostingMs) {}
@@ -34,6 +35,10 @@ class PostingScheduleTest {
   void rejectsACurrentSeriesFromItsFourthRequestAtTheLatest(
       int intervalMs, int jitterMs, int minPostingMs, int maxPostingMs) {
     Schedule schedule = new Schedule(intervalMs, jitterMs, minPostingMs, maxPostingMs);
+    assertHiddenCount(schedule, MAX_HIDDEN_COUNT);
+  }
+
+  private static void assertHiddenCount(Schedule schedule, int maxHiddenCount) {
     TreeMap<Integer, Integer> histogram = new TreeMap<>();
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       histogram.merge(
@@ -43,7 +48,7 @@ class PostingScheduleTest {
     }
     assertThat(histogram.lastKey())
         .as("%s: seeds by hidden request count %s", schedule, histogram)
-        .isBetween(1, MAX_HIDDEN_COUNT);
+        .isBetween(1, maxHiddenCount);
   }
 
   /** An expected failure; see the README's known issues. */
@@ -59,9 +64,9 @@ class PostingScheduleTest {
   })
   void someSchedulesHideFurtherRequests(
       int intervalMs, int jitterMs, int minPostingMs, int maxPostingMs) {
-    assertThatThrownBy(() ->
-            rejectsACurrentSeriesFromItsFourthRequestAtTheLatest(
-                intervalMs, jitterMs, minPostingMs, maxPostingMs))
+    Schedule schedule = new Schedule(intervalMs, jitterMs, minPostingMs, maxPostingMs);
+    assertHiddenCount(schedule, MAX_KNOWN_HIDDEN_COUNT);
+    assertThatThrownBy(() -> assertHiddenCount(schedule, MAX_HIDDEN_COUNT))
         .hasMessageContaining("seeds by hidden request count");
   }
 
