@@ -7,6 +7,9 @@ transformers were listed as outages, and real outages started earlier.
 
 **Fix.** A process that has followed an owner continues from the owner time of those entries, if the median wall clock agrees within 3 s. That also covers a leader's snapshot.
 
-**Limit.** If the median clock also steps by more than 3 s between those elections, the outage is still unknown, and the meters are silent until they report.
+A step of the median clock above 3 s between those elections still made the outage unknown, as a developer, a model, read in the code. Now the monotonic clock decides
+if the new owner committed an entry of a known leader in the last 3 s.
 
-**Tests.** `OwnerTimeTest.twoQuickElectionsAreNoOutage`, and `history/audit_1_second_election_silences_meters.py`.
+**Limit.** A longer failover with such a step counts as an unknown outage, and the meters are silent until they report.
+
+**Tests.** `OwnerTimeTest.twoQuickElectionsAreNoOutage`, with and without a step, and `history/audit_1_second_election_silences_meters.py`.

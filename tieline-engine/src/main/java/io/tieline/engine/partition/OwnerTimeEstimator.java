@@ -52,6 +52,9 @@ final class OwnerTimeEstimator {
   /** The same for the owner time that this leader has chosen. */
   private long ownOffsetNs;
 
+  /** The monotonic time of the last entry that was committed while its author was known to lead. */
+  private long confirmedEntryNs = Replica.NO_TIME;
+
   /** When the owner time of the seed of a planned move was logged, until another is. */
   private long handoverNs = Replica.NO_TIME;
 
@@ -60,8 +63,12 @@ final class OwnerTimeEstimator {
     this.replica = replica;
   }
 
-  /** Call this when an entry with the owner time {@code ownerTimeMs} is committed. */
-  void recordEntry(long ownerTimeMs) {
+  /**
+   * Call this when an entry with the owner time {@code ownerTimeMs} is committed.
+   *
+   * @param isOwner whether this node serves as the partition's owner
+   */
+  void recordEntry(long ownerTimeMs, boolean isOwner) {
     long nowNs = loop.getNowNs();
     long ownerTimeNs = ownerTimeMs * NS_PER_MS;
     if (lastApplyNs != Replica.NO_TIME) {
@@ -71,6 +78,10 @@ final class OwnerTimeEstimator {
       offsetNs -= stepNs / OFFSET_DECAY_DIVISOR;
     }
     offsetNs = Math.max(offsetNs, ownerTimeNs - nowNs);
+    if (followedNs >= MIN_FOLLOWED_NS
+        && (isOwner || replica.getPreviousLeaderContactNs() != Replica.NO_TIME)) {
+      confirmedEntryNs = ownerTimeNs - offsetNs;
+    }
     lastApplyNs = nowNs;
     lastOwnerTimeNs = ownerTimeNs;
     hasCurrentEntry = replica.hasJoined();
@@ -116,10 +127,17 @@ final class OwnerTimeEstimator {
     if (contactNs == Replica.NO_TIME) {
       // A leader that logged no time has changed the log. Earlier entries still bound the owner
       // time.
-      return replica.hasHadLeaderContact()
-              && Math.abs(wallClockElapsedMs - minElapsedMs) <= WALL_CLOCK_TOLERANCE_MS
-          ? Math.max(0, Math.max(minElapsedMs, wallClockElapsedMs))
-          : Math.max(minElapsedMs, fallbackMs);
+      if (replica.hasHadLeaderContact()
+          && Math.abs(wallClockElapsedMs - minElapsedMs) <= WALL_CLOCK_TOLERANCE_MS) {
+        return Math.max(0, Math.max(minElapsedMs, wallClockElapsedMs));
+      }
+      // The wall clock may have stepped. The last entry is not older than the confirmed one.
+      long maxElapsedMs =
+          confirmedEntryNs == Replica.NO_TIME
+              ? Long.MAX_VALUE
+              : (loop.getNowNs() - confirmedEntryNs) / NS_PER_MS;
+      return Math.max(
+          minElapsedMs, maxElapsedMs <= WALL_CLOCK_TOLERANCE_MS ? maxElapsedMs : fallbackMs);
     }
     long elapsedMs = Math.max(minElapsedMs, (loop.getNowNs() - contactNs) / NS_PER_MS);
     long errorMs = wallClockElapsedMs - elapsedMs;

@@ -194,7 +194,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   public boolean deferCommand(WireReader command) {
     EntryType type = EntryType.read(command);
     if (type.hasOwnerTime()) {
-      ownerTime.recordEntry(type.skipToOwnerTime(command).readVarLong());
+      ownerTime.recordEntry(type.skipToOwnerTime(command).readVarLong(), serving);
     }
     return !isStopped()
         && (type.hasOwnerTime()

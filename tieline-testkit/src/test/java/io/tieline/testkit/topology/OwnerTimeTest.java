@@ -54,8 +54,9 @@ final class OwnerTimeTest {
     assertThat(measureOffsetMs()).isGreaterThan(offsetMs - 50);
   }
 
-  @Test
-  void twoQuickElectionsAreNoOutage() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5_000, -90_000})
+  void twoQuickElectionsAreNoOutage(long clockStepMs) {
     for (int delayMs = 0; delayMs < 8; delayMs++) {
       long offsetMs = measureOffsetMs();
       SimulatedNode first = Objects.requireNonNull(cluster.findOwner(PARTITION_ID));
@@ -67,6 +68,7 @@ final class OwnerTimeTest {
       first.getLoop().resume();
       fixture.world.runFor(delayMs * MS);
       second.getLoop().pause();
+      nodes.forEach(node -> node.getLoop().stepWallClock(clockStepMs));
       fixture.world.runFor(1_200 * MS);
       second.getLoop().resume();
       fixture.world.runFor(2_000 * MS);
