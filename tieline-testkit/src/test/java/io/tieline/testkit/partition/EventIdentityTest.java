@@ -574,6 +574,46 @@ class EventIdentityTest {
   }
 
   @Test
+  void showsACounterThatJumpsWhileItsClockStepsBack() {
+    saveCurrentReadings(0, 6, true, 0);
+    List<EventResult> results = new ArrayList<>();
+    for (long sequence = 100; sequence < 130; sequence++) {
+      results.add(saveReading(measureReading(sequence, -HOUR_MS, sequence)));
+    }
+    saveCurrentReadings(130, 131, true, -HOUR_MS);
+    assertThat(cluster.read("transformer/T").value()).containsEntry("power_w", 131L);
+    KnownIssue.expectFailure("SEQUENCE_CONFLICT", () -> assertThat(results).containsOnly(SAVED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, INTERVAL_MS})
+  void acknowledgesAResendOfAnUnsetClockFromBeforeTheUpgrade(long stepMs) {
+    List<Reading> readings =
+        LongStream.rangeClosed(1, 5)
+            .mapToObj(sequence -> createReading(0, sequence, HOUR_MS + stepMs * sequence - startMs, sequence))
+            .toList();
+    cluster.getPartition(0).logsVersion2Events = true;
+    assertThat(saveReadings(false, readings)).containsOnly(SAVED);
+    cluster.getPartition(0).logsVersion2Events = false;
+    List<EventResult> results = saveReadings(false, readings);
+    assertThat(results).isSubsetOf(DUPLICATE, EXPIRED).endsWith(DUPLICATE);
+    assertTransformer(5, 5);
+    KnownIssue.expectFailure("EXPIRED", () -> assertThat(results).containsOnly(DUPLICATE));
+  }
+
+  @Test
+  void countsAnOverloadInBackfillThatFollowsANewerReading() {
+    saveCurrentReadings(1, 1, true, 0);
+    Reading overload = measureReading(2, 0, 20_000);
+    saveCurrentReadings(3, 3, true, 0);
+    assertThat(saveReadings(true, List.of(overload))).containsExactly(SAVED);
+    assertTransformer(3, 3);
+    KnownIssue.expectFailure(
+        "overload_count",
+        () -> assertThat(cluster.read("transformer/T").value()).containsEntry("overload_count", 1L));
+  }
+
+  @Test
   void doesNotShowAReachableSequenceFromBeforeAnUnseenReset() {
     Reading beforeReset = measureReading(7, 0, 99);
     saveCurrentReadings(0, 6, true, 0);

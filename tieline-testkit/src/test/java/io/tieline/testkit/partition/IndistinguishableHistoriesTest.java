@@ -134,6 +134,57 @@ class IndistinguishableHistoriesTest {
   }
 
   @Test
+  void rejectsACounterThatJumpedOrABacklogFromBeforeAReset() {
+    runBoth(history -> history.saveReadings(1, 6, true));
+    first.clockErrorMs = -3_600_000;
+    second.delayMs = 3_600_000;
+    runBothWithEqualRequests(history -> {
+      for (long index = 7; index < 36; index++) {
+        assertThat(history.deliverReading(index * INTERVAL_MS, 100 + index, 99))
+            .isEqualTo(SEQUENCE_CONFLICT);
+      }
+    });
+    second.delayMs = 0;
+    second.saveReadings(36, 36, true);
+    second.assertTransformer(36, 7, 0);
+  }
+
+  @Test
+  void answersExpiredToAResendOrARestartOfAnUnsetClockAfterTheUpgrade() {
+    runBoth(history -> {
+      history.cluster.getPartition(0).logsVersion2Events = true;
+      history.clockErrorMs = -history.startMs;
+    });
+    assertThat(first.deliverReading(INTERVAL_MS, 1, 8)).isEqualTo(SAVED);
+    assertThat(second.deliverReading(INTERVAL_MS, 1, 9)).isEqualTo(SAVED);
+    runBoth(history -> history.saveReadings(2, 5, true));
+    assertEqualStates();
+    runBoth(history -> {
+      history.cluster.getPartition(0).logsVersion2Events = false;
+      history.delayMs = 5 * INTERVAL_MS;
+      assertThat(history.deliverReading(6 * INTERVAL_MS, 1, 8)).isEqualTo(EXPIRED);
+    });
+  }
+
+  /** With reading 501, the first history has one overload, and the second has two. */
+  @Test
+  void cannotTellWhetherBackfillStartsOrContinuesAnOverload() {
+    runBoth(history -> history.saveReadings(1, 498, true));
+    for (long sequence = 499; sequence <= 500; sequence++) {
+      first.deliverReading(sequence * INTERVAL_MS, sequence, sequence == 500 ? 20_000 : 1);
+      second.deliverReading(sequence * INTERVAL_MS, sequence, sequence == 499 ? 20_000 : 1);
+    }
+    runBoth(history -> history.saveReadings(502, 1300, true));
+    assertEqualStates();
+    runBoth(history -> {
+      history.backfill = true;
+      history.delayMs = history.nowMs - 501 * INTERVAL_MS;
+      assertThat(history.deliverReading(history.nowMs, 501, 20_000)).isEqualTo(SAVED);
+      assertThat(history.cluster.read("transformer/T").value()).containsEntry("overload_count", 1L);
+    });
+  }
+
+  @Test
   void rejectsAReadingOfACorrectedClockOrWithTheDelayOfItsLead() {
     runBoth(history -> {
       history.clockErrorMs = 16_000;
