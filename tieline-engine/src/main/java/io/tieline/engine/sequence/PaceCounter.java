@@ -27,7 +27,10 @@ final class PaceCounter {
   /** The advance of the timestamps in that interval, minus its duration. */
   private long lastErrorMs;
 
+  private final DelayRange delays = new DelayRange();
+
   void clear() {
+    delays.clear();
     wallClockMs = 0;
     sequence = 0;
     timestampMs = 0;
@@ -73,6 +76,11 @@ final class PaceCounter {
             && Math.abs(errorMs + lastErrorMs)
                 <= computeToleranceMs(elapsedMs + lastElapsedMs, intervalMs, maxTolerancePercent);
     intervalCount = cancelsLastError ? CURRENT_INTERVAL_COUNT : paced ? intervalCount + 1 : 0;
+    if (!mayBeCurrent || Math.min(elapsedMs, advanceMs) <= 0) {
+      delays.clear();
+    } else if (delays.addInterval(elapsedMs, advanceMs, intervalMs, maxTolerancePercent)) {
+      intervalCount = CURRENT_INTERVAL_COUNT;
+    }
     lastElapsedMs = mayBeBatched ? elapsedMs : 0;
     lastErrorMs = mayBeBatched ? errorMs : 0;
     wallClockMs = newWallClockMs;
@@ -101,6 +109,7 @@ final class PaceCounter {
       output.writeSignedVarLong(sequence - baseSequence);
       output.writeSignedVarLong(timestampMs - baseTimestampMs);
       output.writeVarLong(lastElapsedMs).writeSignedVarLong(lastErrorMs);
+      delays.encode(output);
     }
   }
 
@@ -114,6 +123,7 @@ final class PaceCounter {
       timestampMs = baseTimestampMs + input.readSignedVarLong();
       lastElapsedMs = input.readVarLong();
       lastErrorMs = input.readSignedVarLong();
+      delays.decode(input);
     }
   }
 }

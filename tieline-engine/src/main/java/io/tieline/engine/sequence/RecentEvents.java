@@ -15,7 +15,7 @@ final class RecentEvents {
   static final int MAX_SAVED_DIGEST_COUNT = 1023;
 
   private static final int MAX_REJECTED_DIGEST_COUNT = 63;
-  private static final int MAX_SERIES_BYTES = 128;
+  private static final int MAX_SERIES_BYTES = 256;
 
   /** These bits of a rejected digest are inverted for backfill, or else for a used identity. */
   private static final long BACKFILL_BIT = 1;

@@ -590,7 +590,8 @@ class EventIdentityTest {
   void acknowledgesAResendOfAnUnsetClockFromBeforeTheUpgrade(long stepMs) {
     List<Reading> readings =
         LongStream.rangeClosed(1, 5)
-            .mapToObj(sequence -> createReading(0, sequence, HOUR_MS + stepMs * sequence - startMs, sequence))
+            .mapToObj(sequence ->
+                createReading(0, sequence, HOUR_MS + stepMs * sequence - startMs, sequence))
             .toList();
     cluster.getPartition(0).logsVersion2Events = true;
     assertThat(saveReadings(false, readings)).containsOnly(SAVED);
@@ -610,7 +611,8 @@ class EventIdentityTest {
     assertTransformer(3, 3);
     KnownIssue.expectFailure(
         "overload_count",
-        () -> assertThat(cluster.read("transformer/T").value()).containsEntry("overload_count", 1L));
+        () ->
+            assertThat(cluster.read("transformer/T").value()).containsEntry("overload_count", 1L));
   }
 
   @Test
