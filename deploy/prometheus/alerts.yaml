@@ -110,4 +110,4 @@ groups:
         expr: tieline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.node }} expires within 30 days."
+          summary: "The certificate of {{ $labels.node }}, or one of its issuers, expires within 30 days."

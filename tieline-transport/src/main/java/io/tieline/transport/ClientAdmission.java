@@ -10,14 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param maxHandshakeCount the limit on accepted sockets without a handshake; above it, the oldest
  *     is closed
  * @param maxBufferedBytes the limit on the incomplete frames and unread output of all clients
+ * @param idleTimeoutNs the time without a frame after which a connection yields to a new one at
+ *     {@code maxConnectionCount}
  */
 public record ClientAdmission(
     Authenticator authenticator,
     int maxConnectionCount,
     int maxHandshakeCount,
-    long maxBufferedBytes) {
+    long maxBufferedBytes,
+    long idleTimeoutNs) {
   public static final int DEFAULT_MAX_CONNECTION_COUNT = 20_000;
   public static final int DEFAULT_MAX_HANDSHAKE_COUNT = 4_096;
+
+  /** Longer than a client waits for the reply to a control request. */
+  public static final long DEFAULT_IDLE_TIMEOUT_NS = 35_000_000_000L;
 
   /** The buffers are in direct memory, whose default limit equals the heap's. */
   public static final long DEFAULT_MAX_BUFFERED_BYTES =
@@ -29,7 +35,7 @@ public record ClientAdmission(
 
   public ClientAdmission(Authenticator authenticator, int maxConnectionCount) {
     this(
-        authenticator, maxConnectionCount, DEFAULT_MAX_HANDSHAKE_COUNT, DEFAULT_MAX_BUFFERED_BYTES);
+        authenticator, maxConnectionCount, DEFAULT_MAX_HANDSHAKE_COUNT, DEFAULT_MAX_BUFFERED_BYTES, DEFAULT_IDLE_TIMEOUT_NS);
   }
 
   /** Checks tokens. Any thread may call it, and it must not block. */

@@ -3,7 +3,6 @@ package io.tieline.transport;
 import io.tieline.runtime.Timer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +19,10 @@ final class ClientConnections {
   private static final long TOKEN_CHECK_INTERVAL_NS = 5_000_000_000L;
 
   private final NettyLoop loop;
-  private final Set<Client> clients = new HashSet<>();
+
+  /** In the order of their last frames. */
+  private final Set<Client> clients = new LinkedHashSet<>();
+
   private final Set<SocketConnection> handshakes = new LinkedHashSet<>();
   private volatile ClientAdmission admission = ClientAdmission.OPEN;
   private long totalBufferedBytes;
@@ -41,6 +43,23 @@ final class ClientConnections {
 
   int getCount() {
     return clients.size();
+  }
+
+  /**
+   * Returns whether another client fits. At the limit it closes the connection that has been idle
+   * longest, because a paused or vanished client never closes its own.
+   */
+  boolean tryFreeSlot() {
+    if (clients.size() >= admission.maxConnectionCount()) {
+      Client oldest = clients.iterator().next();
+      long idleNs = loop.getNowNs() - oldest.lastFrameNs;
+      if (idleNs >= admission.idleTimeoutNs()) {
+        oldest.connection.rejectInput(
+            "it sent no frame for " + idleNs / 1_000_000 + " ms, and the node has reached its limit of "
+                + admission.maxConnectionCount() + " client connections");
+      }
+    }
+    return clients.size() < admission.maxConnectionCount();
   }
 
   /**
@@ -90,6 +109,7 @@ final class ClientConnections {
     private final String token;
     private final Timer tokenTimer = loop.createTimer(this::checkToken);
     private long bufferedBytes;
+    private long lastFrameNs = loop.getNowNs();
 
     private Client(SocketConnection connection, String token) {
       this.connection = connection;
@@ -104,6 +124,12 @@ final class ClientConnections {
         evictionPending = true;
         loop.execute(ClientConnections.this::evictConnections);
       }
+    }
+
+    void recordFrame() {
+      lastFrameNs = loop.getNowNs();
+      clients.remove(this);
+      clients.add(this);
     }
 
     void removeClient() {

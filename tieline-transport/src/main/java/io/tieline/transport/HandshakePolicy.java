@@ -137,10 +137,6 @@ final class HandshakePolicy {
           .formatted(handshake.service(), requiredRole, role)
           .toLowerCase(Locale.ROOT);
     }
-    int maxConnectionCount = clients.getAdmission().maxConnectionCount();
-    if (fromClient && clients.getCount() >= maxConnectionCount) {
-      return "the node has reached its limit of " + maxConnectionCount + " client connections";
-    }
     if (clusterId != 0 && handshake.clusterId() != 0 && clusterId != handshake.clusterId()) {
       return Connection.CLUSTER_REFUSAL;
     }
@@ -149,6 +145,11 @@ final class HandshakePolicy {
         epochCheck.onObsoletePeer(handshake.servedSites());
       }
       return EPOCH_REFUSAL_CODE + "site " + handshake.site() + " has been taken over";
+    }
+    // This is the last check, so that a refused client closes no other connection.
+    if (fromClient && !clients.tryFreeSlot()) {
+      int maxConnectionCount = clients.getAdmission().maxConnectionCount();
+      return "the node has reached its limit of " + maxConnectionCount + " client connections";
     }
     return "";
   }

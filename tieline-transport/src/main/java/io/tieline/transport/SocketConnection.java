@@ -256,6 +256,9 @@ final class SocketConnection extends AbstractConnection {
     if (peer == null) {
       receiveHandshake(frame);
     } else {
+      if (client != null) {
+        client.recordFrame();
+      }
       deliverFrame(frame);
     }
   }

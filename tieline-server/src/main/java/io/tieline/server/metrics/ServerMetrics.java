@@ -220,7 +220,7 @@ public final class ServerMetrics {
     if (security != null) {
       addGauge(
           "tieline.certificate.expiry.timestamp.seconds",
-          "When the node's certificate expires",
+          "When the node's certificate or one of its issuers expires",
           state -> security.certificateExpiry().getEpochSecond());
     }
   }

@@ -14,7 +14,7 @@ import javax.net.ssl.SSLException;
  * The {@code security} section of a node's configuration. TLS and tokens come together: either
  * alone would leave the binary port open to anyone.
  *
- * @param certificateExpiry when the node's certificate stops being valid
+ * @param certificateExpiry when the node's certificate or one of its issuers stops being valid
  */
 public record NodeSecurity(
     Credentials credentials,
@@ -31,8 +31,8 @@ public record NodeSecurity(
     section.checkKeys("ca_file", "certificate_file", "private_key_file", "tokens_file");
     Path certificateFile = getReadableFile(section, "certificate_file");
     Path privateKeyFile = getReadableFile(section, "private_key_file");
-    Credentials credentials =
-        Credentials.forNode(getReadableFile(section, "ca_file"), certificateFile, privateKeyFile);
+    Path caFile = getReadableFile(section, "ca_file");
+    Credentials credentials = Credentials.forNode(caFile, certificateFile, privateKeyFile);
     try {
       X509Certificate certificate = credentials.verifyOwnCertificate(host);
       String certifiedName = PeerCertificates.getCommonName(certificate);
@@ -50,7 +50,7 @@ public record NodeSecurity(
           new TokenFile(getReadableFile(section, "tokens_file")),
           certificateFile,
           privateKeyFile,
-          certificate.getNotAfter().toInstant());
+          CertificateChain.readExpiry(certificate, certificateFile, caFile));
     } catch (SSLException exception) {
       throw section.createError(
           "certificate_file",

@@ -9,6 +9,7 @@ import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.formats.RejectionNotice;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
@@ -19,6 +20,7 @@ import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -160,6 +162,38 @@ final class RequestIngestTest {
     assertThat(cluster.getWorld().getTimeNs() - startNs).isLessThan(300 * MS);
     assertThat(reply.getResult(0).isRetryable()).isTrue();
     assertThat(reply.getResult(1)).isEqualTo(EventResult.SAVED);
+  }
+
+  /** Returns a reading of M0 in site a, and the notice of an invalid reading of M12 in site b. */
+  private static EventBuffer createEventsWithNotice() {
+    EventBuffer events = createEvents(List.of("M0"), 2);
+    events.addEvent("M12", RejectionNotice.GENERATION, 0, START_MS + 2, new long[3], 0);
+    return events;
+  }
+
+  @Test
+  void anInvalidReadingOfAnUnreachableMeterDoesNotDelayItsFeedsReply() {
+    token = postEvents(createEvents(List.of("M0", "M12"), 1), "gateway", false).feedToken();
+    cluster.getNetwork().isolate("b");
+    runIdleFeed(2_000);
+
+    long startNs = cluster.getWorld().getTimeNs();
+    IngestReply reply = postEvents(createEventsWithNotice(), "gateway", false);
+    long durationMs = (cluster.getWorld().getTimeNs() - startNs) / MS;
+    assertThat(reply.getResult(0)).isEqualTo(EventResult.SAVED);
+    KnownIssue.expectFailure(
+        "durationMs", () -> assertThat(durationMs).as("durationMs").isLessThan(300));
+  }
+
+  @Test
+  void aRejectionNoticeReachesAStalledOwnerThatReturnsWithinTheTimeout() {
+    token = postEvents(createEvents(List.of("M0", "M12"), 1), "gateway", false).feedToken();
+    cluster.getNetwork().isolate("b");
+    runIdleFeed(2_000);
+
+    cluster.getWorld().schedule(400 * MS, () -> cluster.getNetwork().heal());
+    assertThat(postEvents(createEventsWithNotice(), "gateway", false).getResult(1))
+        .isEqualTo(EventResult.INVALID_FIELD);
   }
 
   @Test

@@ -20,6 +20,7 @@ import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.runtime.control.ControlCallback;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -180,6 +181,27 @@ class VersionHistoryTest {
     assertThat(readHeldVersion("b").historyId()).isEqualTo(current.historyId());
     // The region's log has the transformer's row of the lost history.
     waitForPower(subscribe(reader, REGION));
+  }
+
+  @Test
+  void aClientCatchesUpAfterARollbackOntoSlowClocks() {
+    List<Map<String, byte[]>> images = captureImages("b");
+    restartSite("b", images, 0);
+    SimulatedClient reader = cluster.addClient("b");
+    ViewSubscription subscription = subscribe(reader, TRANSFORMER);
+    world.runFor(3_000 * MS);
+    assertThat(isStale(reader, subscription)).isFalse();
+
+    restartSite("a", captureImages("a"), 0);
+    restartSite("c", captureImages("c"), 0);
+    restartSite("b", images, SLOW_CLOCK_MS);
+    powerW = 200;
+    world.runFor(15_000 * MS);
+    waitForPower(subscribe(cluster.addClient("b"), TRANSFORMER));
+
+    KnownIssue.expectFailure(
+        "the earlier subscription is stale",
+        () -> assertThat(isStale(reader, subscription)).as("the earlier subscription is stale").isFalse());
   }
 
   @Test
