@@ -18,6 +18,8 @@ then a move's margin is 2^20 entries per second since the former owner's jump, a
 for a clock that is behind. There is a new entry type, a flag in each discontinuity and a snapshot field.
 
 **Left.** With a clock that is behind the lost jump, nothing but the client's claim shows the lost version, so its copy stays stale.
+The cluster cannot tell that client from one that invents a version, and a client that dropped its version by itself would show a lower one.
+`VersionHistoryTest.aClientCatchesUpAfterARollbackOntoSlowClocks` is the expected failure.
 
 **Tests.** `OutdatedHandleTest.aReaderOfTheLostHistoryCatchesUp`, `MoveVersionTest`, `VersionJumpTest`,
 `SimulationTest.clientsCatchUpAfterARollbackOfTopologyChanges`, and `recovery/known_31_rollback_lowers_versions.py` on real processes.

@@ -15,11 +15,17 @@ groups:
         annotations:
           summary: "Views owned in {{ $labels.owner_site }} are stale in {{ $labels.site }}. Run 'tieline explain' on one."
       - alert: TielineIngestStopped
-        expr: sum by (site) (rate(tieline_owner_events_total{result="saved"}[1m])) == 0 and sum by (site) (tieline_sources) > 0
+        # Only owners report sources, so a site whose replicas have no leader reports none.
+        expr: >-
+          sum by (site) (rate(tieline_owner_events_total{result="saved"}[1m])) == 0
+          and (
+            sum by (site) (tieline_sources) > 0
+            or (sum by (site) (tieline_replicas) > 0 and sum by (site) (tieline_replicas{state="leading"}) == 0)
+          )
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.site }} has saved no event for a minute. Check its gateways and brokers."
+          summary: "{{ $labels.site }} has saved no event for a minute. Check 'tieline cluster status', and its gateways and brokers."
       - alert: TielineFeedLost
         expr: sum by (site) (tieline_unreachable_sources) > 0
         for: 30s
@@ -91,7 +97,14 @@ groups:
         annotations:
           summary: "{{ $labels.site }} reaches another site only through a third. GET /v1/sites shows the cut."
       - alert: TielineStandbyBehind
-        expr: min by (owner_site) (tieline_standby_lag_seconds) > 60
+        # Only the holders of a copy report its lag, so the series ends when they are all down.
+        expr: >-
+          min by (owner_site) (tieline_standby_lag_seconds) > 60
+          or (
+            min by (owner_site) (last_over_time(tieline_standby_lag_seconds[7d]))
+            unless min by (owner_site) (tieline_standby_lag_seconds or last_over_time(tieline_standby_lag_seconds[1m]))
+            and on () up{job="tieline"} == 0
+          )
         labels: {severity: warning}
         annotations:
           summary: "The standby of {{ $labels.owner_site }} is over a minute behind. A takeover would lose that much."

@@ -60,3 +60,37 @@ tests:
           - exp_labels: {severity: warning, owner_site: a}
             exp_annotations:
               summary: "The standby of a is over a minute behind. A takeover would lose that much."
+  - name: ingest has stopped in a site without an owner, but not in one without sources or replicas
+    interval: 15s
+    input_series:
+      - {series: 'tieline_owner_events_total{site="a", result="saved"}', values: 9+0x8}
+      - {series: 'tieline_owner_events_total{site="empty", result="saved"}', values: 0+0x8}
+      - {series: 'tieline_owner_events_total{site="moved", result="saved"}', values: 9+0x8}
+      - {series: 'tieline_sources{site="a"}', values: 0+0x8}
+      - {series: 'tieline_replicas{site="a", state="leading"}', values: 0+0x8}
+      - {series: 'tieline_replicas{site="a", state="following"}', values: 4+0x8}
+      - {series: 'tieline_replicas{site="empty", state="leading"}', values: 4+0x8}
+      - {series: 'tieline_replicas{site="moved", state="leading"}', values: 0+0x8}
+    alert_rule_test:
+      - eval_time: 90s
+        alertname: TielineIngestStopped
+        exp_alerts:
+          - exp_labels: {severity: critical, site: a}
+            exp_annotations:
+              summary: "a has saved no event for a minute. Check 'tieline cluster status', and its gateways and brokers."
+  - name: a site is behind once all holders of its copy have been down for a minute
+    interval: 15s
+    input_series:
+      - {series: 'tieline_standby_lag_seconds{node="b-1", owner_site="a"}', values: 5 5 stale}
+      - {series: 'tieline_standby_lag_seconds{node="c-1", owner_site="b"}', values: 5 5 stale}
+      - {series: 'tieline_standby_lag_seconds{node="c-2", owner_site="b"}', values: 5+0x40}
+      - {series: 'up{job="tieline", instance="b-1"}', values: 1 1 0+0x30 1+0x8}
+    alert_rule_test:
+      - {eval_time: 60s, alertname: TielineStandbyBehind, exp_alerts: []}
+      - eval_time: 90s
+        alertname: TielineStandbyBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, owner_site: a}
+            exp_annotations:
+              summary: "The standby of a is over a minute behind. A takeover would lose that much."
+      - {eval_time: 10m, alertname: TielineStandbyBehind, exp_alerts: []}

@@ -20,15 +20,15 @@ def run_test(cluster, is_control):
     node = cluster.nodes["a1"]
     for _ in range(MAX_CONNECTION_COUNT + 1):
         client = cluster.start_command("watch", "region/R1")
-        is_connected = "region/R1" in client.stdout.readline()
+        is_connected = "power_w" in client.stdout.readline()
         client.send_signal(signal.SIGKILL if is_control else signal.SIGSTOP)
         if not is_connected:
             break
     require(is_control or "has reached its limit" in open(node.log_file).read(), "the node has refused no connection")
     time.sleep(PAUSE_DURATION_S)
-    exit_code, output = cluster.run_command("get", "region/R1", check=False)
-    log(f"replaced connections: {open(node.log_file).read().count('sent no frame')}")
-    return [f"expected a read after a pause of {PAUSE_DURATION_S} s, got: {output}"] if exit_code else []
+    log([line for line in node.send_request("GET", "/metrics")[1]["text"].splitlines() if line.startswith("tieline_client_connections")])
+    _, output = cluster.run_command("watch", "region/R1", "--seconds", "3", check=False)
+    return [] if "power_w" in output else [f"expected a view after a pause of {PAUSE_DURATION_S} s, got: {output}"]
 
 
 run_scenario(run_test)

@@ -62,7 +62,8 @@ public final class TielineClient implements AutoCloseable {
           return node == null ? null : node.endpoint();
         });
     topologyQueries = new TopologyQueries(loop.getLoop(), control, directory);
-    access = new AccessMonitor(loop.getLoop(), directory);
+    access = new AccessMonitor(loop.getLoop(), control, directory);
+    loop.getLoop().setTokenRefusalListener(access::recordRefusal);
     router = new IngestRouter(loop.getLoop(), directory, options.routerOptions());
     links = new LinkClient(loop.getLoop(), directory, options.site());
   }

@@ -35,7 +35,11 @@ public record ClientAdmission(
 
   public ClientAdmission(Authenticator authenticator, int maxConnectionCount) {
     this(
-        authenticator, maxConnectionCount, DEFAULT_MAX_HANDSHAKE_COUNT, DEFAULT_MAX_BUFFERED_BYTES, DEFAULT_IDLE_TIMEOUT_NS);
+        authenticator,
+        maxConnectionCount,
+        DEFAULT_MAX_HANDSHAKE_COUNT,
+        DEFAULT_MAX_BUFFERED_BYTES,
+        DEFAULT_IDLE_TIMEOUT_NS);
   }
 
   /** Checks tokens. Any thread may call it, and it must not block. */

@@ -55,8 +55,11 @@ final class ClientConnections {
       long idleNs = loop.getNowNs() - oldest.lastFrameNs;
       if (idleNs >= admission.idleTimeoutNs()) {
         oldest.connection.rejectInput(
-            "it sent no frame for " + idleNs / 1_000_000 + " ms, and the node has reached its limit of "
-                + admission.maxConnectionCount() + " client connections");
+            "it sent no frame for "
+                + idleNs / 1_000_000
+                + " ms, and the node has reached its limit of "
+                + admission.maxConnectionCount()
+                + " client connections");
       }
     }
     return clients.size() < admission.maxConnectionCount();

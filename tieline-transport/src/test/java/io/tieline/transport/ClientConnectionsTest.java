@@ -51,7 +51,8 @@ class ClientConnectionsTest {
     assertThat(first.callNode()).isEqualTo("reply");
     assertThat(new Caller(endpoint).callNode()).isEqualTo("reply");
 
-    assertThat(new Caller(endpoint).events.poll(10, SECONDS)).contains("limit of 2 client connections");
+    assertThat(new Caller(endpoint).events.poll(10, SECONDS))
+        .contains("limit of 2 client connections");
     assertThat(first.callNode()).isEqualTo("reply");
   }
 
@@ -60,7 +61,10 @@ class ClientConnectionsTest {
     try (ServerSocket socket = new ServerSocket(0)) {
       endpoint = new Endpoint("localhost", socket.getLocalPort());
     }
-    node.bind(endpoint, endpoint, new ClientAdmission(token -> Role.ADMIN, 2, 100, 1 << 20, idleTimeoutNs));
+    node.bind(
+        endpoint,
+        endpoint,
+        new ClientAdmission(token -> Role.ADMIN, 2, 100, 1 << 20, idleTimeoutNs));
     ConnectionListener responder =
         new ConnectionListener() {
           @Override

@@ -73,7 +73,14 @@ class NettyLoopTest {
       endpoint = new Endpoint("localhost", socket.getLocalPort());
     }
     node.bind(
-        endpoint, endpoint, new ClientAdmission(token -> Role.ADMIN, 100, 100, MAX_BUFFERED_BYTES, ClientAdmission.DEFAULT_IDLE_TIMEOUT_NS));
+        endpoint,
+        endpoint,
+        new ClientAdmission(
+            token -> Role.ADMIN,
+            100,
+            100,
+            MAX_BUFFERED_BYTES,
+            ClientAdmission.DEFAULT_IDLE_TIMEOUT_NS));
     node.submit(
             () -> {
               node.setClusterId(7);

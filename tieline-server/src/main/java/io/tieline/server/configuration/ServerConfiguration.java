@@ -122,7 +122,8 @@ public record ServerConfiguration(
         security == null ? ClientAdmission.OPEN.authenticator() : security.tokens(),
         limits.maxConnectionCount(),
         limits.maxHandshakeCount(),
-        ClientAdmission.DEFAULT_MAX_BUFFERED_BYTES, ClientAdmission.DEFAULT_IDLE_TIMEOUT_NS);
+        ClientAdmission.DEFAULT_MAX_BUFFERED_BYTES,
+        ClientAdmission.DEFAULT_IDLE_TIMEOUT_NS);
   }
 
   private static Set<String> listHostNames(YamlSection root, String httpHost) {

@@ -1,6 +1,7 @@
 package io.tieline.server.security;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -10,7 +11,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.nio.charset.StandardCharsets;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -27,10 +27,13 @@ final class CertificateChain {
   static Instant readExpiry(X509Certificate certificate, Path... pemFiles) throws IOException {
     List<X509Certificate> candidates = new ArrayList<>();
     for (Path file : pemFiles) {
-      try (PemReader reader = new PemReader(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
+      try (PemReader reader =
+          new PemReader(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
         for (PemObject block; (block = reader.readPemObject()) != null; ) {
           if (block.getType().equals("CERTIFICATE")) {
-            candidates.add(new JcaX509CertificateConverter().getCertificate(new X509CertificateHolder(block.getContent())));
+            candidates.add(
+                new JcaX509CertificateConverter()
+                    .getCertificate(new X509CertificateHolder(block.getContent())));
           }
         }
       } catch (CertificateException exception) {
@@ -40,9 +43,12 @@ final class CertificateChain {
     return computeExpiry(certificate, candidates);
   }
 
-  private static Instant computeExpiry(X509Certificate certificate, List<X509Certificate> candidates) {
-    List<X509Certificate> issuers = candidates.stream().filter(issuer -> isIssuedBy(certificate, issuer)).toList();
-    List<X509Certificate> remaining = candidates.stream().filter(other -> !issuers.contains(other)).toList();
+  private static Instant computeExpiry(
+      X509Certificate certificate, List<X509Certificate> candidates) {
+    List<X509Certificate> issuers =
+        candidates.stream().filter(issuer -> isIssuedBy(certificate, issuer)).toList();
+    List<X509Certificate> remaining =
+        candidates.stream().filter(other -> !issuers.contains(other)).toList();
     Instant expiry = certificate.getNotAfter().toInstant();
     return issuers.stream()
         .map(issuer -> computeExpiry(issuer, remaining))

@@ -31,12 +31,18 @@ class NodeSecurityTest {
   private static final String HOST = "127.0.0.1";
 
   @TempDir Path directory;
-  private final Instant authorityExpiry = Instant.now().plus(Duration.ofDays(5)).truncatedTo(ChronoUnit.SECONDS);
+  private final Instant authorityExpiry =
+      Instant.now().plus(Duration.ofDays(5)).truncatedTo(ChronoUnit.SECONDS);
 
   @BeforeEach
   void createFiles() throws IOException {
     CertificateAuthority.open(directory)
-        .issueCertificate("node", List.of(HOST), Duration.ofDays(100), directory.resolve("node.pem"), directory.resolve("node.key"));
+        .issueCertificate(
+            "node",
+            List.of(HOST),
+            Duration.ofDays(100),
+            directory.resolve("node.pem"),
+            directory.resolve("node.key"));
     TokenFile.addToken(directory.resolve("tokens.yaml"), "operator", Role.VIEWER);
     Files.writeString(
         directory.resolve("security.yaml"),
@@ -53,29 +59,45 @@ class NodeSecurityTest {
     String renewed = Files.readString(directory.resolve("ca.pem"));
     String unrelated = createExpiringAuthority(directory.resolve("other"));
     assertThat(loadExpiry(unrelated + createExpiringAuthority(directory) + renewed))
-        .isEqualTo(((X509CertificateHolder) readPem(directory.resolve("node.pem"))).getNotAfter().toInstant());
+        .isEqualTo(
+            ((X509CertificateHolder) readPem(directory.resolve("node.pem")))
+                .getNotAfter()
+                .toInstant());
   }
 
   @Test
   void keysAndCommentsInTheFilesAreIgnored() throws Exception {
     Path certificateFile = directory.resolve("node.pem");
-    Files.writeString(certificateFile, Files.readString(directory.resolve("node.key")) + Files.readString(certificateFile));
-    assertThat(loadExpiry("# Autorité\n" + createExpiringAuthority(directory) + "# end\n")).isEqualTo(authorityExpiry);
+    Files.writeString(
+        certificateFile,
+        Files.readString(directory.resolve("node.key")) + Files.readString(certificateFile));
+    assertThat(loadExpiry("# Autorité\n" + createExpiringAuthority(directory) + "# end\n"))
+        .isEqualTo(authorityExpiry);
   }
 
   private Instant loadExpiry(String trustedPem) throws IOException {
     Files.writeString(directory.resolve("trusted.pem"), trustedPem);
-    return NodeSecurity.load(YamlSection.read(directory.resolve("security.yaml")), "node", HOST).certificateExpiry();
+    return NodeSecurity.load(YamlSection.read(directory.resolve("security.yaml")), "node", HOST)
+        .certificateExpiry();
   }
 
-  /** Returns a certificate with the authority's name and key that ends at {@link #authorityExpiry}. */
+  /**
+   * Returns a certificate with the authority's name and key that ends at {@link #authorityExpiry}.
+   */
   private String createExpiringAuthority(Path authorityDirectory) throws Exception {
     CertificateAuthority.open(authorityDirectory);
     var original = (X509CertificateHolder) readPem(authorityDirectory.resolve("ca.pem"));
-    var key = new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) readPem(authorityDirectory.resolve("ca.key")));
+    var key =
+        new JcaPEMKeyConverter()
+            .getPrivateKey((PrivateKeyInfo) readPem(authorityDirectory.resolve("ca.key")));
     X509v3CertificateBuilder builder =
         new X509v3CertificateBuilder(
-            original.getIssuer(), BigInteger.ONE, original.getNotBefore(), Date.from(authorityExpiry), original.getSubject(), original.getSubjectPublicKeyInfo());
+            original.getIssuer(),
+            BigInteger.ONE,
+            original.getNotBefore(),
+            Date.from(authorityExpiry),
+            original.getSubject(),
+            original.getSubjectPublicKeyInfo());
     builder.addExtension(original.getExtension(Extension.basicConstraints));
     builder.addExtension(original.getExtension(Extension.subjectKeyIdentifier));
     StringWriter text = new StringWriter();

@@ -201,7 +201,10 @@ class VersionHistoryTest {
 
     KnownIssue.expectFailure(
         "the earlier subscription is stale",
-        () -> assertThat(isStale(reader, subscription)).as("the earlier subscription is stale").isFalse());
+        () ->
+            assertThat(isStale(reader, subscription))
+                .as("the earlier subscription is stale")
+                .isFalse());
   }
 
   @Test
