@@ -6,6 +6,8 @@ device, whose counter starts at 0. site-a is then destroyed and taken over. Expe
 and shows the last. --control sends the former device's last reading before the removal.
 --late-addition adds B after the replay has finished, which is then repeated for its unknown meters.
 --intermediate-change applies an unrelated topology change between the removal and the rejected reading.
+--unreachable-site destroys site-c before that reading, which therefore waits. The takeover is that of site-c, after the addition.
+--restart kills the source before the takeover, and starts another.
 """
 import contextlib
 import signal
@@ -16,6 +18,8 @@ from harness import (IS_CONTROL, TIELINE, TOPOLOGY_HEADER, Kafka, create_reading
                      start_cluster, start_process, wait_until)
 
 IS_LATE_ADDITION = "--late-addition" in sys.argv
+HAS_UNREACHABLE_SITE = "--unreachable-site" in sys.argv
+LOST_SITE = "site-c" if HAS_UNREACHABLE_SITE else "site-a"
 OTHER_ROWS = ["A,Ta,Sa,Ra,site-a,250", "C,Tc,Sc,Rc,site-c,250", *(f"M{n},Tb,Sb,Rb,site-b,250" for n in range(30))]
 ALL_ROWS = [*OTHER_ROWS, "B,Tb,Sb,Rb,site-b,250"]
 
@@ -25,7 +29,8 @@ def main():
         url, log_file, topology_file = cluster.get_url("site-b"), cluster.work_directory / "source.log", cluster.work_directory / "changed.csv"
         kafka = Kafka(cluster.work_directory / "kafka", stack)
         kafka.call_driver("create_topic", "readings", 1)
-        stack.enter_context(start_process([TIELINE, "source", "kafka", "--url", url, "--topic", "readings", "--bootstrap-servers", kafka.address], log_file))
+        command = [TIELINE, "source", "kafka", "--url", url, "--topic", "readings", "--bootstrap-servers", kafka.address]
+        source = stack.enter_context(start_process(command, log_file))
 
         def send_readings(sequences, power_w):
             for sequence in sequences:
@@ -37,9 +42,13 @@ def main():
             run_tieline("topology", "apply", topology_file, "--url", url)
 
         def take_over_site():
-            cluster.signal_site("site-a", signal.SIGKILL)
+            if not HAS_UNREACHABLE_SITE:
+                cluster.signal_site(LOST_SITE, signal.SIGKILL)
             time.sleep(3)
-            run_tieline("cluster", "take-over-site", "site-a", "--confirm", "--url", url)
+            if "--restart" in sys.argv:
+                source.kill()
+                stack.enter_context(start_process(command, log_file))
+            run_tieline("cluster", "take-over-site", LOST_SITE, "--confirm", "--url", url)
             time.sleep(5)
 
         send_readings(range(500, 510), 90000)
@@ -50,10 +59,12 @@ def main():
         apply_topology(OTHER_ROWS)
         if "--intermediate-change" in sys.argv:
             apply_topology([*OTHER_ROWS, "D,Tc,Sc,Rc,site-c,250"])
+        if HAS_UNREACHABLE_SITE:
+            cluster.signal_site(LOST_SITE, signal.SIGKILL)
         if not IS_CONTROL:
             time.sleep(2)
             send_readings([510], 90000)
-            wait_until(lambda: "unknown_source" in log_file.read_text(), 30, "the source rejects the reading")
+            wait_until(lambda: HAS_UNREACHABLE_SITE or "unknown_source" in log_file.read_text(), 30, "the source rejects the reading")
         if IS_LATE_ADDITION:
             take_over_site()
             time.sleep(20)

@@ -3,6 +3,7 @@
 
 site-b is paused while it gets more readings than the source's buffer holds. Expected: region/Ra stays fresh and current, and every reading is saved
 after site-b resumes. --mqtt uses mosquitto in place of Kafka. --restart kills the source before site-b resumes. --control pauses no site.
+--size-limit sets mosquitto's message_size_limit, which it does not announce, below the size of a deferred batch.
 """
 import contextlib
 import signal
@@ -14,6 +15,8 @@ from harness import (IS_CONTROL, TIELINE, Kafka, MqttPublisher, allocate_port, c
 
 METER_COUNT = 5000
 ROUND_COUNT = 420
+HAS_SIZE_LIMIT = "--size-limit" in sys.argv
+READINGS_PER_MESSAGE = 100 if HAS_SIZE_LIMIT else METER_COUNT
 
 
 def main():
@@ -22,7 +25,7 @@ def main():
         url, log_file = cluster.get_url("site-a"), cluster.work_directory / "source.log"
         if "--mqtt" in sys.argv:
             port = allocate_port()
-            stack.enter_context(start_mosquitto(cluster.work_directory, port))
+            stack.enter_context(start_mosquitto(cluster.work_directory, port, "message_size_limit 16384\n" if HAS_SIZE_LIMIT else ""))
             publish_json, options = MqttPublisher(port).publish_json, ["mqtt", "--broker", f"mqtt://127.0.0.1:{port}"]
         else:
             kafka = Kafka(cluster.work_directory / "kafka", stack)
@@ -42,7 +45,8 @@ def main():
             return view["status"] == "fresh" and view["value"]["power_w"] == power_w
 
         def publish_round(sequence):
-            publish_json("readings", [create_reading(f"B{n}", sequence, sequence=sequence) for n in range(METER_COUNT)])
+            for start in range(0, METER_COUNT, READINGS_PER_MESSAGE):
+                publish_json("readings", [create_reading(f"B{n}", sequence, sequence=sequence) for n in range(start, start + READINGS_PER_MESSAGE)])
 
         wait_until(lambda: is_site_a_current(1), 90, "region/Ra is fresh")
         publish_round(0)

@@ -1,5 +1,8 @@
 package io.tieline.connectors;
 
+import java.util.Map;
+import java.util.HashMap;
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.client.EventWriter;
@@ -40,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * thread uses it; results arrive on the client's thread.
  */
 public final class MessageSink implements AutoCloseable {
+  private record RemovalQuery(
+      List<Long> firstVersions, List<Long> lastVersions, List<PublishedVersion> observedVersions) {}
+
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
 
@@ -63,6 +69,7 @@ public final class MessageSink implements AutoCloseable {
   private final KnownZeroDetector knownZeros;
   private final AcknowledgingSites acknowledgingSites = new AcknowledgingSites();
   private final List<SiteEpoch.Loss> initialLosses;
+  private final Map<RemovalQuery, Future<List<ActorRemoval>>> removalQueries = new HashMap<>();
 
   private final TagTable<PendingEvent> pendingEvents = new TagTable<>();
   private final RefusedEvents refusedEvents =
@@ -161,18 +168,26 @@ public final class MessageSink implements AutoCloseable {
     return client.getMap().getSites().stream().map(SiteMap::topologyVersion).toList();
   }
 
-  Future<Long> readTopologyVersion(int siteIndex) {
+  Future<PublishedVersion> readTopologyVersion(int siteIndex) {
     return TopologyQueries.forClient(client).readTopologyVersion(siteIndex);
   }
 
-  /** Lists the sources of this sink's type that were removed after {@code topologyVersions}. */
-  Future<List<ActorRemoval>> listRemovals(List<Long> topologyVersions) {
-    return TopologyQueries.forClient(client)
-        .listRemovals(topologyVersions, listTopologyVersions())
-        .thenApply(removals ->
-            removals.stream()
-                .filter(removal -> removal.address().type().equals(typeName))
-                .toList());
+  /**
+   * Lists the sources of this sink's type that were removed after {@code topologyVersions}. Kafka
+   * partitions with equal arguments share a running query.
+   */
+  Future<List<ActorRemoval>> listRemovals(
+      List<Long> topologyVersions, List<PublishedVersion> observedVersions) {
+    removalQueries.values().removeIf(Future::isDone);
+    return removalQueries.computeIfAbsent(
+        new RemovalQuery(topologyVersions, listTopologyVersions(), observedVersions),
+        query ->
+            TopologyQueries.forClient(client)
+                .listRemovals(query.firstVersions(), query.lastVersions(), query.observedVersions())
+                .thenApply(removals ->
+                    removals.stream()
+                        .filter(removal -> removal.address().type().equals(typeName))
+                        .toList()));
   }
 
   public SourceCounts getCounts() {

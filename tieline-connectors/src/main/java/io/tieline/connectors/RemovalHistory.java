@@ -1,5 +1,7 @@
 package io.tieline.connectors;
 
+import java.util.function.IntToLongFunction;
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.ActorRemoval;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class RemovalHistory {
   interface RemovalReader {
     /** Lists the removals after {@code topologyVersions}, up to the client's present map. */
-    Future<List<ActorRemoval>> listRemovals(List<Long> topologyVersions);
+    Future<List<ActorRemoval>> listRemovals(List<Long> topologyVersions, List<PublishedVersion> observedVersions);
   }
 
   /**
@@ -41,7 +43,7 @@ final class RemovalHistory {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RemovalHistory.class);
   private static final Pattern METADATA =
-      Pattern.compile(" t=([0-9]{1,18}):([0-9,]+)(?::([-0-9,]+))?");
+      Pattern.compile(" t=([0-9]{1,18}):([0-9,]+)(?::([-0-9,]+))?(?::([0-9a-z,]+))?");
   private static final Pattern READ_METADATA = Pattern.compile(" read=([0-9]{1,18})");
   static final int MAX_MARK_COUNT = 4_096;
 
@@ -88,10 +90,16 @@ final class RemovalHistory {
       }
       marks.add(mark);
       List<Long> distances = matcher.group(3) == null ? List.of() : parseNumbers(matcher.group(3));
+      List<String> hashes =
+          matcher.group(4) == null ? List.of() : List.of(matcher.group(4).split(",", -1));
       for (int siteIndex = 0; siteIndex < distances.size(); siteIndex++) {
         getProofs(siteIndex)
             .addProof(
-                mark.topologyVersions().get(siteIndex), mark.offset() + distances.get(siteIndex));
+                mark.topologyVersions().get(siteIndex),
+                hashes.isEmpty() || hashes.get(siteIndex).isEmpty()
+                    ? PublishedVersion.UNKNOWN_HASH
+                    : Integer.parseInt(hashes.get(siteIndex), Character.MAX_RADIX),
+                mark.offset() + distances.get(siteIndex));
       }
     }
     readEndOffset = inheritedEndOffset;
@@ -106,7 +114,7 @@ final class RemovalHistory {
   }
 
   private SiteProofs getProofs(int siteIndex) {
-    return proofsBySite.computeIfAbsent(siteIndex, key -> new SiteProofs());
+    return proofsBySite.computeIfAbsent(siteIndex, key -> new SiteProofs(siteIndex));
   }
 
   boolean needsProof(int siteIndex) {
@@ -118,10 +126,12 @@ final class RemovalHistory {
     getProofs(siteIndex).startProof(readEndOffset);
   }
 
-  /** Ignores a {@code topologyVersion} below the map's, because that site has lost a change. */
-  void finishProof(int siteIndex, long topologyVersion) {
-    if (topologyVersion >= ActorRemoval.getVersion(marks.getLast().topologyVersions(), siteIndex)) {
-      getProofs(siteIndex).finishProof(topologyVersion);
+  /** Ignores a {@code version} below the map's, because that site has lost a change. */
+  void finishProof(PublishedVersion version) {
+    int siteIndex = version.siteIndex();
+    if (version.topologyVersion()
+        >= ActorRemoval.getVersion(marks.getLast().topologyVersions(), siteIndex)) {
+      getProofs(siteIndex).finishProof(version);
     }
   }
 
@@ -162,7 +172,12 @@ final class RemovalHistory {
     }
     if (response == null) {
       requestedMarks = List.copyOf(marks.subList(firstIndex, marks.size()));
-      response = reader.listRemovals(requestedMarks.getFirst().topologyVersions());
+      List<Long> firstVersions = ActorRemoval.includeEarlierChanges(requestedMarks.getFirst().topologyVersions());
+      List<PublishedVersion> observedVersions = new ArrayList<>();
+      proofsBySite.forEach((siteIndex, proofs) ->
+          observedVersions.addAll(
+              proofs.listVersionsAfter(ActorRemoval.getVersion(firstVersions, siteIndex))));
+      response = reader.listRemovals(firstVersions, observedVersions);
     }
     return false;
   }
@@ -171,7 +186,7 @@ final class RemovalHistory {
   private boolean mayOmitRecords(Mark mark, long startOffset) {
     return mark.offset() > startOffset
         || mark.topologyVersions().stream()
-            .anyMatch(version -> findClusterOffset(version) > startOffset);
+            .anyMatch(version -> findClusterOffset(siteIndex -> version) > startOffset);
   }
 
   private void readResponse(Future<List<ActorRemoval>> completed) {
@@ -191,10 +206,7 @@ final class RemovalHistory {
       loadedMarks.stream()
           .filter(mark -> removal.isIncludedIn(mark.topologyVersions()))
           .findFirst()
-          .ifPresent(mark ->
-              removalsById
-                  .computeIfAbsent(removal.address().id(), id -> new HashSet<>())
-                  .add(new MarkedRemoval(removal, mark.offset())));
+          .ifPresent(mark -> putRemoval(removal, mark.offset()));
     }
     if (removalsById.size() > formerCount) {
       LOGGER.warn(
@@ -204,21 +216,32 @@ final class RemovalHistory {
     }
   }
 
+  /** Replaces an earlier result for {@code removal}, whose absent versions may be outdated. */
+  private void putRemoval(ActorRemoval removal, long markOffset) {
+    Set<MarkedRemoval> removals =
+        removalsById.computeIfAbsent(removal.address().id(), id -> new HashSet<>());
+    removals.removeIf(former ->
+        former.removal().siteIndex() == removal.siteIndex()
+            && former.removal().topologyVersion() == removal.topologyVersion());
+    removals.add(new MarkedRemoval(removal, markOffset));
+  }
+
   /**
-   * A record precedes the source's next addition if it precedes the removal in its site, or every
-   * later change in all sites.
+   * A record precedes the source's next addition if it precedes the removal in its site, or the end
+   * of the absence in all sites.
    */
   private long findRemovalOffset(MarkedRemoval marked) {
     ActorRemoval removal = marked.removal();
     long siteOffset = getProofs(removal.siteIndex()).getProvenOffset(removal.topologyVersion() - 1);
     return Math.max(
-        Math.min(marked.markOffset(), siteOffset), findClusterOffset(removal.topologyVersion()));
+        Math.min(marked.markOffset(), siteOffset), findClusterOffset(removal::getAbsentVersion));
   }
 
-  /** Returns the offset below which records were read before any site exceeded the version. */
-  private long findClusterOffset(long topologyVersion) {
+  /** Returns the offset below which records were read before any site exceeded its version. */
+  private long findClusterOffset(IntToLongFunction versionsBySite) {
     return IntStream.range(0, marks.getLast().topologyVersions().size())
-        .mapToLong(siteIndex -> getProofs(siteIndex).getProvenOffset(topologyVersion))
+        .filter(siteIndex -> versionsBySite.applyAsLong(siteIndex) != ActorRemoval.SKIPPED_SITE)
+        .mapToLong(siteIndex -> getProofs(siteIndex).getProvenOffset(versionsBySite.applyAsLong(siteIndex)))
         .min()
         .orElse(0);
   }
@@ -240,10 +263,24 @@ final class RemovalHistory {
     response = null;
   }
 
+  /** Leaves out the hashes of the versions that the previous mark has too. */
+  private String formatHashes(int markIndex) {
+    List<Long> versions = marks.get(markIndex).topologyVersions();
+    List<Long> previousVersions = markIndex == 0 ? List.of() : marks.get(markIndex - 1).topologyVersions();
+    return IntStream.range(0, versions.size())
+        .mapToObj(siteIndex ->
+            versions.get(siteIndex) == ActorRemoval.getVersion(previousVersions, siteIndex)
+                ? ""
+                : Integer.toString(
+                    getProofs(siteIndex).getActorHash(versions.get(siteIndex)), Character.MAX_RADIX))
+        .collect(Collectors.joining(","));
+  }
+
   /** Returns the newest marks that fit, to be appended to an offset's metadata. */
   String formatMetadata() {
     StringBuilder metadata = new StringBuilder();
-    for (Mark mark : marks.reversed()) {
+    for (int markIndex = marks.size() - 1; markIndex >= 0; markIndex--) {
+      Mark mark = marks.get(markIndex);
       List<Long> versions = mark.topologyVersions();
       Stream<Long> distances =
           IntStream.range(0, versions.size())
@@ -255,7 +292,7 @@ final class RemovalHistory {
               + ":"
               + formatNumbers(versions.stream())
               + ":"
-              + formatNumbers(distances);
+              + formatNumbers(distances) + ":" + formatHashes(markIndex);
       if (metadata.length() + text.length() > MAX_METADATA_LENGTH) {
         break;
       }

@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.tieline.protocol.cluster.PublishedVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,13 +11,13 @@ import java.util.function.IntFunction;
 final class TopologyVersionPoller {
   private static final long POLL_INTERVAL_NS = 100_000_000L;
 
-  private record Request(long startNs, Future<Long> version) {}
+  private record Request(long startNs, Future<PublishedVersion> version) {}
 
-  private final IntFunction<Future<Long>> versionReader;
+  private final IntFunction<Future<PublishedVersion>> versionReader;
   private final Map<Integer, Request> requestsBySite = new HashMap<>();
 
   /** {@code versionReader} takes a site index, and reads its topology version linearizably. */
-  TopologyVersionPoller(IntFunction<Future<Long>> versionReader) {
+  TopologyVersionPoller(IntFunction<Future<PublishedVersion>> versionReader) {
     this.versionReader = versionReader;
   }
 
@@ -32,7 +33,7 @@ final class TopologyVersionPoller {
     if (request != null) {
       Future.State state = request.version().state();
       if (state == Future.State.SUCCESS) {
-        histories.forEach(history -> history.finishProof(siteIndex, request.version().resultNow()));
+        histories.forEach(history -> history.finishProof(request.version().resultNow()));
       }
       if (state == Future.State.RUNNING || nowNs - request.startNs() < POLL_INTERVAL_NS) {
         return;

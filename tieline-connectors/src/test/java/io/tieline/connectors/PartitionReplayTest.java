@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.tieline.protocol.cluster.PublishedVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
@@ -26,6 +27,10 @@ final class PartitionReplayTest {
 
   private final List<CompletableFuture<List<ActorRemoval>>> removalResponses = new ArrayList<>();
   private final PartitionReplay replay = createReplay(null, List.of());
+  private List<Long> absentVersions = List.of();
+  private List<Long> firstVersions = List.of();
+  private List<PublishedVersion> observedVersions = List.of();
+  private int actorHash = 1_000;
 
   @BeforeEach
   void addMark() {
@@ -108,7 +113,9 @@ final class PartitionReplayTest {
         PARTITION,
         committed,
         knownLosses,
-        versions -> {
+        (versions, observed) -> {
+          firstVersions = versions;
+          observedVersions = observed;
           removalResponses.add(new CompletableFuture<>());
           return removalResponses.getLast();
         });
@@ -118,14 +125,14 @@ final class PartitionReplayTest {
   private void completeRemovalRequest() {
     removalResponses
         .getLast()
-        .complete(List.of(new ActorRemoval(ActorAddress.parse("meter/B"), 1, 2)));
+        .complete(List.of(new ActorRemoval(ActorAddress.parse("meter/B"), 1, 2, absentVersions)));
   }
 
   /** Reads up to {@code position}, and has one site confirm its entry of {@code versions}. */
   private void proveVersion(long position, List<Long> versions, int siteIndex) {
     replay.removals.recordVersions(position, versions);
     replay.removals.startProof(siteIndex);
-    replay.removals.finishProof(siteIndex, versions.get(siteIndex));
+    replay.removals.finishProof(new PublishedVersion(siteIndex, versions.get(siteIndex), actorHash));
   }
 
   /** Checks this process, and a successor that has only its metadata. */
@@ -144,7 +151,7 @@ final class PartitionReplayTest {
   @Test
   void keepsTheRecordsThatWereReadWhileTheMapMayHaveLagged() {
     CompletableFuture<Long> version = new CompletableFuture<>();
-    TopologyVersionPoller poller = new TopologyVersionPoller(siteIndex -> version);
+    TopologyVersionPoller poller = new TopologyVersionPoller(siteIndex -> version.thenApply(number -> new PublishedVersion(siteIndex, number, actorHash)));
     replay.removals.recordVersions(510, List.of(1L, 1L));
     poller.pollVersions(2, List.of(replay.removals), 0);
     // The reply is delayed until both changes have finished, and the new device has reported.
@@ -201,6 +208,40 @@ final class PartitionReplayTest {
     proveAllVersions(120, List.of(2L, 2L));
     proveAllVersions(530, List.of(2L, 2L));
     assertOmitsBelow(530);
+  }
+
+  @Test
+  void omitsTheRecordsOfAnAbsentMeterAfterFurtherChanges() {
+    proveAllVersions(100, List.of(1L, 1L));
+    proveAllVersions(110, List.of(2L, 2L));
+    proveAllVersions(120, List.of(3L, 3L));
+    proveAllVersions(530, List.of(4L, 4L));
+    proveAllVersions(540, List.of(5L, 5L));
+    absentVersions = List.of(4L, 4L);
+    assertOmitsBelow(530);
+    assertThat(firstVersions).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void needsNoProofFromASiteThatTheAdditionHasSkipped() {
+    proveAllVersions(510, List.of(1L, 1L));
+    proveVersion(530, List.of(1L, 2L), 1);
+    proveVersion(540, List.of(1L, 3L), 1);
+    absentVersions = List.of(ActorRemoval.SKIPPED_SITE, 2L);
+    assertOmitsBelow(530);
+  }
+
+  @Test
+  void reportsTheHashOfALostChangeWhoseVersionIsUsedAgainAlsoAfterARestart() {
+    proveAllVersions(510, List.of(1L, 1L));
+    proveAllVersions(520, List.of(1L, 2L));
+    actorHash = 2_000;
+    proveAllVersions(530, List.of(1L, 3L));
+    actorHash = 3_000;
+    proveVersion(540, List.of(1L, 3L), 1);
+    assertOmitsBelow(520);
+    assertThat(observedVersions)
+        .containsExactly(new PublishedVersion(1, 2, 1_000), new PublishedVersion(1, 3, 2_000));
   }
 
   @Test

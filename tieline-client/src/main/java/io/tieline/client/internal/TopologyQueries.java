@@ -1,5 +1,6 @@
 package io.tieline.client.internal;
 
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.client.TielineClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ActorRemoval;
@@ -56,8 +57,8 @@ public final class TopologyQueries {
    * Reads a topology version that the site's catalog has at some time after this call. After a
    * failure, the next call asks another replica.
    */
-  public CompletableFuture<Long> readTopologyVersion(int siteIndex) {
-    CompletableFuture<Long> result = new CompletableFuture<>();
+  public CompletableFuture<PublishedVersion> readTopologyVersion(int siteIndex) {
+    CompletableFuture<PublishedVersion> result = new CompletableFuture<>();
     loop.execute(() -> {
       ClusterMap map = Objects.requireNonNull(directory.getMap());
       SiteMap site = map.getSites().get(siteIndex);
@@ -65,7 +66,7 @@ public final class TopologyQueries {
       int replicaIndex = replicaIndexesBySite.getOrDefault(siteIndex, 0) % replicas.size();
       ControlCallback callback =
           ControlCallback.of(
-              reply -> result.complete(reply.readVarLong()),
+              reply -> result.complete(PublishedVersion.read(reply)),
               failure -> {
                 replicaIndexesBySite.put(siteIndex, replicaIndex + 1);
                 result.completeExceptionally(new IOException(failure));
@@ -88,19 +89,19 @@ public final class TopologyQueries {
   /**
    * Lists the actors that were removed after {@code firstVersions} and up to {@code lastVersions},
    * as far as the reachable sites have archived those changes. Both are topology versions by site
-   * index.
+   * index. {@code observedVersions} are the results of {@link #readTopologyVersion} on which the caller relies.
    */
   public CompletableFuture<List<ActorRemoval>> listRemovals(
-      List<Long> firstVersions, List<Long> lastVersions) {
+      List<Long> firstVersions, List<Long> lastVersions, List<PublishedVersion> observedVersions) {
     CompletableFuture<List<ActorRemoval>> result = new CompletableFuture<>();
-    loop.execute(() -> readPages(firstVersions, lastVersions, new ArrayList<>(), result));
+    loop.execute(() -> readPages(firstVersions, lastVersions, observedVersions, new ArrayList<>(), result));
     return result;
   }
 
   /** Appends the remaining pages to {@code removals}, and completes {@code result} with it. */
   private void readPages(
       List<Long> firstVersions,
-      List<Long> lastVersions,
+      List<Long> lastVersions, List<PublishedVersion> observedVersions,
       List<ActorRemoval> removals,
       CompletableFuture<List<ActorRemoval>> result) {
     control.call(
@@ -109,7 +110,7 @@ public final class TopologyQueries {
         new WireWriter()
             .writeList(firstVersions, WireWriter::writeVarLong)
             .writeList(lastVersions, WireWriter::writeVarLong)
-            .writeVarLong(removals.size()),
+            .writeVarLong(removals.size()).writeList(observedVersions, (writer, version) -> version.write(writer)),
         TIMEOUT_NS,
         ControlCallback.of(
             reply -> {
@@ -118,7 +119,7 @@ public final class TopologyQueries {
                 removals.add(ActorRemoval.read(reply));
               }
               if (removals.size() < totalCount) {
-                readPages(firstVersions, lastVersions, removals, result);
+                readPages(firstVersions, lastVersions, observedVersions, removals, result);
               } else {
                 result.complete(removals);
               }

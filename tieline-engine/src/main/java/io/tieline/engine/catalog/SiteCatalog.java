@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.balance.SiteController;
 import io.tieline.engine.catalog.balance.SplitPolicy;
@@ -85,7 +86,7 @@ final class SiteCatalog implements SiteController.Catalog {
         (request, reply) ->
             readCurrentSite(
                 reply,
-                site -> reply.onSuccess(new WireWriter().writeVarLong(site.topologyVersion()))));
+                site -> reply.onSuccess(PublishedVersion.forSite(site).write(new WireWriter()))));
     registerArchiveMethods(server);
   }
 

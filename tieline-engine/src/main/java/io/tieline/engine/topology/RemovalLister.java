@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.PartitionEdit;
@@ -28,8 +29,6 @@ final class RemovalLister {
           .thenComparing(removal -> removal.address().type())
           .thenComparing(removal -> removal.address().id());
 
-  private record Entry(ArchiveKey change, PartitionEdit edit) {}
-
   private RemovalLister() {}
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -38,6 +37,7 @@ final class RemovalLister {
     List<Long> firstVersions = request.readList(WireReader::readVarLong);
     List<Long> lastVersions = request.readList(WireReader::readVarLong);
     int startIndex = request.readVarInt();
+    List<PublishedVersion> observedVersions = request.readList(PublishedVersion::read);
     if (map == null
         || map.getSites().stream()
             .anyMatch(site ->
@@ -51,14 +51,12 @@ final class RemovalLister {
             site -> SiteProbe.convertToReachability(archive.listRecords(List.of(site))))
         .thenCompose(reachability ->
             reachability.contains(true)
-                ? readCommittedEdits(archive, map, firstVersions)
+                ? ArchivedEdits.readEdits(archive, map, firstVersions, observedVersions)
                 : CompletableFuture.failedFuture(
                     new IllegalStateException("no catalog is reachable")))
         .thenApply(edits ->
             writePage(
-                edits.stream()
-                    .flatMap(RemovalLister::listRemovals)
-                    .filter(removal -> removal.isIncludedIn(lastVersions))
+                edits.listRemovals().stream().filter(removal -> removal.isIncludedIn(lastVersions))
                     .sorted(ORDER)
                     .skip(startIndex)
                     .toList()))
@@ -69,66 +67,6 @@ final class RemovalLister {
             reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
           }
         });
-  }
-
-  /**
-   * Changes are archived before their commit. One is committed if a site has published it, or if
-   * any archived edit builds on it. That includes those that a partition has lost, which its
-   * reconciliation does not name as predecessors.
-   */
-  private static CompletableFuture<List<PartitionEdit>> readCommittedEdits(
-      ArchiveClient archive, ClusterMap map, List<Long> firstVersions) {
-    List<Integer> partitionIds =
-        map.getSites().stream()
-            .flatMap(site -> site.partitions().stream())
-            .map(PartitionInfo::id)
-            .toList();
-    return AdminClient.runForEach(partitionIds, id -> readEntries(archive, id, firstVersions))
-        .thenApply(entriesByPartition -> {
-          List<Entry> entries = entriesByPartition.stream().flatMap(List::stream).toList();
-          Set<ArchiveKey> committedChanges =
-              Stream.concat(
-                      partitionIds.stream()
-                          .flatMap(
-                              id -> findChanges(archive, id, EditVersions.findPublished(map, id))),
-                      entries.stream()
-                          .map(Entry::edit)
-                          .flatMap(edit ->
-                              findChanges(archive, edit.partitionId(), edit.baseVersions())))
-                  .collect(Collectors.toSet());
-          return entries.stream()
-              .filter(entry -> committedChanges.contains(entry.change()))
-              .map(Entry::edit)
-              .toList();
-        });
-  }
-
-  private static CompletableFuture<List<Entry>> readEntries(
-      ArchiveClient archive, int partitionId, List<Long> firstVersions) {
-    long version = ActorRemoval.getVersion(firstVersions, PartitionInfo.getSiteIndex(partitionId));
-    return AdminClient.runForEach(
-            archive.listLaterChanges(partitionId, version),
-            change ->
-                archive
-                    .readEdit(change, partitionId)
-                    .thenApply(found -> found.map(edit -> new Entry(change, edit))))
-        .thenApply(entries -> entries.stream().flatMap(Optional::stream).toList());
-  }
-
-  /** Omits a version that several changes have used for the partition. */
-  private static Stream<ArchiveKey> findChanges(
-      ArchiveClient archive, int partitionId, EditVersions versions) {
-    return Stream.of(
-            versions.editVersion(), versions.transferVersion(), versions.abandonedVersion())
-        .map(version -> archive.findChanges(partitionId, version))
-        .filter(changes -> changes.size() == 1)
-        .map(List::getFirst);
-  }
-
-  private static Stream<ActorRemoval> listRemovals(PartitionEdit edit) {
-    int siteIndex = PartitionInfo.getSiteIndex(edit.partitionId());
-    return edit.listDeletedActors().stream()
-        .map(address -> new ActorRemoval(address, siteIndex, edit.versions().editVersion()));
   }
 
   private static WireWriter writePage(List<ActorRemoval> removals) {

@@ -5,13 +5,31 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 
-/** The committed change {@code topologyVersion} of a site has deleted an actor's state. */
-public record ActorRemoval(ActorAddress address, int siteIndex, long topologyVersion) {
+/**
+ * The committed change {@code topologyVersion} of a site has deleted an actor's state.
+ *
+ * @param absentVersions by site index: the actor was not added again before some site exceeded its
+ *     entry. Empty if the archives lack a later change
+ */
+public record ActorRemoval(
+    ActorAddress address, int siteIndex, long topologyVersion, List<Long> absentVersions) {
+  /** The absent version of a site that was unreachable when the actor was added again. */
+  public static final long SKIPPED_SITE = Long.MAX_VALUE;
+
   /**
-   * Request: two lists of topology versions by site index, and a start index. Reply: how many
-   * removals between those versions follow that index, then as many of them as fit.
+   * Request: two lists of topology versions by site index, a start index, and a list of each {@link
+   * PublishedVersion} on which the client relies. Reply: how many removals between those versions
+   * follow that index, then as many of them as fit.
    */
   public static final String LIST_METHOD = "topology.removals";
+
+  /** A change takes two versions. This limits the archived edits that a query reads. */
+  private static final int EARLIER_VERSION_COUNT = 40;
+
+  /** Returns the first versions of a query for the actors that may be absent at {@code versions}. */
+  public static List<Long> includeEarlierChanges(List<Long> versions) {
+    return versions.stream().map(version -> Math.max(1, version - EARLIER_VERSION_COUNT)).toList();
+  }
 
   /** Returns 0 for a site that {@code topologyVersions} lacks. */
   public static long getVersion(List<Long> topologyVersions, int siteIndex) {
@@ -22,11 +40,15 @@ public record ActorRemoval(ActorAddress address, int siteIndex, long topologyVer
     return topologyVersion <= getVersion(topologyVersions, siteIndex);
   }
 
+  public long getAbsentVersion(int otherSiteIndex) {
+    return Math.max(topologyVersion, getVersion(absentVersions, otherSiteIndex));
+  }
+
   public void write(WireWriter output) {
-    MapCodec.writeAddress(output, address).writeVarLong(siteIndex).writeVarLong(topologyVersion);
+    MapCodec.writeAddress(output, address).writeVarLong(siteIndex).writeVarLong(topologyVersion).writeList(absentVersions, WireWriter::writeVarLong);
   }
 
   public static ActorRemoval read(WireReader input) {
-    return new ActorRemoval(MapCodec.readAddress(input), input.readVarInt(), input.readVarLong());
+    return new ActorRemoval(MapCodec.readAddress(input), input.readVarInt(), input.readVarLong(), input.readList(WireReader::readVarLong));
   }
 }
