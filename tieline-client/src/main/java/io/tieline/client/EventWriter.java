@@ -3,6 +3,8 @@ package io.tieline.client;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
+import io.tieline.client.internal.WriterFilters;
+import io.tieline.protocol.ingest.DelayedEventFilter;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.ingest.IngestStream;
@@ -42,6 +44,10 @@ public final class EventWriter implements AutoCloseable {
   private static final int REGISTER_STEP_COUNT = 65_536;
   private static final String CLOSED_REASON = "the writer is closed";
 
+  static {
+    WriterFilters.setAccessor(EventWriter::setFilter);
+  }
+
   private final ClientLoop loop;
   private final List<String> fieldNames;
   private final WriterOptions options;
@@ -75,6 +81,15 @@ public final class EventWriter implements AutoCloseable {
     loop.addStopTask(stopTask);
     this.access = access;
     access.addListener(accessListener);
+  }
+
+  private void setFilter(DelayedEventFilter filter) {
+    NettyLoop executor = loop.getLoop();
+    DelayedEventFilter adapter =
+        (firstTag, siteIndex, resultHandler) ->
+            filter.checkEvents(
+                firstTag, siteIndex, tags -> executor.execute(() -> resultHandler.accept(tags)));
+    executor.execute(() -> stream.setDelayedEventFilter(adapter));
   }
 
   /** Returns the names of the values in the {@code fields} argument of {@code write}. */

@@ -11,7 +11,7 @@ import java.util.Queue;
 
 /** The messages of an {@link MqttDeferralSession}. See docs/formats/mqtt.md. */
 final class DeferredBatchCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private final String typeName;
   private final int fieldCount;
@@ -26,14 +26,18 @@ final class DeferredBatchCodec {
     return payload.length < Long.BYTES ? 0 : new WireReader(payload).readLong();
   }
 
-  /** Removes and encodes as many {@code events} as fit into {@code maxBytes}, and at least one. */
-  byte[] encodeBatch(long batchId, Queue<PendingEvent> events, int maxBytes) {
+  /**
+   * Removes and encodes as many {@code events} as fit into {@code maxBytes}, and at least one.
+   * {@code proof} must hold for all.
+   */
+  byte[] encodeBatch(long batchId, ReceiptProof proof, Queue<PendingEvent> events, int maxBytes) {
     WireWriter output =
         new WireWriter()
             .writeLong(batchId)
             .writeByte(VERSION)
             .writeString(typeName)
             .writeVarLong(fieldCount);
+    proof.write(output);
     int headerLength = output.getLength();
     while (!events.isEmpty()) {
       PendingEvent event = events.element();
@@ -63,7 +67,10 @@ final class DeferredBatchCodec {
     return input.readBoolean() ? input.readSignedVarLong() : ActorSchema.NULL;
   }
 
-  /** Returns backfill events. Fields that only one of the two schemas has are absent. */
+  /**
+   * Returns backfill events, and sets the proof of {@code delivery}. Fields that only one of the
+   * two schemas has are absent.
+   */
   List<PendingEvent> decodeBatch(byte[] payload, Delivery delivery) {
     WireReader input = new WireReader(payload);
     input.skipBytes(Long.BYTES);
@@ -71,6 +78,7 @@ final class DeferredBatchCodec {
       throw new MalformedDataException("expected version " + VERSION + " and the type " + typeName);
     }
     int storedFieldCount = input.readVarInt();
+    delivery.proof = ReceiptProof.read(input);
     List<PendingEvent> events = new ArrayList<>();
     while (input.hasRemaining()) {
       long[] fields = new long[fieldCount];

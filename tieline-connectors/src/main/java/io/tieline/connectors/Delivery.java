@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the unanswered events of one or more messages, and runs a task after the last. */
 final class Delivery {
+  private static final ReceiptProof NO_PROOF = new ReceiptProof(0);
+
   /** Starts at one, for the thread that adds the messages. */
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -19,6 +21,9 @@ final class Delivery {
 
   /** Null unless the message is from an MQTT broker. */
   final @Nullable DeferrableMessage message;
+
+  /** The proof of the latest message, which holds for all. */
+  volatile ReceiptProof proof = NO_PROOF;
 
   Delivery(Runnable completionTask) {
     this(completionTask, null, null, null);

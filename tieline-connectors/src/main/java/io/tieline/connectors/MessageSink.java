@@ -1,14 +1,13 @@
 package io.tieline.connectors;
 
-import java.util.Map;
-import java.util.HashMap;
-import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.client.internal.TopologyQueries;
+import io.tieline.client.internal.WriterFilters;
+import io.tieline.connectors.ReaddedSources.ObsoleteFilter;
 import io.tieline.csv.CsvException;
 import io.tieline.formats.EventFormat;
 import io.tieline.formats.EventLayout;
@@ -18,6 +17,7 @@ import io.tieline.formats.TagTable;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.ingest.EventResult;
@@ -28,12 +28,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +53,7 @@ public final class MessageSink implements AutoCloseable {
 
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
+  private static final long PROOF_INTERVAL_MS = 100;
 
   /** The site index under which unknown sources are recorded. */
   private static final int NO_SITE = -1;
@@ -66,6 +72,8 @@ public final class MessageSink implements AutoCloseable {
   private final TielineClient client;
   private final EventWriter writer;
   private final EventWriter backfillWriter;
+  private final ReceiptProver prover;
+  private final ReaddedSources readdedSources;
   private final KnownZeroDetector knownZeros;
   private final AcknowledgingSites acknowledgingSites = new AcknowledgingSites();
   private final List<SiteEpoch.Loss> initialLosses;
@@ -113,6 +121,21 @@ public final class MessageSink implements AutoCloseable {
         WriterOptions.forType(sourceType.name()).withListener(new WriterListener());
     writer = client.openWriter(options.withManualFeed(feed));
     backfillWriter = client.openWriter(options.withFeed(feed).withBackfill(true));
+    prover =
+        new ReceiptProver(
+            this::listTopologyVersions,
+            this::readTopologyVersion,
+            CompletableFuture.delayedExecutor(PROOF_INTERVAL_MS, TimeUnit.MILLISECONDS));
+    readdedSources =
+        new ReaddedSources(
+            this::listTopologyVersions,
+            versions ->
+                startQuery(
+                    new RemovalQuery(
+                        ActorRemoval.includeEarlierChanges(versions), versions, List.of())),
+            prover);
+    WriterFilters.setFilter(writer, this::checkDelayedEvents);
+    WriterFilters.setFilter(backfillWriter, this::checkDelayedEvents);
   }
 
   public ClusterSettings getSettings() {
@@ -168,7 +191,7 @@ public final class MessageSink implements AutoCloseable {
     return client.getMap().getSites().stream().map(SiteMap::topologyVersion).toList();
   }
 
-  Future<PublishedVersion> readTopologyVersion(int siteIndex) {
+  CompletableFuture<PublishedVersion> readTopologyVersion(int siteIndex) {
     return TopologyQueries.forClient(client).readTopologyVersion(siteIndex);
   }
 
@@ -181,13 +204,28 @@ public final class MessageSink implements AutoCloseable {
     removalQueries.values().removeIf(Future::isDone);
     return removalQueries.computeIfAbsent(
         new RemovalQuery(topologyVersions, listTopologyVersions(), observedVersions),
-        query ->
-            TopologyQueries.forClient(client)
-                .listRemovals(query.firstVersions(), query.lastVersions(), query.observedVersions())
-                .thenApply(removals ->
-                    removals.stream()
-                        .filter(removal -> removal.address().type().equals(typeName))
-                        .toList()));
+        this::startQuery);
+  }
+
+  private CompletableFuture<List<ActorRemoval>> startQuery(RemovalQuery query) {
+    return TopologyQueries.forClient(client)
+        .listRemovals(query.firstVersions(), query.lastVersions(), query.observedVersions())
+        .thenApply(removals ->
+            removals.stream()
+                .filter(removal -> removal.address().type().equals(typeName))
+                .toList());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void checkDelayedEvents(
+      long firstTag, int siteIndex, Consumer<LongPredicate> resultHandler) {
+    readdedSources
+        .loadFilter(pendingEvents.getEvent(firstTag).delivery().proof, siteIndex)
+        .thenAccept(filter ->
+            resultHandler.accept(tag -> {
+              PendingEvent event = pendingEvents.getEvent(tag);
+              return filter.test(event.id(), event.delivery().proof);
+            }));
   }
 
   public SourceCounts getCounts() {
@@ -219,12 +257,21 @@ public final class MessageSink implements AutoCloseable {
     writeEvents(payload, MessageAge.UNKNOWN, delivery, origin, ids);
   }
 
-  /** Writes a deferred batch as backfill, and runs {@code completionTask} after its last result. */
-  void replayBatch(byte[] payload, Runnable completionTask) throws InterruptedException {
+  /**
+   * Writes a deferred batch as backfill, and runs {@code completionTask} after its last result.
+   * Returns false, without an effect, while the cluster is being asked for its removals.
+   */
+  boolean replayBatch(byte[] payload, Runnable completionTask) throws InterruptedException {
     Delivery delivery = Delivery.forReplay(completionTask, new IdFilter());
     try {
-      for (PendingEvent event : batchCodec.decodeBatch(payload, delivery)) {
-        addEvent(event);
+      List<PendingEvent> events = batchCodec.decodeBatch(payload, delivery);
+      ObsoleteFilter filter = readdedSources.pollFilter(delivery.proof);
+      if (filter == null) {
+        return false;
+      }
+      for (PendingEvent event : events) {
+        delivery.addReference();
+        writeDelayedEvent(event, filter);
       }
     } catch (MalformedDataException exception) {
       statistics.recordRejection(
@@ -232,6 +279,16 @@ public final class MessageSink implements AutoCloseable {
           String.valueOf(exception.getMessage()));
     }
     delivery.removeReference();
+    return true;
+  }
+
+  private void writeDelayedEvent(PendingEvent event, ObsoleteFilter filter)
+      throws InterruptedException {
+    if (filter.test(event.id(), event.delivery().proof)) {
+      recordFinalResult(event, EventResult.UNKNOWN_SOURCE, ResultListener.NO_PARTITION);
+    } else {
+      writeEvent(event);
+    }
   }
 
   private void writeEvents(
@@ -241,6 +298,7 @@ public final class MessageSink implements AutoCloseable {
       Supplier<String> origin,
       Predicate<String> idFilter)
       throws IOException, InterruptedException {
+    delivery.proof = prover.requestProof();
     long lineNumber = 1;
     try {
       EventReader reader = format.openMessageReader(payload, layout);
@@ -342,9 +400,7 @@ public final class MessageSink implements AutoCloseable {
     if (startNs - nextResendNs >= 0) {
       // Resent events may be refused again, so a pause lasts until the next resend.
       paused = refusedEvents.isFull();
-      for (PendingEvent event : refusedEvents.removeEvents()) {
-        writeEvent(event);
-      }
+      resendEvents(refusedEvents.removeEvents());
       if (!paused) {
         writer.advanceFeed(requestedFeedMark);
       }
@@ -352,6 +408,20 @@ public final class MessageSink implements AutoCloseable {
       nextResendNs = endNs + Math.max(RESEND_INTERVAL.toNanos(), endNs - startNs);
     }
     return !paused && !refusedEvents.isFull();
+  }
+
+  /** Does not wait for the filter, because the feed must not pass these events. */
+  private void resendEvents(List<PendingEvent> events) throws InterruptedException {
+    Map<ReceiptProof, ObsoleteFilter> filters = new HashMap<>();
+    for (PendingEvent event : events) {
+      writeDelayedEvent(
+          event,
+          filters.computeIfAbsent(
+              event.delivery().proof,
+              proof ->
+                  Objects.requireNonNullElse(
+                      readdedSources.pollFilter(proof), ObsoleteFilter.NONE)));
+    }
   }
 
   /**
@@ -396,8 +466,12 @@ public final class MessageSink implements AutoCloseable {
     }
     if (result.isRetryable()) {
       refusedEvents.addEvent(event);
-      return;
+    } else {
+      recordFinalResult(event, result, partitionId);
     }
+  }
+
+  private void recordFinalResult(PendingEvent event, EventResult result, int partitionId) {
     if (result == EventResult.UNKNOWN_SOURCE) {
       acknowledgingSites.recordAcknowledgement(event.id(), NO_SITE);
       IdFilter unknownIds = event.delivery().unknownIds;

@@ -36,6 +36,7 @@ final class MqttDeferralSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttDeferralSession.class);
   private static final long RECONNECT_DELAY_MS = 1_000;
   private static final long MAX_PACKET_BYTES = 65_536;
+  private static final long MIN_PACKET_BYTES = 256;
   private static final int PACKET_HEADER_BYTES = 32;
   private static final int MAX_UNCONFIRMED_COUNT = 16;
   private static final int MAX_RECEIVED_BYTES = 2 << 20;
@@ -57,6 +58,10 @@ final class MqttDeferralSession {
   private volatile boolean closed;
   private volatile String loggedFailure = "";
   private boolean started;
+
+  // Used by the context only.
+  private long maxPacketBytes = MAX_PACKET_BYTES;
+  private int largestBatchBytes;
 
   MqttDeferralSession(MqttSource.Options options, String markTopic) {
     this.options = options;
@@ -92,6 +97,7 @@ final class MqttDeferralSession {
       return;
     }
     connectNs = System.nanoTime();
+    largestBatchBytes = 0;
     MqttClient client = MqttClient.create(vertx, clientOptions);
     DeferredBatches batches = new DeferredBatches(MAX_RECEIVED_BYTES);
     MqttAcknowledgements acknowledgements = new MqttAcknowledgements();
@@ -107,6 +113,7 @@ final class MqttDeferralSession {
             vertx.setTimer(RECONNECT_DELAY_MS, timerId -> openConnection(clientOptions));
           }
         };
+    context.exceptionHandler(cause -> handleException(client, cause));
     client
         .publishHandler(message -> receiveMessage(client, batches, acknowledgements, message))
         .pingResponseHandler(ignored -> {
@@ -137,7 +144,7 @@ final class MqttDeferralSession {
     client.subscribe(topic, MqttQoS.AT_LEAST_ONCE.value());
     long packetBytes =
         Math.min(
-            MAX_PACKET_BYTES,
+            maxPacketBytes,
             Objects.requireNonNullElse(reply.maximumPacketSize(), MAX_PACKET_BYTES));
     // A batch can arrive before its PUBACK has restored the send quota.
     int quota = Objects.requireNonNullElse(reply.receiveMaximum(), MqttSource.RECEIVE_MAXIMUM) / 2;
@@ -153,7 +160,27 @@ final class MqttDeferralSession {
     }
   }
 
+  /**
+   * mosquitto does not announce its {@code message_size_limit}. It refuses a larger batch with a
+   * reason code that MQTT does not allow in a PUBACK, so the client throws. The next connection
+   * publishes batches of half the size.
+   */
+  private void handleException(MqttClient client, Throwable cause) {
+    if (!(cause instanceof IllegalArgumentException
+        && String.valueOf(cause.getMessage()).contains("PUBACK"))) {
+      LOGGER.error("a handler of the connection '{}' has failed", clientId, cause);
+    } else if (largestBatchBytes > 0) {
+      maxPacketBytes = Math.max(MIN_PACKET_BYTES, largestBatchBytes / 2);
+      reportFailure(
+          "the broker refuses batches of up to "
+              + largestBatchBytes
+              + " bytes; smaller ones follow");
+      MqttClients.runIfConnected(context, client, client::disconnect);
+    }
+  }
+
   private void publishBatch(MqttClient client, byte[] payload) {
+    largestBatchBytes = Math.max(largestBatchBytes, payload.length);
     client
         .publish(topic, Buffer.buffer(payload), MqttQoS.AT_LEAST_ONCE, false, false)
         .onFailure(cause -> {

@@ -1,10 +1,10 @@
 package io.tieline.connectors;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class MqttDeferrer {
   private record Transfer(
       MqttDeferralSession.Connection connection,
       List<DeferrableMessage> messages,
-      Queue<PendingEvent> unsentEvents,
+      Deque<PendingEvent> unsentEvents,
       DeferrableMessage.Group group,
       long startNs) {}
 
@@ -98,7 +98,7 @@ final class MqttDeferrer {
             .takeWhile(entry -> nowNs - entry.writtenNs() >= minAgeNs)
             .map(Entry::message)
             .toList();
-    Queue<PendingEvent> events = new ArrayDeque<>();
+    Deque<PendingEvent> events = new ArrayDeque<>();
     messages.forEach(message -> events.addAll(message.listUnansweredEvents()));
     transfer = new Transfer(connection, messages, events, new DeferrableMessage.Group(), nowNs);
     progressNs = nowNs;
@@ -112,9 +112,12 @@ final class MqttDeferrer {
       long batchId = nextBatchId++;
       groupsByBatchId.put(batchId, running.group());
       batches.expectBatch(batchId);
+      ReceiptProof proof = running.unsentEvents().getLast().delivery().proof;
       connection
           .publisher()
-          .accept(codec.encodeBatch(batchId, running.unsentEvents(), connection.maxBatchBytes()));
+          .accept(
+              codec.encodeBatch(
+                  batchId, proof, running.unsentEvents(), connection.maxBatchBytes()));
     }
     if (running.unsentEvents().isEmpty() && batches.countUnconfirmedBatches() == 0) {
       running.messages().forEach(message -> message.markDeferred(running.group()));

@@ -119,6 +119,9 @@ public final class MqttSource implements Source {
   /** The connection of the inbox's entries that are being handled. */
   private @Nullable MqttConnection connection;
 
+  /** A batch that the sink could not write yet. */
+  private DeferredBatches.@Nullable Batch waitingBatch;
+
   private boolean subscribed;
   private volatile boolean stopped;
 
@@ -184,19 +187,25 @@ public final class MqttSource implements Source {
   private void replayBatches(MqttDeferrer deferrer, DeferredBatches batches)
       throws InterruptedException {
     for (int freeBytes = MAX_REPLAYED_BYTES - replayedBytes.get(); freeBytes > 0; ) {
-      DeferredBatches.Batch batch = deferrer.pollReplayBatch(batches);
+      DeferredBatches.Batch batch =
+          waitingBatch == null ? deferrer.pollReplayBatch(batches) : waitingBatch;
       if (batch == null) {
         return;
       }
       int byteCount = batch.payload().length;
+      boolean written =
+          sink.replayBatch(
+              batch.payload(),
+              () -> {
+                batch.acknowledgement().run();
+                replayedBytes.addAndGet(-byteCount);
+              });
+      waitingBatch = written ? null : batch;
+      if (!written) {
+        return;
+      }
       freeBytes -= byteCount;
       replayedBytes.addAndGet(byteCount);
-      sink.replayBatch(
-          batch.payload(),
-          () -> {
-            batch.acknowledgement().run();
-            replayedBytes.addAndGet(-byteCount);
-          });
     }
   }
 

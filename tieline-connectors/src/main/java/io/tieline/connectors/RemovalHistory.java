@@ -1,8 +1,7 @@
 package io.tieline.connectors;
 
-import java.util.function.IntToLongFunction;
-import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.ActorRemoval;
+import io.tieline.protocol.cluster.PublishedVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 final class RemovalHistory {
   interface RemovalReader {
     /** Lists the removals after {@code topologyVersions}, up to the client's present map. */
-    Future<List<ActorRemoval>> listRemovals(List<Long> topologyVersions, List<PublishedVersion> observedVersions);
+    Future<List<ActorRemoval>> listRemovals(
+        List<Long> topologyVersions, List<PublishedVersion> observedVersions);
   }
 
   /**
@@ -172,7 +173,8 @@ final class RemovalHistory {
     }
     if (response == null) {
       requestedMarks = List.copyOf(marks.subList(firstIndex, marks.size()));
-      List<Long> firstVersions = ActorRemoval.includeEarlierChanges(requestedMarks.getFirst().topologyVersions());
+      List<Long> firstVersions =
+          ActorRemoval.includeEarlierChanges(requestedMarks.getFirst().topologyVersions());
       List<PublishedVersion> observedVersions = new ArrayList<>();
       proofsBySite.forEach((siteIndex, proofs) ->
           observedVersions.addAll(
@@ -241,7 +243,8 @@ final class RemovalHistory {
   private long findClusterOffset(IntToLongFunction versionsBySite) {
     return IntStream.range(0, marks.getLast().topologyVersions().size())
         .filter(siteIndex -> versionsBySite.applyAsLong(siteIndex) != ActorRemoval.SKIPPED_SITE)
-        .mapToLong(siteIndex -> getProofs(siteIndex).getProvenOffset(versionsBySite.applyAsLong(siteIndex)))
+        .mapToLong(siteIndex ->
+            getProofs(siteIndex).getProvenOffset(versionsBySite.applyAsLong(siteIndex)))
         .min()
         .orElse(0);
   }
@@ -266,13 +269,15 @@ final class RemovalHistory {
   /** Leaves out the hashes of the versions that the previous mark has too. */
   private String formatHashes(int markIndex) {
     List<Long> versions = marks.get(markIndex).topologyVersions();
-    List<Long> previousVersions = markIndex == 0 ? List.of() : marks.get(markIndex - 1).topologyVersions();
+    List<Long> previousVersions =
+        markIndex == 0 ? List.of() : marks.get(markIndex - 1).topologyVersions();
     return IntStream.range(0, versions.size())
         .mapToObj(siteIndex ->
             versions.get(siteIndex) == ActorRemoval.getVersion(previousVersions, siteIndex)
                 ? ""
                 : Integer.toString(
-                    getProofs(siteIndex).getActorHash(versions.get(siteIndex)), Character.MAX_RADIX))
+                    getProofs(siteIndex).getActorHash(versions.get(siteIndex)),
+                    Character.MAX_RADIX))
         .collect(Collectors.joining(","));
   }
 
@@ -292,7 +297,9 @@ final class RemovalHistory {
               + ":"
               + formatNumbers(versions.stream())
               + ":"
-              + formatNumbers(distances) + ":" + formatHashes(markIndex);
+              + formatNumbers(distances)
+              + ":"
+              + formatHashes(markIndex);
       if (metadata.length() + text.length() > MAX_METADATA_LENGTH) {
         break;
       }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
 import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
 import io.tieline.client.View;
@@ -12,6 +13,8 @@ import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.local.LocalClusterOptions;
 import io.tieline.devtools.local.LocalNode;
 import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.formats.EventFormat;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
@@ -47,18 +50,35 @@ abstract class ClusterTestBase {
 
   @BeforeEach
   void startCluster() throws Exception {
-    Topology topology =
-        new Topology(List.of(new Transformer("T1", "S1", "R1", "a", 400_000, List.of("M1", "M2"))));
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
             LocalClusterOptions.create(GridApplication.NAME, listSites())
                 .withNodesPerSite(listSites().size() == 1 ? 3 : 1)
                 .withEmulatedInSite(false),
-            GridGraph.build(topology));
+            createGraph(List.of("a"), "M1", "M2"));
     client =
         TielineClient.connect(
             ClientOptions.forUrls(List.of(cluster.getNodes().getLast().httpUrl())));
+  }
+
+  private static Graph createGraph(List<String> sites, String... meterIds) {
+    return GridGraph.build(
+        new Topology(List.of(new Transformer("T1", "S1", "R1", "a", 400_000, List.of(meterIds)))),
+        sites,
+        Map.of());
+  }
+
+  /** Changes the topology so that the transformer has exactly {@code meterIds}. */
+  void applyMeters(String... meterIds) throws Exception {
+    try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
+      session.runOperation(admin ->
+          new TopologyEditor(admin, client.getMap(), "a")
+              .applyChange(
+                  partitionId -> true,
+                  current ->
+                      TopologyPlanner.planChange(current, createGraph(listSites(), meterIds))));
+    }
   }
 
   @AfterEach

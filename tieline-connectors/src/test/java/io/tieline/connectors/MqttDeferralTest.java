@@ -152,6 +152,47 @@ class MqttDeferralTest extends ClusterTestBase {
   }
 
   @Test
+  void reducesItsBatchesToAnUnannouncedSizeLimit() throws Exception {
+    checkRestartDuringOutage("message_size_limit 2000", "Sending PUBLISH to test-deferred");
+  }
+
+  @Test
+  void aReaddedMeterGetsNoDeferredReadingOfItsFormerDevice() throws Exception {
+    RunningSource first = startSubscribedSource("log_type debug");
+    signalNode("a-1", "STOP");
+    publishReading("M2", 500);
+    publishReading("M1", 500);
+    waitUntil(() -> assertThat(readBrokerLog()).contains("Sending PUBLISH to test-deferred"));
+    first.stop();
+    signalNode("a-1", "CONT");
+    applyMeters("M1");
+    applyMeters("M1", "M2");
+
+    checkRejectsFormerReading(startSource(), 2);
+  }
+
+  @Test
+  void aReaddedMeterGetsNoReadingThatHasWaitedForAnUnreachableSite() throws Exception {
+    applyMeters("M1");
+    RunningSource source = startSubscribedSource("log_type debug");
+    signalNode("b-1", "STOP");
+    publishReading("M2", 500);
+    waitUntil(() -> assertThat(readBrokerLog()).contains("Sending PUBLISH to test-deferred"));
+    applyMeters("M1", "M2");
+    signalNode("b-1", "CONT");
+
+    checkRejectsFormerReading(source, 1);
+  }
+
+  private void checkRejectsFormerReading(RunningSource source, long expectedCount)
+      throws Exception {
+    waitUntil(() -> assertThat(source.sink.getCounts().rejectedCount()).isPositive());
+    publishReading("M2", 0);
+    waitForReadingCount(expectedCount);
+    source.stop();
+  }
+
+  @Test
   void losesNothingIfTheBrokerAcceptsBatchesAndDropsThem() throws Exception {
     Path rules =
         Files.writeString(

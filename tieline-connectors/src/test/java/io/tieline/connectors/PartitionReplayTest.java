@@ -1,10 +1,10 @@
 package io.tieline.connectors;
 
-import io.tieline.protocol.cluster.PublishedVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ActorRemoval;
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -125,14 +125,22 @@ final class PartitionReplayTest {
   private void completeRemovalRequest() {
     removalResponses
         .getLast()
-        .complete(List.of(new ActorRemoval(ActorAddress.parse("meter/B"), 1, 2, absentVersions)));
+        .complete(
+            List.of(
+                new ActorRemoval(
+                    ActorAddress.parse("meter/B"),
+                    1,
+                    2,
+                    absentVersions,
+                    ActorRemoval.Addition.UNKNOWN)));
   }
 
   /** Reads up to {@code position}, and has one site confirm its entry of {@code versions}. */
   private void proveVersion(long position, List<Long> versions, int siteIndex) {
     replay.removals.recordVersions(position, versions);
     replay.removals.startProof(siteIndex);
-    replay.removals.finishProof(new PublishedVersion(siteIndex, versions.get(siteIndex), actorHash));
+    replay.removals.finishProof(
+        new PublishedVersion(siteIndex, versions.get(siteIndex), actorHash));
   }
 
   /** Checks this process, and a successor that has only its metadata. */
@@ -151,7 +159,9 @@ final class PartitionReplayTest {
   @Test
   void keepsTheRecordsThatWereReadWhileTheMapMayHaveLagged() {
     CompletableFuture<Long> version = new CompletableFuture<>();
-    TopologyVersionPoller poller = new TopologyVersionPoller(siteIndex -> version.thenApply(number -> new PublishedVersion(siteIndex, number, actorHash)));
+    TopologyVersionPoller poller =
+        new TopologyVersionPoller(siteIndex ->
+            version.thenApply(number -> new PublishedVersion(siteIndex, number, actorHash)));
     replay.removals.recordVersions(510, List.of(1L, 1L));
     poller.pollVersions(2, List.of(replay.removals), 0);
     // The reply is delayed until both changes have finished, and the new device has reported.

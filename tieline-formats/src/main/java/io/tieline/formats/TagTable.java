@@ -34,6 +34,12 @@ public final class TagTable<T> {
     return nextTag++;
   }
 
+  /** Only the removing thread may call this. */
+  public T getEvent(long tag) {
+    Chunk<T> chunk = Objects.requireNonNull(chunks.get(tag / CHUNK_LENGTH));
+    return Objects.requireNonNull(chunk.events.get((int) (tag % CHUNK_LENGTH)));
+  }
+
   public T removeEvent(long tag) {
     Chunk<T> chunk = Objects.requireNonNull(chunks.get(tag / CHUNK_LENGTH));
     if (++chunk.removedCount == CHUNK_LENGTH) {

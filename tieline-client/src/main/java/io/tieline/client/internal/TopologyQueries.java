@@ -1,11 +1,11 @@
 package io.tieline.client.internal;
 
-import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.client.TielineClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.RemoteDirectory;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
@@ -89,19 +89,22 @@ public final class TopologyQueries {
   /**
    * Lists the actors that were removed after {@code firstVersions} and up to {@code lastVersions},
    * as far as the reachable sites have archived those changes. Both are topology versions by site
-   * index. {@code observedVersions} are the results of {@link #readTopologyVersion} on which the caller relies.
+   * index. {@code observedVersions} are the results of {@link #readTopologyVersion} on which the
+   * caller relies.
    */
   public CompletableFuture<List<ActorRemoval>> listRemovals(
       List<Long> firstVersions, List<Long> lastVersions, List<PublishedVersion> observedVersions) {
     CompletableFuture<List<ActorRemoval>> result = new CompletableFuture<>();
-    loop.execute(() -> readPages(firstVersions, lastVersions, observedVersions, new ArrayList<>(), result));
+    loop.execute(
+        () -> readPages(firstVersions, lastVersions, observedVersions, new ArrayList<>(), result));
     return result;
   }
 
   /** Appends the remaining pages to {@code removals}, and completes {@code result} with it. */
   private void readPages(
       List<Long> firstVersions,
-      List<Long> lastVersions, List<PublishedVersion> observedVersions,
+      List<Long> lastVersions,
+      List<PublishedVersion> observedVersions,
       List<ActorRemoval> removals,
       CompletableFuture<List<ActorRemoval>> result) {
     control.call(
@@ -110,7 +113,8 @@ public final class TopologyQueries {
         new WireWriter()
             .writeList(firstVersions, WireWriter::writeVarLong)
             .writeList(lastVersions, WireWriter::writeVarLong)
-            .writeVarLong(removals.size()).writeList(observedVersions, (writer, version) -> version.write(writer)),
+            .writeVarLong(removals.size())
+            .writeList(observedVersions, (writer, version) -> version.write(writer)),
         TIMEOUT_NS,
         ControlCallback.of(
             reply -> {

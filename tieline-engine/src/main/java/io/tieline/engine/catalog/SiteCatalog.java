@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog;
 
-import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.balance.SiteController;
 import io.tieline.engine.catalog.balance.SplitPolicy;
@@ -13,6 +12,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
 import io.tieline.raft.Replica;

@@ -5,6 +5,7 @@ import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ActorRemoval;
+import io.tieline.protocol.cluster.ActorRemoval.Addition;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -22,7 +23,23 @@ import java.util.concurrent.CompletableFuture;
 
 /** What the archived edits above some topology versions prove about removed actors. */
 final class ArchivedEdits {
-  private record Entry(ArchiveKey change, PartitionEdit edit) {
+  private record Entry(
+      ArchiveKey change,
+      PartitionEdit edit,
+      Set<ActorAddress> arrivingActors,
+      List<Integer> siteIndexes) {
+    Entry(ArchiveKey change, PartitionEdit edit) {
+      this(
+          change,
+          edit,
+          edit.listArrivingActors(),
+          change.partitionIds().stream().map(PartitionInfo::getSiteIndex).distinct().toList());
+    }
+
+    Addition toAddition() {
+      return new Addition(change.version(), siteIndexes);
+    }
+
     int getSiteIndex() {
       return PartitionInfo.getSiteIndex(edit.partitionId());
     }
@@ -160,12 +177,9 @@ final class ArchivedEdits {
     Map<ActorAddress, List<Entry>> additionsByActor = findAdditions(removedActors);
     List<ActorRemoval> removals = new ArrayList<>();
     for (Entry entry : committedEntries) {
-      long version = entry.edit().versions().editVersion();
       for (ActorAddress address : entry.edit().listDeletedActors()) {
-        List<Entry> additions = additionsByActor.getOrDefault(address, List.of());
         removals.add(
-            new ActorRemoval(
-                address, entry.getSiteIndex(), version, findAbsentVersions(version, additions)));
+            createRemoval(address, entry, additionsByActor.getOrDefault(address, List.of())));
       }
     }
     return removals;
@@ -186,29 +200,39 @@ final class ArchivedEdits {
     return additionsByActor;
   }
 
-  /** See {@link ActorRemoval#absentVersions}. A missing change may have added the actor. */
-  private List<Long> findAbsentVersions(long removalVersion, List<Entry> additions) {
-    if (maxMissingVersion > removalVersion) {
-      return List.of();
+  private ActorRemoval createRemoval(ActorAddress address, Entry removal, List<Entry> additions) {
+    long version = removal.change().version();
+    if (maxMissingVersion > version) {
+      // A missing change may have added the actor.
+      return new ActorRemoval(
+          address, removal.getSiteIndex(), version, List.of(), Addition.UNKNOWN);
     }
-    Optional<Entry> addition =
+    Optional<Entry> firstEdit =
         additions.stream()
-            .filter(entry -> entry.change().version() >= removalVersion)
+            .filter(entry -> entry.change().version() >= version)
             .min(Comparator.comparingLong(entry -> entry.change().version()));
-    long lastVersion = addition.map(entry -> entry.change().version() - 1).orElse(Long.MAX_VALUE);
-    return map.getSites().stream()
-        .map(site ->
-            addition.filter(entry -> skipsSite(entry, site.getIndex())).isPresent()
-                ? ActorRemoval.SKIPPED_SITE
-                : Math.min(lastVersion, site.topologyVersion()))
-        .toList();
+    long lastVersion = firstEdit.map(entry -> entry.change().version() - 1).orElse(Long.MAX_VALUE);
+    Optional<Entry> creation = firstEdit.filter(entry -> createsActor(entry, address));
+    Addition addition = creation.map(Entry::toAddition).orElse(Addition.UNKNOWN);
+    // CutChecker allows an addition only if no unreachable site can have the actor.
+    List<Integer> skippedSites =
+        creation.map(entry -> getSummary(entry).skippedSites()).orElse(List.of());
+    List<Long> absentVersions =
+        map.getSites().stream()
+            .map(site ->
+                skippedSites.contains(site.getIndex())
+                        && !addition.siteIndexes().contains(site.getIndex())
+                    ? ActorRemoval.SKIPPED_SITE
+                    : Math.min(lastVersion, site.topologyVersion()))
+            .toList();
+    return new ActorRemoval(address, removal.getSiteIndex(), version, absentVersions, addition);
   }
 
-  /** {@link CutChecker} allows an addition only if no unreachable site can have the actor. */
-  private boolean skipsSite(Entry addition, int siteIndex) {
-    return addition.edit().recovery() == null
-        && !ambiguousChanges.contains(addition.change())
-        && getSummary(addition).skippedSites().contains(siteIndex)
-        && !summaries.containsKey(new SiteChange(addition.change(), siteIndex));
+  /** Returns whether the edit, which lists {@code address}, certainly starts that actor empty. */
+  private boolean createsActor(Entry entry, ActorAddress address) {
+    return entry.edit().recovery() == null
+        && entry.edit().minimumVersion() > 0
+        && !ambiguousChanges.contains(entry.change())
+        && !entry.arrivingActors().contains(address);
   }
 }

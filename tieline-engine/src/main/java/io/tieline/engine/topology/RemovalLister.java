@@ -1,24 +1,16 @@
 package io.tieline.engine.topology;
 
-import io.tieline.protocol.cluster.PublishedVersion;
-import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
-import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.EditVersions;
-import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@link ActorRemoval#LIST_METHOD} from the committed edits in the reachable archives. */
@@ -56,7 +48,8 @@ final class RemovalLister {
                     new IllegalStateException("no catalog is reachable")))
         .thenApply(edits ->
             writePage(
-                edits.listRemovals().stream().filter(removal -> removal.isIncludedIn(lastVersions))
+                edits.listRemovals().stream()
+                    .filter(removal -> removal.isIncludedIn(lastVersions))
                     .sorted(ORDER)
                     .skip(startIndex)
                     .toList()))

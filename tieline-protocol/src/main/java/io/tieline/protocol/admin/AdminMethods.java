@@ -24,7 +24,8 @@ public final class AdminMethods {
   public static final String CHECK_TOPOLOGY = "catalog.check-topology";
 
   /**
-   * Reply: a {@code PublishedVersion}, from a leader that has proven its leadership since the request.
+   * Reply: a {@code PublishedVersion}, from a leader that has proven its leadership since the
+   * request.
    */
   public static final String READ_TOPOLOGY_VERSION = "catalog.topology-version";
 

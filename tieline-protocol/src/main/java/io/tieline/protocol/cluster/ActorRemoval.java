@@ -12,7 +12,16 @@ import java.util.List;
  *     entry. Empty if the archives lack a later change
  */
 public record ActorRemoval(
-    ActorAddress address, int siteIndex, long topologyVersion, List<Long> absentVersions) {
+    ActorAddress address,
+    int siteIndex,
+    long topologyVersion,
+    List<Long> absentVersions,
+    Addition nextAddition) {
+  /** The committed change that has added the actor again, and the sites that it has edited. */
+  public record Addition(long topologyVersion, List<Integer> siteIndexes) {
+    public static final Addition UNKNOWN = new Addition(0, List.of());
+  }
+
   /** The absent version of a site that was unreachable when the actor was added again. */
   public static final long SKIPPED_SITE = Long.MAX_VALUE;
 
@@ -26,7 +35,9 @@ public record ActorRemoval(
   /** A change takes two versions. This limits the archived edits that a query reads. */
   private static final int EARLIER_VERSION_COUNT = 40;
 
-  /** Returns the first versions of a query for the actors that may be absent at {@code versions}. */
+  /**
+   * Returns the first versions of a query for the actors that may be absent at {@code versions}.
+   */
   public static List<Long> includeEarlierChanges(List<Long> versions) {
     return versions.stream().map(version -> Math.max(1, version - EARLIER_VERSION_COUNT)).toList();
   }
@@ -45,10 +56,20 @@ public record ActorRemoval(
   }
 
   public void write(WireWriter output) {
-    MapCodec.writeAddress(output, address).writeVarLong(siteIndex).writeVarLong(topologyVersion).writeList(absentVersions, WireWriter::writeVarLong);
+    MapCodec.writeAddress(output, address)
+        .writeVarLong(siteIndex)
+        .writeVarLong(topologyVersion)
+        .writeList(absentVersions, WireWriter::writeVarLong)
+        .writeVarLong(nextAddition.topologyVersion())
+        .writeList(nextAddition.siteIndexes(), (writer, index) -> writer.writeVarLong(index));
   }
 
   public static ActorRemoval read(WireReader input) {
-    return new ActorRemoval(MapCodec.readAddress(input), input.readVarInt(), input.readVarLong(), input.readList(WireReader::readVarLong));
+    return new ActorRemoval(
+        MapCodec.readAddress(input),
+        input.readVarInt(),
+        input.readVarLong(),
+        input.readList(WireReader::readVarLong),
+        new Addition(input.readVarLong(), input.readList(WireReader::readVarInt)));
   }
 }

@@ -194,6 +194,10 @@ public final class IngestStream {
     this.watermark = watermark;
   }
 
+  public void setDelayedEventFilter(DelayedEventFilter filter) {
+    locator.setDelayedEventFilter(filter);
+  }
+
   /** Returns the number of events that were taken and have no result. */
   public long getPendingCount() {
     return pendingCount;

@@ -1,6 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.Timer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,9 @@ final class SourceLocator {
   /** How long a request waits for its first look-ups to validate the {@link UnknownSources}. */
   private static final long VALIDATION_TIMEOUT_NS = 400_000_000L;
 
+  /** Events that have waited this long pass the {@link DelayedEventFilter}. */
+  private static final long FILTER_DELAY_NS = 1_000_000_000L;
+
   /** One id and the events that wait for it. */
   private static final class Lookup {
     final String id;
@@ -64,6 +69,7 @@ final class SourceLocator {
     /** The epoch of the attempt whose result is awaited, or {@link #NO_ATTEMPT}. */
     int attemptEpoch = NO_ATTEMPT;
 
+    @Nullable LongPredicate obsoleteTags;
     long retryNs;
     WaitingTimes.@Nullable Group timeGroup;
 
@@ -98,6 +104,7 @@ final class SourceLocator {
   private @Nullable List<Long> confirmedVersions;
   private long validationDeadlineNs;
   private LongConsumer relocationListener = tag -> {};
+  private @Nullable DelayedEventFilter delayedEventFilter;
 
   SourceLocator(IngestStream stream) {
     this.stream = stream;
@@ -109,6 +116,10 @@ final class SourceLocator {
   /** {@code listener} gets the tag of each event that {@link #relocateEvent} takes back. */
   void setRelocationListener(LongConsumer listener) {
     relocationListener = listener;
+  }
+
+  void setDelayedEventFilter(DelayedEventFilter filter) {
+    delayedEventFilter = filter;
   }
 
   /** Only for a stream whose events were all received before its first look-up. */
@@ -394,6 +405,26 @@ final class SourceLocator {
     }
   }
 
+  /** Extends the attempt by the filter's check, if the events are delayed. */
+  private void checkLocation(Lookup lookup, long location, long startNs, int startEpoch) {
+    if (delayedEventFilter == null
+        || location < 0
+        || stream.isClosed()
+        || lookup.attemptEpoch != startEpoch
+        || lookup.eventCount == 0
+        || router.loop.getNowNs() - lookup.oldestNs < FILTER_DELAY_NS) {
+      completeAttempt(lookup, location, startNs, startEpoch);
+      return;
+    }
+    delayedEventFilter.checkEvents(
+        lookup.rows[EventBuffer.TAG],
+        PartitionInfo.getSiteIndex(Directory.getPartitionId(location)),
+        obsoleteTags -> {
+          lookup.obsoleteTags = obsoleteTags;
+          completeAttempt(lookup, location, startNs, startEpoch);
+        });
+  }
+
   /** Ignores the {@code location} of an attempt that {@link #restartOutdatedLookups} replaced. */
   private void completeAttempt(Lookup lookup, long location, long startNs, int startEpoch) {
     if (lookup.attemptEpoch == startEpoch) {
@@ -444,6 +475,7 @@ final class SourceLocator {
     }
     long route = stream.sources.getRoute(source);
     long feedNs = lookup.absentSites == ALL_SITES ? router.loop.getNowNs() : lookup.oldestNs;
+    List<Long> rejectedTags = removeObsoleteEvents(lookup);
     int end = lookup.eventCount * rowLength;
     for (; end > rowLength && stream.deferredEvents.hasSource(source); end -= rowLength) {
       stream.deferredEvents.prependEvent(
@@ -455,6 +487,35 @@ final class SourceLocator {
           .getLane((int) (route >>> 32))
           .addEvent(source, (int) route, lookup.rows, offset, tag, lookup.oldestNs, feedNs);
     }
+    if (end == 0 && !rejectedTags.isEmpty() && stream.deferredEvents.hasSource(source)) {
+      // The events behind the rejected ones may be obsolete too, so they get another look-up.
+      stream.sources.setRoute(source, SourceTable.NO_ROUTE);
+      stream.releaseDeferredEvents(source, lookup.oldestNs, feedNs);
+    }
+    rejectedTags.forEach(tag -> stream.reportResult(tag, EventResult.UNKNOWN_SOURCE));
+  }
+
+  /** Returns the tags of the removed events. */
+  private List<Long> removeObsoleteEvents(Lookup lookup) {
+    if (lookup.obsoleteTags == null) {
+      return List.of();
+    }
+    List<Long> tags = new ArrayList<>();
+    for (int index = 0; index < lookup.eventCount; index++) {
+      long tag = lookup.rows[index * rowLength + EventBuffer.TAG];
+      if (lookup.obsoleteTags.test(tag)) {
+        tags.add(tag);
+      } else {
+        System.arraycopy(
+            lookup.rows,
+            index * rowLength,
+            lookup.rows,
+            (index - tags.size()) * rowLength,
+            rowLength);
+      }
+    }
+    lookup.eventCount -= tags.size();
+    return tags;
   }
 
   /** Returns the source's number. */
@@ -507,7 +568,7 @@ final class SourceLocator {
         if (isLastAnswer) {
           openCalls.remove(this);
         }
-        completeAttempt(startedLookups.get(idIndex), location, startNs, startEpoch);
+        checkLocation(startedLookups.get(idIndex), location, startNs, startEpoch);
         return;
       }
       if (location >= 0 && startEpoch == stream.verifier.getOutdatedRoutes().getEpoch()) {

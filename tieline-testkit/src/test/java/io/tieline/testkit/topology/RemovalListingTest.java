@@ -1,29 +1,29 @@
 package io.tieline.testkit.topology;
 
-import io.tieline.testkit.runtime.SimulatedLoop;
-import io.tieline.engine.partition.change.ChangeStatus.Phase;
-import io.tieline.engine.topology.TopologyPlan;
-import io.tieline.protocol.admin.AdminClient;
-import java.util.Collections;
-import static org.assertj.core.api.Assertions.tuple;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import io.tieline.protocol.cluster.PublishedVersion;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,7 +55,8 @@ final class RemovalListingTest {
     }
 
     assertThat(listRemovals(firstVersions))
-        .extracting(ActorRemoval::address, ActorRemoval::siteIndex, ActorRemoval::topologyVersion).containsExactly(tuple(ActorAddress.parse("meter/M0"), 0, removalVersion));
+        .extracting(ActorRemoval::address, ActorRemoval::siteIndex, ActorRemoval::topologyVersion)
+        .containsExactly(tuple(ActorAddress.parse("meter/M0"), 0, removalVersion));
     assertThat(listRemovals(listVersions())).isEmpty();
   }
 
@@ -87,6 +88,8 @@ final class RemovalListingTest {
     long additionVersion = Collections.max(listVersions());
     moveFirstMeter(0);
     assertThat(readAbsentVersions(firstVersions)).hasSize(3).containsOnly(additionVersion - 1);
+    assertThat(listRemovals(firstVersions).getFirst().nextAddition())
+        .isEqualTo(new ActorRemoval.Addition(additionVersion, List.of(0, 1, 2)));
   }
 
   @Test
@@ -122,7 +125,8 @@ final class RemovalListingTest {
     TopologyEditor editor = topology.createEditor(admin);
     TopologyPlan plan = topology.planDraft(editor);
     var unused = editor.applyPlan(plan);
-    topology.waitForPhase(plan, cluster.locatePartition(ActorAddress.parse("transformer/T4")), Phase.PREPARED);
+    topology.waitForPhase(
+        plan, cluster.locatePartition(ActorAddress.parse("transformer/T4")), Phase.PREPARED);
     ((SimulatedLoop) admin.getLoop()).pause();
     fixture.world.runFor(2_000 * MS);
     topology.draft.transformers[0] = -1;
@@ -173,7 +177,8 @@ final class RemovalListingTest {
         new WireWriter()
             .writeList(firstVersions, WireWriter::writeVarLong)
             .writeList(listVersions(), WireWriter::writeVarLong)
-            .writeVarLong(0).writeList(observedVersions, (writer, version) -> version.write(writer));
+            .writeVarLong(0)
+            .writeList(observedVersions, (writer, version) -> version.write(writer));
     return cluster.waitForResult(
         cluster
             .createAdminClient("b")
