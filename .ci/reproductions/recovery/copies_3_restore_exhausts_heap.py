@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """SITE-7: a node with over 30 times the largest checkpoint file as its heap accepts a restore, and exits with OutOfMemoryError.
 
-docs/site-loss.md asks for four times that file. --control gives the node 384 MiB instead of 96 MiB.
+--control gives the node 384 MiB instead of 96 MiB. --near-limit gives it 144 MiB, which holds its tables, but not the rest of the node.
 """
 import glob
 import os
+import sys
 import time
 from harness import Gateway, run_scenario
 
@@ -21,7 +22,7 @@ def run_test(cluster, is_control):
     cluster.run_command("cluster", "backup", "--output", backup_directory)
     cluster.kill_nodes("a1")
     largest_mib = max(map(os.path.getsize, glob.glob(backup_directory + "/*"))) / 2**20
-    heap_mib = 384 if is_control else 96
+    heap_mib = 384 if is_control else 144 if "--near-limit" in sys.argv else 96
     os.environ["TIELINE_JAVA_OPTIONS"] = f"-Xms64m -Xmx{heap_mib}m"
     node = cluster.define_node("a1", "a")
     cluster.start_nodes("a1")

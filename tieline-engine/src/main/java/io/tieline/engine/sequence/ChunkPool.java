@@ -45,4 +45,9 @@ final class ChunkPool {
       freeChunks.addFirst(chunk);
     }
   }
+
+  /** Counts only the arrays that fill a heap region. */
+  long countMinHeapBytes() {
+    return Math.max(0L, chunkCount - SEPARATE_CHUNK_COUNT) * CHUNK_BYTES;
+  }
 }

@@ -341,4 +341,8 @@ final class DigestTable {
   private static int extractRotation(long header) {
     return (char) (header >>> Character.SIZE);
   }
+
+  long countMinHeapBytes() {
+    return records.countMinHeapBytes();
+  }
 }

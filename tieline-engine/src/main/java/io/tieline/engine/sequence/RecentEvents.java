@@ -469,4 +469,8 @@ final class RecentEvents {
     }
     seriesRecords.writeRecord(sourceHandle, input.getArray(), input.skipBytes(length), length);
   }
+
+  long countMinHeapBytes() {
+    return savedDigests.countMinHeapBytes() + rejectedDigests.countMinHeapBytes();
+  }
 }

@@ -84,7 +84,7 @@ final class RecordStore {
   }
 
   long countMinHeapBytes() {
-    return totalBytes + (long) Long.BYTES * locations.length;
+    return Math.max(totalBytes, slabs[0].pool.countMinHeapBytes()) + (long) Long.BYTES * locations.length;
   }
 
   long getTotalBytes() {

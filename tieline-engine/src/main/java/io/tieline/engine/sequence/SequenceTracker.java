@@ -390,6 +390,6 @@ public final class SequenceTracker {
     return summaries.countHeapBytes()
         + rings.countHeapBytes()
         + headers.countMinHeapBytes()
-        + pages.countMinHeapBytes();
+        + pages.countMinHeapBytes() + recent.countMinHeapBytes();
   }
 }

@@ -115,6 +115,28 @@ final class EpochStartTest {
   }
 
   @Test
+  void aViewBehindAStoppedFeedHasAFeedAgeAfterATakeover() {
+    topology.getGateway("a").kill();
+    fixture.world.runFor(12_000 * MS);
+    takeOverSite("a", null);
+    fixture.world.runFor(5_000 * MS);
+    assertThat(topology.getFreshness("c", "region/R0").reason()).isEqualTo(StaleReason.FEED_BEHIND);
+    assertThat(topology.getFreshness("c", "region/R0").feedAgeMs()).isBetween(17_000L, 40_000L);
+  }
+
+  @Test
+  void aMoveNeedsOnlyTheRunningCandidatesOfTheNextStandby() {
+    cluster.waitForResult(
+        fixture.createMembershipEditor().addNodes(cluster.addNodes("c", 2).stream().map(SimulatedNode::getInfo).toList()));
+    fixture.world.runFor(10_000 * MS);
+    cluster.getNode("c-2").kill();
+    cluster.getNode("c-3").kill();
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    assertThat(fixture.getStandbyReport(cluster.getNode("c-4")).hasIntactCopy()).isTrue();
+    topology.checkConvergence();
+  }
+
+  @Test
   void aMeterFromTheArchiveStaysBehindItsStoppedFeed() {
     Backup oldBackup = fixture.writeBackup(new HashMap<>());
     GridDraft.SITES.forEach(site -> topology.getGateway(site).kill());

@@ -10,6 +10,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class StandbyPreparer {
   }
 
   /**
-   * Completes once two nodes have a copy that is not older than this object, or if the site will
+   * Completes once two nodes, or the only reachable one, have a copy that is not older than this object, or if the site will
    * have no standby.
    */
   CompletableFuture<?> waitForCopies() {
@@ -46,7 +47,7 @@ final class StandbyPreparer {
         "copy site " + site.name() + " to its next standby",
         attempt ->
             collectHolders(
-                    candidates, Math.min(StandbyLayout.HOLDER_COUNT, candidates.size()), null)
+candidates, StandbyLayout.HOLDER_COUNT, null)
                 .thenAccept(found -> holders = found));
   }
 
@@ -55,11 +56,11 @@ final class StandbyPreparer {
    * it keeps it.
    */
   CompletableFuture<?> confirmCopy(ClusterMap pendingMap) {
-    return collectHolders(holders, Math.min(1, holders.size()), pendingMap);
+    return collectHolders(holders, 1, pendingMap);
   }
 
   private CompletableFuture<List<NodeInfo>> collectHolders(
-      List<NodeInfo> nodes, int requiredCount, @Nullable ClusterMap pushedMap) {
+      List<NodeInfo> nodes, int maxRequiredCount, @Nullable ClusterMap pushedMap) {
     return AdminClient.collectResults(
             nodes,
             node ->
@@ -68,7 +69,9 @@ final class StandbyPreparer {
                     : admin
                         .pushMap(node.endpoint(), pushedMap)
                         .thenCompose(ignored -> prepareCopy(node)))
-        .thenApply(found -> {
+        .thenApply(replies -> {
+          List<NodeInfo> found = replies.stream().flatMap(Optional::stream).toList();
+          int requiredCount = nodes.isEmpty() ? 0 : Math.clamp(replies.size(), 1, maxRequiredCount);
           if (found.size() < requiredCount) {
             throw new AdminException(
                 "site "
@@ -85,8 +88,8 @@ final class StandbyPreparer {
         });
   }
 
-  /** Fails unless {@code node} has a current copy. */
-  private CompletableFuture<NodeInfo> prepareCopy(NodeInfo node) {
+  /** Returns {@code node} if it has a current copy. */
+  private CompletableFuture<Optional<NodeInfo>> prepareCopy(NodeInfo node) {
     // A copy's lag starts at staleAfterMs, and the request is allowed as long again.
     long maxLagMs = (admin.getLoop().getNowNs() - startNs) / 1_000_000 + 2 * staleAfterMs;
     return admin.call(
@@ -97,11 +100,6 @@ final class StandbyPreparer {
             .writeVarLong(epochSum)
             .writeList(candidates, MapCodec::writeNode)
             .writeVarLong(maxLagMs),
-        reply -> {
-          if (!reply.readBoolean()) {
-            throw new AdminException("node " + node.name() + " has no current copy");
-          }
-          return node;
-        });
+reply -> reply.readBoolean() ? Optional.of(node) : Optional.<NodeInfo>empty());
   }
 }
