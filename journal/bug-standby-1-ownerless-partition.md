@@ -11,6 +11,10 @@ acknowledged entries, or not know that they are committed.
 **Open.** If a change has edited the ownerless partition since its checkpoint, and no running replica has that edit, only the unedited partitions are copied.
 A meter that has moved into the ownerless partition would be in neither checkpoint. The lag and the alert show this case.
 
+**Attempts.** Copying the edited partitions anyway lost the moved meter's whole state: it had 153 of 190 readings after the replay. Also archiving the exports within a site made
+that count exact. It was not kept, because nothing ensures that the copy has those exports: the archive is bounded, and is not renewed while the catalog has no owner. A split's exports
+could also evict those between sites. A complete fix would have the holder check the archive's content first.
+
 **Cost.** Both holders copy from the owners during the outage.
 
 **Tests.** `StandbyFaultTest.aPartitionWithoutAnOwnerDoesNotStopTheCopiesOfTheOthers`, `theLastWritesBeforeALossOfQuorumAreCopiedFromAFollower`,

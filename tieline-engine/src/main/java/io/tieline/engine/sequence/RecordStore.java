@@ -84,7 +84,8 @@ final class RecordStore {
   }
 
   long countMinHeapBytes() {
-    return Math.max(totalBytes, slabs[0].pool.countMinHeapBytes()) + (long) Long.BYTES * locations.length;
+    return Math.max(totalBytes, slabs[0].pool.countMinHeapBytes())
+        + (long) Long.BYTES * locations.length;
   }
 
   long getTotalBytes() {

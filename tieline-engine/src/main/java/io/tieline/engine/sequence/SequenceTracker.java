@@ -390,6 +390,7 @@ public final class SequenceTracker {
     return summaries.countHeapBytes()
         + rings.countHeapBytes()
         + headers.countMinHeapBytes()
-        + pages.countMinHeapBytes() + recent.countMinHeapBytes();
+        + pages.countMinHeapBytes()
+        + recent.countMinHeapBytes();
   }
 }

@@ -127,7 +127,9 @@ final class EpochStartTest {
   @Test
   void aMoveNeedsOnlyTheRunningCandidatesOfTheNextStandby() {
     cluster.waitForResult(
-        fixture.createMembershipEditor().addNodes(cluster.addNodes("c", 2).stream().map(SimulatedNode::getInfo).toList()));
+        fixture
+            .createMembershipEditor()
+            .addNodes(cluster.addNodes("c", 2).stream().map(SimulatedNode::getInfo).toList()));
     fixture.world.runFor(10_000 * MS);
     cluster.getNode("c-2").kill();
     cluster.getNode("c-3").kill();

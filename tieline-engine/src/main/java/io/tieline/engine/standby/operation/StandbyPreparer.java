@@ -39,15 +39,14 @@ final class StandbyPreparer {
   }
 
   /**
-   * Completes once two nodes, or the only reachable one, have a copy that is not older than this object, or if the site will
-   * have no standby.
+   * Completes once two nodes, or the only reachable one, have a copy that is not older than this
+   * object, or if the site will have no standby.
    */
   CompletableFuture<?> waitForCopies() {
     return admin.retryStep(
         "copy site " + site.name() + " to its next standby",
         attempt ->
-            collectHolders(
-candidates, StandbyLayout.HOLDER_COUNT, null)
+            collectHolders(candidates, StandbyLayout.HOLDER_COUNT, null)
                 .thenAccept(found -> holders = found));
   }
 
@@ -100,6 +99,6 @@ candidates, StandbyLayout.HOLDER_COUNT, null)
             .writeVarLong(epochSum)
             .writeList(candidates, MapCodec::writeNode)
             .writeVarLong(maxLagMs),
-reply -> reply.readBoolean() ? Optional.of(node) : Optional.<NodeInfo>empty());
+        reply -> reply.readBoolean() ? Optional.of(node) : Optional.<NodeInfo>empty());
   }
 }
