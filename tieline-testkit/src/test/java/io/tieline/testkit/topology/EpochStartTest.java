@@ -17,6 +17,7 @@ import io.tieline.protocol.link.StaleReason;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.issue.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,6 +149,20 @@ final class EpochStartTest {
     takeOverSite("a", oldBackup);
     fixture.world.runFor(10_000 * MS);
     assertThat(topology.getFreshness("c", "meter/M12").reason()).isEqualTo(StaleReason.FEED_BEHIND);
+  }
+
+  /** The transit feed of a moved meter has no estimate. */
+  @Test
+  void aStoppedFeedHasAnAgeAfterATakeover() {
+    GridDraft.SITES.forEach(site -> topology.getGateway(site).kill());
+    fixture.world.runFor(7_000 * MS);
+    topology.draft.transformers[12] = 0;
+    topology.applyDraft();
+    takeOverSite("a", fixture.writeBackup(new HashMap<>()));
+    fixture.world.runFor(10_000 * MS);
+    assertThat(topology.getFreshness("c", "meter/M0").feedAgeMs()).isGreaterThan(17_000);
+    long movedAgeMs = topology.getFreshness("c", "meter/M12").feedAgeMs();
+    KnownIssue.expectFailure("-1L", () -> assertThat(movedAgeMs).isGreaterThan(17_000));
   }
 
   @ParameterizedTest

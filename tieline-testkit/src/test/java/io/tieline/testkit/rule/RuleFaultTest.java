@@ -1,0 +1,82 @@
+package io.tieline.testkit.rule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.testkit.issue.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Rules across repeated restarts and a rollback. */
+final class RuleFaultTest {
+  private final RuleFixture fixture = new RuleFixture();
+
+  private RuleList listRules() {
+    return fixture.cluster.waitForResult(fixture.createAdministration().listRules());
+  }
+
+  @Test
+  void anEmptyListNamesTheSiteOfItsMissingRule() {
+    fixture.applyPowerRule("transformer/T3", 0);
+    int emptyCount = 0;
+    for (int round = 0; round < 4; round++) {
+      var nodes = fixture.cluster.listNodes("b");
+      nodes.forEach(node -> node.kill());
+      nodes.forEach(node -> node.start());
+      for (int poll = 0; poll < 20; poll++) {
+        RuleList list = listRules();
+        if (list.rules().isEmpty()) {
+          emptyCount++;
+          assertThat(list.unreachableSites()).containsExactly("b");
+        }
+        fixture.runFor(50);
+      }
+    }
+    assertThat(emptyCount).isPositive();
+    fixture.runFor(3_000);
+    assertThat(listRules().rules()).hasSize(1);
+  }
+
+  /** Each change of owner pauses the hold, and pauses that total over 2 s reset it. */
+  @Test
+  void sixChangesOfOwnerDoNotResetAHold() {
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, "feed");
+    fixture.applyPowerRule(RuleFixture.REGION, 14_000);
+    gateway.powerW = 100;
+    for (int round = 0; round < 6; round++) {
+      fixture.runFor(1_200);
+      var owner = fixture.findOwner(RuleFixture.REGION);
+      owner.losePower();
+      fixture.runFor(1_000);
+      owner.start();
+    }
+    long delayMs = 13_200 + fixture.waitForCommand();
+    assertThat(delayMs).isBetween(14_000L, 30_000L);
+    KnownIssue.expectFailure("to be less than", () -> assertThat(delayMs).isLessThan(20_000L));
+  }
+
+  /** The lost history may contain later readings of the meters, so their last gasps are held. */
+  @Test
+  void darkMetersOfALostMoveDoNotBlockTheirRule() {
+    fixture.startGateway(0, 20, 10, "");
+    RuleFixture.Gateway live = fixture.startGateway(20, 22, 10, "");
+    RuleFixture.Gateway dark = fixture.startGateway(22, 30, 0, "feed");
+    fixture.runFor(1_000);
+    dark.voltageMv = 0;
+    fixture.runFor(1_000);
+    dark.heartbeatsOnly = true;
+    fixture.applyPowerRule("transformer/T2", 2_000);
+    var images = fixture.captureImages("b");
+    fixture.sites[2] = "b";
+    fixture.cluster.waitForResult(fixture.startTopologyChange());
+    fixture.runFor(8_000);
+    assertThat(listRules().rules().getFirst().reason()).isEqualTo(Reason.NONE);
+
+    fixture.rollBackSite("b", images);
+    fixture.runFor(20_000);
+    live.powerW = 1_000;
+    fixture.runFor(20_000);
+    Reason reason = listRules().rules().getFirst().reason();
+    KnownIssue.expectFailure("TOO_MANY_HELD", () -> assertThat(reason).isEqualTo(Reason.NONE));
+  }
+}
