@@ -82,7 +82,8 @@ public final class Node {
             controlServer,
             partitionClient,
             () -> directory.getMap() != null,
-            partitionHost::findOwner));
+            partitionHost::findOwner,
+            partitionHost::findGuardedGraph));
     PartitionQueries partitionQueries = new PartitionQueries(directory, controlClient);
     queryService = new QueryService(loop, controlServer, partitionQueries, partitionHost);
     parentService =
