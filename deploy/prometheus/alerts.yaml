@@ -62,7 +62,8 @@ groups:
         annotations:
           summary: "Replicas on {{ $labels.node }} do not serve. 'tieline cluster status' says why."
       - alert: TielineFrequentElections
-        expr: delta(tieline_replica_terms[10m]) > 10 * sum without (state) (tieline_replicas)
+        # Terms jump when all voters restart, so the rise must also have many steps.
+        expr: delta(tieline_replica_terms[10m]) > 10 * sum without (state) (tieline_replicas) and changes(tieline_replica_terms[10m]) > 7
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -35,6 +35,15 @@ tests:
           - exp_labels: {severity: warning, node: a-1}
             exp_annotations:
               summary: "Groups on a-1 keep changing owners. Check the site's network, disks and pauses."
+  - name: the jump of the terms after one restart of a site is not frequent elections
+    interval: 1m
+    input_series:
+      - {series: 'tieline_replica_terms{node="a-1"}', values: 7+0x10 112500001065 225000002130+0x9}
+      - {series: 'tieline_replicas{node="a-1", state="following"}', values: 2+0x20}
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TielineFrequentElections
+        exp_alerts: []
   - name: an idle HTTP series does not hide an owner's rejections with the same labels
     interval: 1m
     input_series:
