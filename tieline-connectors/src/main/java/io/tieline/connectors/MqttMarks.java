@@ -36,10 +36,11 @@ final class MqttMarks {
 
   private final MessageSink sink;
   private final String clientId;
+  private final DisplacementDetector displacementDetector = new DisplacementDetector();
   private final long staleAfterNs;
   private final long silentAfterNs;
 
-  /** Tells this process's marks from those of others. A later process has a higher id. */
+  /** Tells this process's marks from those of others. Of two running ones, the lower id exits. */
   private final long processId =
       System.currentTimeMillis() << RANDOM_BIT_COUNT
           | ThreadLocalRandom.current().nextInt(1 << RANDOM_BIT_COUNT);
@@ -136,7 +137,9 @@ final class MqttMarks {
     long senderId = payload.getLong();
     if (senderId == processId && !retained) {
       receiveOwnMark(payload.getLong());
-    } else if (senderId > processId && (retained ? connectionCount > 1 : receivedOwnMark)) {
+    } else if (senderId > processId
+        && (retained ? connectionCount > 1 : receivedOwnMark)
+        && displacementDetector.recordMark(senderId, payload.getLong(), connectionCount)) {
       throw MqttSession.createDisplacementFailure(clientId);
     }
   }

@@ -146,9 +146,13 @@ final class MqttSession {
             opened, reply.isSessionPresent(), !Boolean.FALSE.equals(reply.retainAvailable())));
   }
 
+  /**
+   * An existing subscription has already delivered the retained readings, whose meters may have
+   * been removed and added again since.
+   */
   private MqttTopicSubscription createSubscription(String filter) {
     RetainedHandlingPolicy policy =
-        !started || filter.equals(marks.getTopic())
+        filter.equals(marks.getTopic())
             ? RetainedHandlingPolicy.SEND_AT_SUBSCRIBE
             : RetainedHandlingPolicy.SEND_AT_SUBSCRIBE_IF_NOT_YET_EXISTS;
     return new MqttTopicSubscription(

@@ -178,7 +178,25 @@ class MqttSourceTest extends SourceTestBase {
   }
 
   @Test
-  void savesARetainedMessageAsBackfillAndReadsAMessageWithAnInvalidProperty() throws Exception {
+  void aRestartDoesNotWriteARetainedMessageIntoAReaddedMeter() throws Exception {
+    publishRetainedReadings();
+    RunningSource first = new RunningSource(this::createSource);
+    waitForReadings();
+    waitUntil(() -> assertThat(first.sink.getCounts().savedCount()).isEqualTo(2));
+    applyMeters("M3");
+    applyMeters("M1", "M2", "M3");
+    first.stop();
+
+    RunningSource second = new RunningSource(this::createSource);
+    publishMessage("{\"meter_id\":\"M3\",\"timestamp_ms\":1,\"sequence\":1,\"power_w\":1}");
+    await()
+        .atMost(TIMEOUT)
+        .during(Duration.ofSeconds(2))
+        .until(() -> getTransformer().getField("reading_count") == 1);
+    second.stop();
+  }
+
+  private void publishRetainedReadings() {
     Objects.requireNonNull(publisher)
         .publishWith()
         .topic("meters/1")
@@ -186,6 +204,11 @@ class MqttSourceTest extends SourceTestBase {
         .retain(true)
         .payload(createReadings().getBytes(StandardCharsets.UTF_8))
         .send();
+  }
+
+  @Test
+  void savesARetainedMessageAsBackfillAndReadsAMessageWithAnInvalidProperty() throws Exception {
+    publishRetainedReadings();
     RunningSource source = new RunningSource(this::createSource);
     waitForReadings();
     assertThat(getTransformer().getField("silent_meter_count")).isEqualTo(2);
