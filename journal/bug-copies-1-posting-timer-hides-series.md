@@ -21,4 +21,4 @@ Two more schedules now hide at most three requests, and the worst of all hides 7
 
 **Open.** Four requests with one reading each, 2 s apart by their timestamps, arrive after 1, 2 and 1 s. That is a current meter whose gateway posts irregularly, or the backlog of second-2. They are saved.
 
-**Tests.** `PostingScheduleTest`, in which five schedules and the used identities are expected failures, and `recovery/copies_1_periodic_posts_stay_hidden.py`.
+**Tests.** `PostingScheduleTest`, in which five schedules and the used identities are expected failures, `views/step_back_onto_used_sequences.py`, and `recovery/copies_1_periodic_posts_stay_hidden.py`.

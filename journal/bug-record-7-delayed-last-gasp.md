@@ -4,7 +4,7 @@ Found by the record tester, a model. Three of four meters lost their supply whil
 
 **Cause.** A delayed reading is held until the next current one, which a meter without supply never sends.
 
-**Fix.** A delayed last gasp from the meter's own feed makes the meter silent, and is a known zero while that feed is confirmed. The same holds for that feed's
+**Fix.** A delayed last gasp from the meter's own feed is a known zero while that feed is confirmed. The same holds for that feed's
 backfill. Either confirms a hold only after one silence timeout, in which a meter with supply reports. One from another writer stays held.
 
 **Cost.** A feed that confirms while it still has a backlog can make a meter a known zero until its next reading arrives.

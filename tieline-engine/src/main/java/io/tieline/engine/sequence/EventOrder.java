@@ -88,6 +88,7 @@ final class EventOrder {
     if (step > 0
         && recent.continuesBacklog()
         && !recent.hasDisorderedBackfill()
+        && !mayRestartCounter(history, sequence, timestampMs)
         && history.getHeadSequence() - sequence <= MAX_REORDER_DISTANCE) {
       // The backlog of a fast clock passes the timestamp of a head from after the correction.
       return false;
@@ -118,6 +119,19 @@ final class EventOrder {
         || followsFirstEvent
         || precedesFutureRange(history, timestampMs, upper)
         || hasUnsetClock(sequence, timestampMs, lower);
+  }
+
+  /**
+   * Returns whether an event is below the first saved sequence, although its timestamp is after the
+   * first one and the head's, and the source's clock has reached it.
+   */
+  private boolean mayRestartCounter(History history, long sequence, long timestampMs) {
+    Range lowest = history.bounds.getRange(0);
+    long stepMs = timestampMs - history.getHeadTimestampMs();
+    return sequence < lowest.first
+        && timestampMs > lowest.maxMs
+        && stepMs > 0
+        && stepMs - MAX_JITTER_MS <= recent.estimateHeadAgeMs();
   }
 
   /**

@@ -239,7 +239,8 @@ class EventIdentityTest {
     "10000, 4, true, false", "10000, 4, true, true", "10000, 4, false, false",
         "10000, 4, false, true",
     "10000, 1, true, false", "17000, 4, true, false", "60000, 4, true, true",
-        "60000, 4, false, false"
+        "60000, 4, false, false",
+    "10000, 1, false, true", "60000, 1, false, true"
   })
   void savesTheBacklogOfAClockThatWasCorrectedInTheOutage(
       long clockErrorMs, long firstMissing, boolean backfill, boolean descending) {
@@ -378,6 +379,15 @@ class EventIdentityTest {
       assertThat(saveReading(createReading(0, sequence, 0, sequence))).isEqualTo(SAVED);
       cluster.runForMs(sequence % 25 == 0 ? 1_000 : 0);
     }
+  }
+
+  @Test
+  void rejectsAResetCounterThatFollowsALateReadingInItsRequest() {
+    Reading late = measureReading(1, 0, 1);
+    saveCurrentReadings(2, 3, true, 0);
+    assertThat(saveReadings(false, List.of(late, measureReading(0, 0, 4))))
+        .containsExactly(SAVED, SEQUENCE_CONFLICT);
+    assertTransformer(3, 3);
   }
 
   @Test

@@ -121,6 +121,24 @@ class HeldSourceTest {
   }
 
   @Test
+  void lastGaspAfterAStepBackIsSilentOnlyAfterTheTimeout() {
+    saveReading("gateway", "A", 1);
+    for (long voltageMv : new long[] {230_000, 0}) {
+      runFeed("gateway", 1_000);
+      long timestampMs = cluster.loop.getWallClockMs() - 840_305;
+      Reading reading =
+          new Reading("A", 1, voltageMv == 0 ? 2 : 1, timestampMs, List.of(0L, voltageMv, NULL));
+      assertThat(cluster.save("gateway", List.of(reading))).containsExactly(EventResult.SAVED);
+    }
+    saveReading("gateway", "B", 1);
+    runFeed("gateway", 500);
+    assertThat(cluster.read("transformer/small").value()).containsEntry("silent_meter_count", 0L);
+    runFeed("gateway", 4_500);
+    assertThat(cluster.read("transformer/small").value()).containsEntry("silent_meter_count", 1L);
+    assertThat(readCounts("meter/A")).isEqualTo(new Counts(1, 0, 0));
+  }
+
+  @Test
   void expiredResendLeavesALastGaspAKnownZero() {
     long endMs = cluster.loop.getWallClockMs();
     Reading first = new Reading("A", 0, 1, endMs - 6, List.of(5L, NULL, NULL));

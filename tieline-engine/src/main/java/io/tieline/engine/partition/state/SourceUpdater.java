@@ -345,8 +345,8 @@ final class SourceUpdater {
       ambiguous = (newStatus & SourceTable.NOT_CURRENT) != 0;
       type.applyEvent(event, source);
       if (isDelayedKnownZero(type, newStatus) && event.getTimestampMs() >= previousTimestampMs) {
-        // Backfill can arrive before the silence timeout has passed.
-        newStatus = (newStatus & ~SourceTable.NOT_CURRENT) | (backfill ? 0 : SourceTable.SILENT);
+        // The event can arrive before the silence timeout has passed, so it sets no SILENT.
+        newStatus &= ~SourceTable.NOT_CURRENT;
       }
       if ((source.getMetadata() & STATUS_MASK) != newStatus) {
         graph.statuses.setStatus(handle, newStatus);
