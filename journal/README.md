@@ -90,6 +90,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 
 - [audit-1](bug-audit-1-second-election-silences-meters.md): Two quick elections made every meter silent (audit-1)
 - [audit-2](bug-audit-2-archived-meter-loses-feed.md): A meter from the change archive lost its feed
+- [lead](bug-audit-lead-null-feed-age.md): A stopped feed has no age after a move and a takeover
 - [backups-3](bug-backups-3-silence-timeout-in-hold.md): Lowering the silence timeout during a hold caused an early shed
 - [backups-4](bug-backups-4-setting-during-backup.md): A restored partition ignored `cluster set`
 - [backups-5](bug-backups-5-canary-schemas-stored.md): Commands stored a canary's schemas
@@ -105,6 +106,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [brokers-1](bug-brokers-1-replay-of-rejected-records.md): A Kafka replay wrote records that were read between a meter's removal and its addition
 - [brokers-2](bug-brokers-2-header-after-empty-file.md): A CSV header directly below another was taken for a row
 - [brokers-3](bug-brokers-3-retry-of-a-history.md): The retry of a large HTTP history got `expired`
+- [lead](bug-brokers-lead-message-size-limit.md): A broker's size limit refused the deferred batches
 - [clients-1](bug-clients-1-blocked-events-fill-buffer.md): Blocked events took the whole buffer
 - [clients-2](bug-clients-2-second-connection.md): A Python subscription went back to lower versions
 - [clients-3](bug-clients-3-close-and-listeners.md): Closing or a throwing listener left futures and feeds behind
@@ -121,6 +123,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [commands-6](bug-commands-6-voltages-in-turn.md): Meters that reported a sag in turn never passed a hold
 - [commands-7](bug-commands-7-slow-clock-blocks-rule.md): One slow clock blocked a rule on overloaded transformers
 - [commands-8](bug-commands-8-upgrade-changes-feed-name.md): The upgrade changes a source's default feed name
+- [lead](bug-commands-lead-pauses-reset-hold.md): Repeated changes of owner reset a hold
 - [connectors-1](bug-connectors-1-shared-feed-name.md): Sources on different brokers shared a feed
 - [connectors-2](bug-connectors-2-stale-without-lag.md): Distant brokers or an emptied partition kept views stale
 - [connectors-3](bug-connectors-3-mqtt-source-blocked.md): The MQTT source ran out of memory, or was blocked by one message
@@ -145,6 +148,11 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [copies-5](bug-copies-5-unknown-meters-exhaust-heap.md): Large bodies of unknown meters still exhaust a small heap
 - [copies-6](bug-copies-6-small-requests-at-ceiling.md): The heap's ceiling refused small requests
 - [documents](bug-documents-contradictions.md): Pages contradicted each other
+- [endpoints-2](bug-endpoints-2-one-refusal-closes-writer.md): One refusal of a token and a pause closed a Java writer
+- [endpoints-3](bug-endpoints-3-alerts-need-an-owner.md): Two alerts could not fire in the outage that they describe
+- [endpoints-4](bug-endpoints-4-false-displacement.md): The only MQTT source exited as displaced
+- [endpoints-5](bug-endpoints-5-retained-reading-saved-again.md): A restarted MQTT source saved a retained reading in a re-added meter
+- [endpoints-6](bug-endpoints-6-restart-fires-election-alert.md): One restart of a site fired `TielineFrequentElections`
 - [followups-1](bug-followups-1-restart-hides-former-owner.md): A restart hid that former replicas had served after a move
 - [followups-2](bug-followups-2-recovery-with-fast-clock.md): Open: an abandoned recovery with a fast clock erases the other disks
 - [followups-3](bug-followups-3-apply-returns-early.md): `topology apply` returned before an interrupted change took effect
@@ -165,6 +173,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [gateways-12](bug-gateways-12-unknown-meter-stalls-source.md): One unknown meter stalled a site's own MQTT source during a cut
 - [gateways-13](bug-gateways-13-stale-after-truncation.md): A source that lagged at an unclean election stayed behind
 - [gateways-14](bug-gateways-14-idle-offset-expires.md): The offset of an idle partition expired under a running source
+- [lead](bug-gateways-lead-paused-clients.md): Paused Java clients kept every binary connection
 - [handles-2](bug-handles-2-backfill-refused-in-move.md): Backfill was refused during an ordinary move
 - [handles-3](bug-handles-3-row-taken-for-header.md): A CSV row was taken for a header
 - [handles-4](bug-handles-4-header-with-one-name.md): A later CSV header with one known name was taken for a row
@@ -176,11 +185,14 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [holds-3](bug-holds-3-alternating-intervals.md): Alternating request intervals hid a current series (holds-3)
 - [holds-4](bug-holds-4-slow-gateways-share-name.md): HTTP gateways with slow replies shared a name undetected (holds-4)
 - [holds-5](bug-holds-5-upgrade-loses-clock-error.md): An upgrade has no proven clock errors (holds-5)
+- [lead](bug-holds-lead-dark-meters-of-lost-move.md): Dark meters of a lost move block their rule
+- [lead](bug-holds-lead-restarted-gateway-vouches.md): A renamed gateway that restarted vouched for the other's dark meter
 - [identity-1](bug-identity-1-values-not-compared.md): identity-1, known-75, known-76: other values were acknowledged as duplicates
 - [identity-2](bug-identity-2-backlog-after-clock-correction.md): identity-2: a backlog was rejected after a clock correction
 - [identity-3](bug-identity-3-generator-resends-other-values.md): identity-3: the load generator resent readings with other values
 - [identity-4](bug-identity-4-pace-of-a-series.md): The pace of a late series was misjudged
 - [identity-5](bug-identity-5-resends-between-corrections.md): Resends between two corrections were expired
+- [lead](bug-identity-leads-undecidable.md): Three leads that the owner's state cannot decide
 - [known-4](bug-known-4-discarded-readings.md): A reconciliation discarded acknowledged readings without a report
 - [known-7](bug-known-7-isolated-former-nodes.md): What former nodes acknowledged in isolation was lost silently
 - [known-15](bug-known-15-false-rejections.md): known-15, known-16, known-17: rejections that were not true, or not necessary
@@ -200,12 +212,14 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [known-86](bug-known-86-unreachable-site-pauses-source.md): One unreachable site paused a whole source
 - [known-87](bug-known-87-restored-rules.md): A trial restore sent commands to the real webhooks
 - [known-88](bug-known-88-upgrade-changes-earlier-events.md): An upgrade changed the effect of acknowledged events (known-88, partly fixed)
+- [ledger-1](bug-ledger-1-csv-title-corrupts-first-row.md): Below a title, a CSV file's first row was read from later input
 - [libraries-1](bug-libraries-1-client-on-unready-node.md): A WebSocket client stayed on a node that answers no reads
 - [libraries-2](bug-libraries-2-appended-field-missing.md): A fresh WebSocket copy lacked an appended field
 - [libraries-3](bug-libraries-3-query-counts-each-path.md): A query counted a shared input twice
 - [libraries-4](bug-libraries-4-pinned-sources-not-listed.md): The list of a pinned source type was empty
 - [libraries-5](bug-libraries-5-refusals-starve-client.md): Refused subscriptions made a client's other copies stale
 - [lifecycle-1](bug-lifecycle-1-rollback-after-new-setting.md): A rollback after a new setting stopped every partition (lifecycle-1)
+- [migration-1](bug-migration-1-upgrade-with-dead-nodes.md): The upgrade steps led a site with two dead nodes into a wait
 - [lead](bug-mqtt-false-sequence-gap.md): The MQTT source warned of missing sequences, although none was lost
 - [operations-2](bug-operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
 - [operations-3](bug-operations-3-duplicate-process.md): A second process with a member's name voted and led
@@ -232,6 +246,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [platform-6](bug-platform-6-healthy-during-split.md): The status was healthy during a split
 - [platform-7](bug-platform-7-undelivered-after-move.md): A move hid an expired command (platform-7)
 - [platform-8](bug-platform-8-console-names-a-cut.md): The console named a cut where there was none
+- [lead](bug-platform-lead-authority-expiry.md): The certificate metric ignored the authority's expiry
 - [readings-1](bug-readings-1-to-8-identity-fixes.md): readings-1 to readings-8: faults in the fixes of event identity
 - [lead](bug-readings-lead-backfill-after-last-gasp.md): Backfill after a reboot left a last gasp a known zero
 - [recheck-1](bug-recheck-1-pending-relink.md): A takeover was never reconciled while a relink was pending (recheck-1)
@@ -268,10 +283,14 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [lead](bug-replay-omits-new-device.md): A Kafka replay omitted the readings of a re-added meter's new device
 - [retest-1](bug-retest-1-rejections-after-last-gasp.md): retest-1, retest-2: the wrong rejections ended a known zero
 - [retest-4](bug-retest-4-invalid-before-last-gasp.md): An invalid reading before a last gasp held its meter
+- [lead](bug-retest-lead-notice-delays-reply.md): An invalid reading of an unreachable meter delays its feed's reply
 - [second-1](bug-second-1-sparse-gateway-renamed.md): One gateway with few readings was renamed
 - [seed-902](bug-seed-902-spike-masks-old-value.md): A frozen spike masked the need for a delayed value (seed 902)
 - [seed-11313](bug-seed-11313-lost-owner-in-copy.md): A site's return waited for its lost nodes
 - [seed-320263](bug-seed-320263-missing-last-version.md): A restarted holder got no last version of a substation
+- [seed-501244](bug-seed-501244-feed-age-after-rollback.md): A feed was confirmed past a reading on a route that a rollback had outdated
+- [seed-502839](bug-seed-502839-early-silence.md): A last gasp after a clock step made its meter silent too early (seed 502839)
+- [seed-504387](bug-seed-504387-reset-after-late-reading.md): A counter reset directly after a late reading was hidden (seed 504387)
 - [seeds-B](bug-seeds-B-outdated-not-found.md): "Not found" for a meter that exists
 - [seeds-C](bug-seeds-C-owner-time.md): A new owner misjudged the outage
 - [seeds-E](bug-seeds-E-older-reading-shown.md): seeds-E, known-10, known-12: an older reading replaced the shown one
@@ -284,6 +303,8 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [lead](bug-seeds-M-coarse-clock-set-back.md): A coarse clock that was set back stayed held (seeds-M)
 - [standby-1](bug-standby-1-ownerless-partition.md): One partition without an owner stopped the standby copies of its whole site (standby-1)
 - [standby-2](bug-standby-2-short-cut.md): A cut of 3.5 s raised the standby's lag to 18 s (standby-2)
+- [standby-3](bug-standby-3-damaged-copies.md): One damaged file made a holder delete its whole copy (standby-3)
+- [standby-4](bug-standby-4-partial-copy-displaced.md): A partial and a full copy displaced each other's newer checkpoints (standby-4)
 - [storage-1](bug-storage-1-stalled-follower-memory.md): A follower with a stalled disk buffered the log without a limit
 - [storage-2](bug-storage-2-second-owner-after-recovery.md): Nodes that returned after a forced recovery elected a second owner
 - [storage-3](bug-storage-3-stalled-snapshot-receiver.md): One stalled disk kept another node from recovering
@@ -295,6 +316,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [takeovers-2](bug-takeovers-2-only-export.md): A takeover from a backup dropped the only archived state of a moved meter
 - [takeovers-3](bug-takeovers-3-waits-without-way-out.md): New waits and refusals lacked a way out
 - [takeovers-6](bug-takeovers-6-revived-without-export.md): A deleted meter was revived if the export of its return was lost
+- [lead](bug-takeovers-lead-move-needs-two-candidates.md): Two dead nodes of a large standby site refused a move
 - [views-1](bug-views-1-hold-restarts.md): Sources that did not matter restarted a hold
 - [views-2](bug-views-2-old-voltage.md): A day-old voltage shed load
 - [views-3](bug-views-3-outage-start.md): An outage's start jumped to the return of a feed
@@ -314,3 +336,4 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [votes-2](bug-votes-2-archived-service-loader.md): An archived application version could not use ServiceLoader (votes-2)
 - [votes-3](bug-votes-3-narrowed-range-stops-upgrade.md): A new version stopped at an event that the former one had applied (votes-3)
 - [votes-4](bug-votes-4-manifest-class-path.md): Libraries in a manifest's Class-Path were not archived (votes-4)
+- [lead](bug-waiting-readings-of-readded-meter.md): A re-added meter got the waiting readings of its former device
