@@ -4,13 +4,10 @@ The testers, all models, saw these once or read them in the code. None has a scr
 
 | Tester | Evidence | Lead |
 |---|---|---|
-| record | Code | A replay as backfill cannot restore `overload_count` |
 | peers | One run | In a readdressed cluster with one empty disk, `add-node` timed out through that disk's site, and succeeded through another |
-| readings | One run | After the upgrade, resends of earlier readings from stopped and boot-relative clocks get `expired` |
 | audit | One run | A takeover lost 19 s after a forced recovery of the standby site, on saturated cores |
 | audit | One run | `data_lost` was reported after two takeovers during a move, although the final counts were exact |
 | recheck | One run | Emptying a force-recovered node, as the status advises with a warning, leaves no loss report |
-| recheck | Code | `exceedsCounterRate` rejects up to 60 s of readings of a meter whose reboot skips sequences and sets its clock back |
 | platform | Code | A reported loss has no metric or alert. |
 | brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |
 | ledger | One run | A valid quoted line break in an extra CSV column is rejected in some column orders, and counts as two readings, so each later `index` in `errors` is one too high |
@@ -29,8 +26,7 @@ Failures that the developers, also models, saw and did not trace:
 
 From the developers' reading:
 
-- A step of the median clock above 3 s between two quick elections makes the meters silent until they report.
 - Takeovers and moves do not check that the state fits the host's heap.
+- A step of the median clock during a failover of over 3 s makes the meters silent until they report.
 - A reading that a source's full buffer has refused can still reach a meter that was added again. With two sites down, deferred readings can wait for both.
 - After an application's rollback, `topology apply` and the sources do not use a refused setting's former value.
-- A step back onto used identities whose digests are gone may hide more than three requests.
