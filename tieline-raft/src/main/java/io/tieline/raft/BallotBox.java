@@ -119,8 +119,21 @@ final class BallotBox {
    */
   private boolean excludesForcedRecovery(List<Ballot> voters) {
     return voters.stream().anyMatch(ballot -> ballot.barrierState() == JoinBarrier.State.JOINED)
+        || isAssignedToVotersOnly(voters)
         || getBallots(group.election.getElectors()).stream().filter(Ballot::granted).count()
             >= getRestartQuorumSize();
+  }
+
+  /**
+   * Returns whether the catalog has taken the former voters out of the group, although the log
+   * still lists them. Every voter's map must say so, because one may predate their addition. A map
+   * that names any other replica may come from a recovery.
+   */
+  private boolean isAssignedToVotersOnly(List<Ballot> voters) {
+    Set<String> voterNames = Set.copyOf(group.getVoters());
+    return voterNames.size() >= MembershipChange.MIN_ORDINARY_VOTER_COUNT
+        && voters.stream()
+            .allMatch(ballot -> voterNames.equals(Set.copyOf(ballot.assignedReplicas())));
   }
 
   List<Ballot> getBallots(List<String> names) {

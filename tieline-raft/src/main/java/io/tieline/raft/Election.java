@@ -208,7 +208,7 @@ final class Election {
     if (!logIsCurrent
         || (votedIncarnation != Configuration.NO_INCARNATION
             && votedIncarnation != header.incarnation())) {
-      group.respond(peer, header.round(), new VoteResponse(header.incarnation(), false, false));
+      group.respond(peer, header.round(), context.createVoteResponse(header, false, false));
       if (phase == Phase.VOTE && logIsCurrent && isPrecededBy(peer, request)) {
         rival = new Rival(peer, header);
         concedeIfDecisive();
@@ -228,7 +228,7 @@ final class Election {
     phase = Phase.IDLE;
     group.saveMetadata(group.getMetadata().withVote(header.term(), header.incarnation()));
     Header responseHeader = group.createHeader(peer, header.round());
-    syncVote(() -> peer.send(responseHeader, new VoteResponse(header.incarnation(), false, true)));
+    syncVote(() -> peer.send(responseHeader, context.createVoteResponse(header, false, true)));
   }
 
   void onVoteResponse(PeerChannel peer, Header header, VoteResponse response) {
@@ -238,7 +238,8 @@ final class Election {
             header.incarnation(),
             header.barrierState(),
             response.granted(),
-            header.round());
+            header.round(),
+            response.assignedReplicas());
     ballots.recordAnswer(ballot, header.configuration());
     if (group.round.recordResponse(peer.getName(), header) && phase == Phase.VOTE) {
       if (ballots.hasOwnBallot()) {
@@ -258,9 +259,7 @@ final class Election {
         logIsCurrent && !takesPrecedenceOver(header, request) && !winsTieBreak(peer, request);
     boolean available = !group.isElected() && phase != Phase.VOTE && !hearsLeader(peer);
     group.respond(
-        peer,
-        header.round(),
-        new VoteResponse(header.incarnation(), true, available && acceptable));
+        peer, header.round(), context.createVoteResponse(header, true, available && acceptable));
     if (available && !acceptable && phase == Phase.IDLE && leader != null) {
       // The sender suspects the leader too but cannot win, so waiting would only cost time.
       startPreVote();
@@ -431,7 +430,8 @@ final class Election {
         group.incarnation,
         group.getBarrierState(),
         true,
-        group.round.getNumber());
+        group.round.getNumber(),
+        context.replicaAssignment.apply(group.getGroupId()));
   }
 
   private void addBallot(Ballot ballot) {

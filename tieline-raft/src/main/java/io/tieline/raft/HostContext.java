@@ -6,8 +6,10 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one node share, and the cycle in which they do their deferred work. */
@@ -29,6 +31,7 @@ final class HostContext {
   final CheckpointWriter checkpoints;
   final ReplayScheduler replays;
   EpochPolicy epochPolicy = EpochPolicy.NONE;
+  IntFunction<List<String>> replicaAssignment = _ -> List.of();
 
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
@@ -67,6 +70,15 @@ final class HostContext {
    */
   void enqueueBacklog(RaftGroup group) {
     backloggedGroups.add(group);
+  }
+
+  Message.VoteResponse createVoteResponse(
+      Message.Header request, boolean preVote, boolean granted) {
+    return new Message.VoteResponse(
+        request.incarnation(),
+        preVote,
+        granted,
+        granted ? replicaAssignment.apply(request.groupId()) : List.of());
   }
 
   boolean isDiskStalled() {

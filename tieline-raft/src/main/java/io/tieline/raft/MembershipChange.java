@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MembershipChange {
   /** With fewer voters, an election may need the learners; see {@link JoinBarrier}. */
-  private static final int MIN_ORDINARY_VOTER_COUNT = 3;
+  static final int MIN_ORDINARY_VOTER_COUNT = 3;
 
   private final RaftGroup group;
   private final Leader leader;

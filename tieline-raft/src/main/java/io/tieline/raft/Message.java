@@ -40,7 +40,9 @@ sealed interface Message {
   record VoteRequest(boolean preVote, LogPosition lastEntry, long uptimeS, LogGaps gaps)
       implements Message {}
 
-  record VoteResponse(long requesterIncarnation, boolean preVote, boolean granted)
+  /** {@code assignedReplicas} are the group's replicas in the sender's map; a refusal has none. */
+  record VoteResponse(
+      long requesterIncarnation, boolean preVote, boolean granted, List<String> assignedReplicas)
       implements Response {}
 
   /**

@@ -61,7 +61,8 @@ final class MessageCodec {
       case VoteResponse response ->
           startResponse(output, VOTE_RESPONSE, response)
               .writeBoolean(response.preVote())
-              .writeBoolean(response.granted());
+              .writeBoolean(response.granted())
+              .writeList(response.assignedReplicas(), WireWriter::writeString);
       case Append append -> writeAppend(output.writeByte(APPEND), append);
       case AppendAccepted response ->
           startResponse(output, APPEND_ACCEPTED, response)
@@ -126,7 +127,11 @@ final class MessageCodec {
               input.readVarInt(),
               LogGaps.read(input));
       case VOTE_RESPONSE ->
-          new VoteResponse(input.readLong(), input.readBoolean(), input.readBoolean());
+          new VoteResponse(
+              input.readLong(),
+              input.readBoolean(),
+              input.readBoolean(),
+              input.readList(WireReader::readString));
       case APPEND -> readAppend(input, payloads);
       case APPEND_ACCEPTED ->
           new AppendAccepted(input.readLong(), input.readLong(), input.readVarLong());

@@ -122,8 +122,7 @@ final class RaftGroup implements Replica {
     if (header.term() < getTerm()) {
       if (!(message instanceof Message.Response)) {
         // Any response tells the sender the current term.
-        respond(
-            peer, QuorumRound.NONE, new Message.VoteResponse(header.incarnation(), true, false));
+        respond(peer, QuorumRound.NONE, context.createVoteResponse(header, true, false));
       }
       return;
     }

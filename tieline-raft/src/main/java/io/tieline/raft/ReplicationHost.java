@@ -14,6 +14,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -199,6 +200,11 @@ public final class ReplicationHost {
   /** Call it before {@link #start}. */
   public void setEpochPolicy(EpochPolicy policy) {
     context.epochPolicy = policy;
+  }
+
+  /** {@code assignment} gives a group id's replicas in this node's map, or none if unknown. */
+  public void setReplicaAssignment(IntFunction<List<String>> assignment) {
+    context.replicaAssignment = assignment;
   }
 
   public @Nullable Replica findReplica(int groupId) {
@@ -397,8 +403,7 @@ public final class ReplicationHost {
           sendWithoutReplica(
               peer,
               header,
-              new Message.VoteResponse(
-                  header.incarnation(), true, group.getLeaderName().isEmpty()));
+              context.createVoteResponse(header, true, group.getLeaderName().isEmpty()));
           return false;
         }
         return true;
@@ -450,17 +455,15 @@ public final class ReplicationHost {
       } else if (!stoppedBefore) {
         sendRefusal(group, peer, header);
       } else if (request.preVote()) {
-        sendWithoutReplica(
-            peer, header, new Message.VoteResponse(header.incarnation(), true, true));
+        sendWithoutReplica(peer, header, context.createVoteResponse(header, true, true));
       } else {
         return true;
       }
       return false;
     }
 
-    private static void sendRefusal(RaftGroup group, PeerChannel peer, Header request) {
-      group.respond(
-          peer, QuorumRound.NONE, new Message.VoteResponse(request.incarnation(), true, false));
+    private void sendRefusal(RaftGroup group, PeerChannel peer, Header request) {
+      group.respond(peer, QuorumRound.NONE, context.createVoteResponse(request, true, false));
     }
 
     private void discardHistory(
@@ -504,8 +507,7 @@ public final class ReplicationHost {
         return;
       }
       if (message instanceof Message.VoteRequest request && request.preVote()) {
-        sendWithoutReplica(
-            peer, header, new Message.VoteResponse(header.incarnation(), true, true));
+        sendWithoutReplica(peer, header, context.createVoteResponse(header, true, true));
       } else if (message instanceof Message.VoteRequest || message instanceof Message.Append) {
         context.store.saveMetadata(header.groupId(), metadata.encode());
         startGroup(new RaftGroup(context, header.groupId(), metadata, null))

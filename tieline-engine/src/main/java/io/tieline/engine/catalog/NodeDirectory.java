@@ -8,6 +8,7 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.MapCopy;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
 import io.tieline.protocol.cluster.SiteSettings;
@@ -160,6 +161,19 @@ public final class NodeDirectory extends AbstractDirectory {
     ClusterMap map = getMap();
     NodeInfo node = map == null ? null : map.findNode(nodeName);
     return node == null ? null : node.endpoint();
+  }
+
+  /** Returns the node names of a group's replicas, or none if the map lacks the group. */
+  public List<String> listAssignedReplicas(int groupId) {
+    ClusterMap map = getMap();
+    if (map == null || PartitionInfo.getSiteIndex(groupId) >= map.getSites().size()) {
+      return List.of();
+    }
+    return map.getHomeSite(groupId).listGroups().stream()
+        .filter(group -> group.id() == groupId)
+        .findFirst()
+        .map(PartitionInfo::replicas)
+        .orElse(List.of());
   }
 
   @Override

@@ -101,6 +101,7 @@ public final class Node {
     replicationHost =
         new ReplicationHost(
             loop, self.name(), logStore, addresses::findEndpoint, this::createStateMachine, limits);
+    replicationHost.setReplicaAssignment(directory::listAssignedReplicas);
     replicationHost.registerControlMethods(controlServer);
     TopologyService topologyService =
         new TopologyService(loop, directory, controlServer, controlClient, partitionHost);

@@ -244,11 +244,7 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
 
   @Test
   void restartedVotersElectNobodyWithoutADemotedOne() {
-    changeVoters(FIVE_VOTERS);
-    cluster.waitForReplication(GROUP, FIVE_VOTERS);
-    List.of(d, e).forEach(TestNode::kill);
-    a.getMachine(GROUP).replica.changeMembers(VOTERS, List.of("d", "e"));
-    cluster.world.runFor(SECOND);
+    demoteTwoDeadVoters();
     List.of(a, b, c).forEach(TestNode::restart);
     assertStaysLeaderless();
     assertThat(a.getStatus(GROUP).waitReason()).contains("needs 4 of [a, b, c, d, e]");
@@ -446,6 +442,46 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   void groupWithoutAReachableReplicaCannotBeRecovered() {
     List.of(a, b, c).forEach(TestNode::kill);
     assertThat(createPlans().getFirst().source()).isNull();
+  }
+
+  @Test
+  void restartedVotersElectWithoutFormerVotersThatNoMapAssigns() {
+    demoteTwoDeadVoters();
+    for (TestNode node : List.of(a, b, c)) {
+      node.assignedReplicas = VOTERS.reversed();
+      node.restart();
+    }
+
+    cluster.commitCommands(GROUP, 1);
+    cluster.waitForReplication(GROUP, VOTERS);
+  }
+
+  /** Each argument has one letter per replica in that node's map. */
+  @ParameterizedTest
+  @CsvSource({
+    "abc, abcde, abcde",
+    "abc, abc, abcde",
+    "abc, abc, ''",
+    "abcfg, abcfg, abcfg",
+    "fgh, fgh, fgh"
+  })
+  void outdatedOrRecoveredMapsElectNoSecondLeader(String mapOfA, String mapOfB, String mapOfC) {
+    demoteTwoDeadVoters();
+    Map.of(a, mapOfA, b, mapOfB, c, mapOfC)
+        .forEach((node, names) ->
+            node.assignedReplicas = names.chars().mapToObj(Character::toString).toList());
+    List.of(a, b, c).forEach(TestNode::restart);
+
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).waitReason()).contains("needs 4 of [a, b, c, d, e]");
+  }
+
+  private void demoteTwoDeadVoters() {
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    List.of(d, e).forEach(TestNode::kill);
+    a.getMachine(GROUP).replica.changeMembers(VOTERS, List.of("d", "e"));
+    cluster.world.runFor(SECOND);
   }
 
   private void recoverGroup() {

@@ -9,6 +9,7 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -34,6 +35,9 @@ final class TestNode {
 
   /** The history of the next replica that this node starts, if it is not the group's. */
   @Nullable GroupHistory lostHistory;
+
+  /** The replicas of every group in this node's map. */
+  List<String> assignedReplicas = List.of();
 
   private final TestCluster cluster;
   private @Nullable SimulatedLoop loop;
@@ -71,6 +75,7 @@ final class TestNode {
               return machine;
             },
             cluster.limits);
+    host.setReplicaAssignment(_ -> assignedReplicas);
     host.registerControlMethods(new ControlServer(process));
     host.start();
   }
