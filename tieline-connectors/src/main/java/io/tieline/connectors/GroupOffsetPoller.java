@@ -53,10 +53,17 @@ final class GroupOffsetPoller implements AutoCloseable {
     return Optional.ofNullable(offsets);
   }
 
-  @Override
-  public void close() {
+  /** Cancels the pending request. The next one creates a new client. */
+  void resetClient() {
+    response.cancel(false);
     if (admin != null) {
       admin.close(Duration.ZERO);
+      admin = null;
     }
+  }
+
+  @Override
+  public void close() {
+    resetClient();
   }
 }

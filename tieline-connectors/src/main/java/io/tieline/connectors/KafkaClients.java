@@ -14,6 +14,7 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -119,6 +120,18 @@ final class KafkaClients {
   static IOException createFailure(KafkaSource.Options options, Exception cause) {
     return SourceFailures.createFailure(
         "read the Kafka topic '" + options.topic() + "' at " + options.bootstrapServers(), cause);
+  }
+
+  /** An empty fetch reports the unchanged offset without its epoch, which must not be committed. */
+  static void updateNextOffsets(
+      Map<TopicPartition, OffsetAndMetadata> nextOffsets, ConsumerRecords<byte[], byte[]> records) {
+    records
+        .nextOffsets()
+        .forEach((partition, offset) -> {
+          if (offset.leaderEpoch().isPresent() || records.partitions().contains(partition)) {
+            nextOffsets.put(partition, offset);
+          }
+        });
   }
 
   /** Returns nothing while the consumer waits for a broker to find or validate the position. */

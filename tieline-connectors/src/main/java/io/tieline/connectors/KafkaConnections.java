@@ -29,6 +29,7 @@ final class KafkaConnections implements KafkaProbe.RequestSender, AutoCloseable 
   private static final int REQUEST_TIMEOUT_MS = 2_000;
   private static final int MAX_IN_FLIGHT_COUNT = 8;
 
+  private final Time time = new MonotonicTime();
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
   private final List<Node> bootstrapBrokers = new ArrayList<>();
@@ -51,7 +52,7 @@ final class KafkaConnections implements KafkaProbe.RequestSender, AutoCloseable 
             "probe",
             new LogContext(),
             new ApiVersions(),
-            Time.SYSTEM,
+            time,
             MAX_IN_FLIGHT_COUNT,
             REQUEST_TIMEOUT_MS,
             null,
@@ -68,7 +69,7 @@ final class KafkaConnections implements KafkaProbe.RequestSender, AutoCloseable 
   /** Without a connection to {@code broker}, it starts one and fails the request. */
   @Override
   public Future<AbstractResponse> sendRequest(Node broker, AbstractRequest.Builder<?> request) {
-    long nowMs = Time.SYSTEM.milliseconds();
+    long nowMs = time.milliseconds();
     if (!client.ready(broker, nowMs)) {
       return CompletableFuture.failedFuture(DisconnectException.INSTANCE);
     }
@@ -99,7 +100,7 @@ final class KafkaConnections implements KafkaProbe.RequestSender, AutoCloseable 
   void pollResponses() {
     boolean received;
     do {
-      received = !client.poll(0, Time.SYSTEM.milliseconds()).isEmpty();
+      received = !client.poll(0, time.milliseconds()).isEmpty();
     } while (received);
   }
 

@@ -11,6 +11,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -18,11 +20,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.WakeupException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +89,7 @@ public final class KafkaSource implements Source {
   private final Options options;
   private final String originGroup;
   private final MessageSink sink;
+  private final LongSupplier wallClock;
   private final LossReplayer replayer;
   private final TopologyVersionPoller versionPoller;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
@@ -94,6 +99,9 @@ public final class KafkaSource implements Source {
    * notices when an unclean election has put other records below them.
    */
   private final Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>();
+
+  /** Where a truncated partition continues while it has no next offset. */
+  private final Map<TopicPartition, OffsetAndMetadata> divergentOffsets = new HashMap<>();
 
   /** By a serial number: the start of each run of records that has unanswered events. */
   private final NavigableMap<Long, RunStart> unansweredRuns = new ConcurrentSkipListMap<>();
@@ -113,6 +121,12 @@ public final class KafkaSource implements Source {
 
   /** {@code originGroup} has the offsets of the cluster whose backup this one was restored from. */
   public KafkaSource(Options options, MessageSink sink, String originGroup) {
+    this(options, sink, originGroup, System::currentTimeMillis);
+  }
+
+  /** A step back of {@code wallClock} makes the source replace its Kafka clients. */
+  KafkaSource(Options options, MessageSink sink, String originGroup, LongSupplier wallClock) {
+    this.wallClock = wallClock;
     this.originGroup = originGroup;
     this.options = options;
     this.sink = sink;
@@ -135,20 +149,24 @@ public final class KafkaSource implements Source {
   }
 
   private void copyTopic() throws IOException, InterruptedException {
-    KafkaConsumer<byte[], byte[]> consumer = KafkaClients.createConsumer(options);
-    try (KafkaConnections connections =
+    AtomicReference<KafkaConsumer<byte[], byte[]>> currentConsumer =
+        new AtomicReference<>(KafkaClients.createConsumer(options));
+    try (ClockStepDetector stepDetector =
+            new ClockStepDetector(
+                wallClock, () -> Objects.requireNonNull(currentConsumer.get()).wakeup());
+        KafkaConnections connections =
             new KafkaConnections(KafkaClients.createCommonProperties(options));
         GroupOffsetPoller groupOffsets = new GroupOffsetPoller(options)) {
       KafkaClients.describeTopic(options);
-      copyRecords(consumer, connections, groupOffsets);
+      copyRecords(currentConsumer, connections, groupOffsets, stepDetector);
       sink.flushEvents();
-      consumer.commitSync(findSafeOffsets(), STOP_TIMEOUT);
-    } catch (TimeoutException exception) {
+      Objects.requireNonNull(currentConsumer.get()).commitSync(findSafeOffsets(), STOP_TIMEOUT);
+    } catch (TimeoutException | WakeupException exception) {
       LOGGER.warn(
           "the last offsets are not committed, so the next start reads those records again");
     } finally {
       replayer.close();
-      consumer.close(CloseOptions.timeout(STOP_TIMEOUT));
+      Objects.requireNonNull(currentConsumer.get()).close(CloseOptions.timeout(STOP_TIMEOUT));
     }
   }
 
@@ -179,6 +197,7 @@ public final class KafkaSource implements Source {
       consumer.unsubscribe();
       positions.clear();
       nextOffsets.clear();
+      divergentOffsets.clear();
       unansweredRuns.clear();
       replayer.close();
       monitor = createMonitor(options, sink);
@@ -217,10 +236,31 @@ public final class KafkaSource implements Source {
     }
   }
 
+  /** Closes {@code formerConsumer}. The result continues after the last written records. */
+  private KafkaConsumer<byte[], byte[]> replaceConsumer(
+      KafkaConsumer<byte[], byte[]> formerConsumer) {
+    Set<TopicPartition> partitions = formerConsumer.assignment();
+    formerConsumer.close(CloseOptions.timeout(Duration.ZERO));
+    committing = false;
+    KafkaConsumer<byte[], byte[]> consumer = KafkaClients.createConsumer(options);
+    consumer.assign(partitions);
+    for (TopicPartition partition : partitions) {
+      OffsetAndMetadata offset =
+          nextOffsets.getOrDefault(partition, divergentOffsets.get(partition));
+      if (offset == null) {
+        consumer.seekToBeginning(List.of(partition));
+      } else {
+        consumer.seek(partition, offset);
+      }
+    }
+    return consumer;
+  }
+
   private void copyRecords(
-      KafkaConsumer<byte[], byte[]> consumer,
+      AtomicReference<KafkaConsumer<byte[], byte[]>> currentConsumer,
       KafkaConnections connections,
-      GroupOffsetPoller groupOffsets)
+      GroupOffsetPoller groupOffsets,
+      ClockStepDetector stepDetector)
       throws IOException, InterruptedException {
     KafkaProbe probe =
         new KafkaProbe(
@@ -229,6 +269,14 @@ public final class KafkaSource implements Source {
             options.topic(),
             EventWriter.createFeedMark());
     while (!stopped) {
+      if (stepDetector.pollStep()) {
+        // Their timeouts, backoffs and metadata refreshes would wait for the clock's former value.
+        LOGGER.warn("the wall clock stepped back; replacing the Kafka clients");
+        currentConsumer.set(replaceConsumer(Objects.requireNonNull(currentConsumer.get())));
+        replayer.replaceConsumer();
+        groupOffsets.resetClient();
+      }
+      KafkaConsumer<byte[], byte[]> consumer = Objects.requireNonNull(currentConsumer.get());
       boolean accepting = sink.resendRefusedEvents();
       if (accepting) {
         consumer.resume(consumer.paused());
@@ -276,7 +324,7 @@ public final class KafkaSource implements Source {
       for (TopicPartition partition : records.partitions()) {
         writeRecords(partition, records.records(partition));
       }
-      updateNextOffsets(records);
+      KafkaClients.updateNextOffsets(nextOffsets, records);
       // A position also passes transaction markers and aborted records, which a poll omits.
       for (TopicPartition partition : consumer.assignment()) {
         KafkaClients.findPosition(consumer, partition)
@@ -289,7 +337,13 @@ public final class KafkaSource implements Source {
       commitOffsets(consumer);
     } catch (TimeoutException exception) {
       LOGGER.debug("the brokers have not answered yet", exception);
+    } catch (WakeupException exception) {
+      LOGGER.debug("a step of the wall clock interrupted the consumer", exception);
     } catch (InvalidOffsetException exception) {
+      divergentOffsets.keySet().removeAll(exception.partitions());
+      if (exception instanceof LogTruncationException truncation) {
+        divergentOffsets.putAll(truncation.divergentOffsets());
+      }
       positions.keySet().removeAll(exception.partitions());
       nextOffsets.keySet().removeAll(exception.partitions());
       KafkaClients.resetPositions(consumer, exception)
@@ -313,17 +367,6 @@ public final class KafkaSource implements Source {
   private long getNextOffset(TopicPartition partition) {
     OffsetAndMetadata offset = nextOffsets.get(partition);
     return offset == null ? 0 : offset.offset();
-  }
-
-  /** An empty fetch reports the unchanged offset without its epoch, which must not be committed. */
-  private void updateNextOffsets(ConsumerRecords<byte[], byte[]> records) {
-    records
-        .nextOffsets()
-        .forEach((partition, offset) -> {
-          if (offset.leaderEpoch().isPresent() || records.partitions().contains(partition)) {
-            nextOffsets.put(partition, offset);
-          }
-        });
   }
 
   private void writeRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records)

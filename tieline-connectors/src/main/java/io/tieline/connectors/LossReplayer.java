@@ -41,6 +41,9 @@ final class LossReplayer implements AutoCloseable {
   /** For each poll with unanswered events: the partitions that they are from. */
   private final List<Set<TopicPartition>> pendingPolls = new ArrayList<>();
 
+  /** Where {@code consumer} continues each of its partitions. */
+  private final Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>();
+
   private @Nullable KafkaConsumer<byte[], byte[]> consumer;
 
   LossReplayer(MessageSink sink, Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory) {
@@ -72,7 +75,7 @@ final class LossReplayer implements AutoCloseable {
       replay.addLosses(losses, position, nowUnixMs);
       ReplayRange range = replay.startPass(position, topologyRevision, nowUnixMs);
       if (range != null) {
-        seekPartition(partition, range.startOffset());
+        seekPartition(partition, new OffsetAndMetadata(range.startOffset()));
       }
     });
     KafkaConsumer<byte[], byte[]> running = consumer;
@@ -85,7 +88,14 @@ final class LossReplayer implements AutoCloseable {
     }
   }
 
-  private void seekPartition(TopicPartition partition, long offset) {
+  /** Continues the running passes with a new consumer. */
+  void replaceConsumer() {
+    Map<TopicPartition, OffsetAndMetadata> offsets = Map.copyOf(nextOffsets);
+    close();
+    offsets.forEach(this::seekPartition);
+  }
+
+  private void seekPartition(TopicPartition partition, OffsetAndMetadata offset) {
     if (consumer == null) {
       consumer = consumerFactory.get();
     }
@@ -93,6 +103,7 @@ final class LossReplayer implements AutoCloseable {
     partitions.add(partition);
     consumer.assign(partitions);
     consumer.seek(partition, offset);
+    nextOffsets.put(partition, offset);
   }
 
   private void continuePasses(KafkaConsumer<byte[], byte[]> running)
@@ -146,6 +157,7 @@ final class LossReplayer implements AutoCloseable {
       }
       delivery.removeReference();
     }
+    KafkaClients.updateNextOffsets(nextOffsets, records);
   }
 
   @Override
@@ -153,6 +165,7 @@ final class LossReplayer implements AutoCloseable {
     if (consumer != null) {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
       consumer = null;
+      nextOffsets.clear();
     }
   }
 }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
@@ -145,6 +147,7 @@ class KafkaSourceTest extends SourceTestBase {
   /** Offsets have their leader epoch, and a source continues after retention has passed them. */
   @Override
   void checkBrokerState() throws Exception {
+    checkClockSteps();
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
       Map<TopicPartition, OffsetAndMetadata> offsets =
           admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get();
@@ -180,6 +183,33 @@ class KafkaSourceTest extends SourceTestBase {
   @Override
   List<String> listSites() {
     return List.of("a", "b");
+  }
+
+  /** Each step back replaces the consumer, and the new one neither skips nor repeats a record. */
+  private void checkClockSteps() throws Exception {
+    int stepCount = 5;
+    AtomicLong offsetMs = new AtomicLong();
+    KafkaSource.Options options =
+        createOptions(List.of(), Map.of("interceptor.classes", PauseInterceptor.class.getName()));
+    RunningSource source =
+        new RunningSource(sink ->
+            new KafkaSource(
+                options, sink, options.group(), () -> System.currentTimeMillis() + offsetMs.get()));
+    publishReadings();
+    waitForReadings();
+    for (int index = 0; index < stepCount; index++) {
+      int consumerCount = PauseInterceptor.CONSUMER_COUNT.get();
+      offsetMs.addAndGet(-3_600_000);
+      publishReadings();
+      waitUntil(
+          () -> assertThat(PauseInterceptor.CONSUMER_COUNT).hasValueGreaterThan(consumerCount));
+      publishReadings();
+    }
+    waitForReadings();
+    source.stop();
+    int expectedCount = 2 * stepCount + 1;
+    assertThat(source.sink.getCounts())
+        .isEqualTo(new SourceCounts(expectedCount, 2L * expectedCount, 0, 0, 0));
   }
 
   private void checkReplayAfterTakeover(RunningSource source) throws Exception {
@@ -326,6 +356,7 @@ class KafkaSourceTest extends SourceTestBase {
   /** Blocks a consumer that has received records while a test holds the lock. */
   public static final class PauseInterceptor implements ConsumerInterceptor<byte[], byte[]> {
     static final ReentrantLock LOCK = new ReentrantLock();
+    static final AtomicInteger CONSUMER_COUNT = new AtomicInteger();
 
     @Override
     public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
@@ -338,7 +369,9 @@ class KafkaSourceTest extends SourceTestBase {
     public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
 
     @Override
-    public void configure(Map<String, ?> configuration) {}
+    public void configure(Map<String, ?> configuration) {
+      CONSUMER_COUNT.incrementAndGet();
+    }
 
     @Override
     public void close() {}
