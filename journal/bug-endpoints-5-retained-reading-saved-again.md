@@ -7,6 +7,7 @@ Found by the endpoints tester, a model. The meter showed its former device's rea
 **Fix.** The source asks for them only if the session lacks the subscription.
 
 **Limit.** After a lost session, or with a new topic filter, a retained message has no date. It may be the former device's last or the new device's first, so the source saves it.
+`UndatedReadingTest` is an expected failure for that case.
 
 **Cost.** A restart no longer recovers a retained reading that the broker dropped from a full queue, or that had QoS 0.
 

@@ -10,6 +10,7 @@ proves that the message precedes an addition. Deferred batches store that proof.
 is written, and before a refused event is resent. The check extends the look-up, so the order of events and the feed's confirmations stay as they were.
 
 **Without a proof** the event is written. A source that was stopped, or cut off from every edited site, cannot tell a reading before the addition from one after it.
+`UndatedReadingTest` is an expected failure for a retained reading.
 
 **Limit**, from reading. A refused event, which needs a full buffer, does not wait for the query of removals, because its feed would pass it. If a newer event has already found the meter, it is written.
 
