@@ -1,11 +1,16 @@
-# After a rollback, `topology apply` ignores a refused setting's former value
+# After a rollback, `topology apply` ignored a refused setting's former value
 
-A lead from the fix of [votes-1](bug-votes-1-rollback-with-required-setting.md), which a developer, a model, reproduced. It is still open. An application derives its graph from `factor`.
-Version 1 ran with 2, and refuses the 50 that version 2 got. Back on version 1, `topology apply` plans the unchanged file with the default, 1.
+A lead from the fix of [votes-1](bug-votes-1-rollback-with-required-setting.md), which a developer, a model, reproduced. An application derives its graph from `factor`.
+Version 1 ran with 2, and refuses the 50 that version 2 got. Back on version 1, `topology apply` planned the unchanged file with the default, 1.
 
-**Cause.** Only the partitions have the former value. `ApplyCommand` omits refused keys, and so do `GraphRebuilder` and the sources' `KnownZeroDetector`; those two were not run.
+**Cause.** Only the partitions have the former value, and `ApplyCommand` omitted refused keys.
 
-**No fix has been tried.** The command would have to read the settings from a partition. Refusing every such `topology apply` would also refuse the harmless rollback after a new key.
-Giving the setting a valid value with `cluster set` first avoids the bug.
+**Fix.** `topology apply` fails while its application refuses a setting, and names the setting and `cluster set`. So does `--changes`, which also builds links from the settings.
+`topology export` uses no setting, and works.
 
-**Test.** `operations/rollback_topology_uses_default_setting.py` is an expected failure.
+**Cost.** A refused key that does not shape the graph also has to be changed or removed first.
+
+**Limit**, from reading. `GraphRebuilder` still uses the default, so a merge of conflicting changes can derive other links until the next `topology apply`. A refusal there would
+block the merge, also after a harmless new key. The sources' `KnownZeroDetector` uses it too, which matters only for a backlog, and only if the setting defines a known zero.
+
+**Tests.** `RefusedSettingTest`. `operations/rollback_topology_uses_default_setting.py`.

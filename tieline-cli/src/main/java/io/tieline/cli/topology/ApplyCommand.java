@@ -96,7 +96,8 @@ final class ApplyCommand implements Callable<Integer> {
   private Planner readFile(AdminSession session, TopologyEditor editor, ClusterMap map)
       throws IOException {
     Application application = Application.find(map.getSettings().application());
-    Map<String, String> settings = AcceptedSettings.omitRefusedKeys(application, map.getSettings());
+    Map<String, String> settings =
+        AcceptedSettings.requireAcceptedSettings(application, map.getSettings());
     if (listsChanges) {
       TopologyChanges changes =
           application.readTopologyChanges(file, map.listSiteNames(), settings);

@@ -20,7 +20,6 @@ import io.tieline.testkit.issue.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,7 +71,8 @@ final class UndatedReadingTest {
   private Process startBroker(int port) throws IOException {
     Optional<Path> executable =
         Stream.of(
-                (System.getenv("PATH") + File.pathSeparator + "/usr/sbin").split(File.pathSeparator))
+                (System.getenv("PATH") + File.pathSeparator + "/usr/sbin")
+                    .split(File.pathSeparator))
             .map(searchDirectory -> Path.of(searchDirectory, "mosquitto"))
             .filter(Files::isExecutable)
             .findFirst();
@@ -109,7 +109,12 @@ final class UndatedReadingTest {
   private static void consumeReading(TielineClient client, int port) throws Exception {
     MqttSource.Options options =
         new MqttSource.Options(
-            URI.create("mqtt://127.0.0.1:" + port), List.of("meters/#"), "test", "", "", MqttTls.DEFAULT);
+            URI.create("mqtt://127.0.0.1:" + port),
+            List.of("meters/#"),
+            "test",
+            "",
+            "",
+            MqttTls.DEFAULT);
     try (MessageSink sink = new MessageSink(client, "meter", EventFormat.JSON, "broker")) {
       MqttSource source = new MqttSource(options, sink);
       FutureTask<Boolean> task =

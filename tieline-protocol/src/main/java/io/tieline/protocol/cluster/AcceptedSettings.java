@@ -19,6 +19,33 @@ public final class AcceptedSettings {
   private AcceptedSettings() {}
 
   /**
+   * Returns the application settings of {@code settings}, for a caller that must use the same
+   * values as the partitions. Only the partitions have the former value of a refused key.
+   *
+   * @throws IllegalArgumentException if {@code code} refuses the settings
+   */
+  public static Map<String, String> requireAcceptedSettings(
+      Application code, ClusterSettings settings) {
+    try {
+      code.createTypes(settings.applicationSettings());
+      return settings.applicationSettings();
+    } catch (IllegalArgumentException refusal) {
+      Map<String, String> refusedSettings = new TreeMap<>(settings.applicationSettings());
+      refusedSettings.keySet().removeAll(omitRefusedKeys(code, settings).keySet());
+      throw new IllegalArgumentException(
+          "this version of the application "
+              + code.getName()
+              + " refuses the cluster's settings "
+              + (refusedSettings.isEmpty() ? settings.applicationSettings() : refusedSettings)
+              + ": "
+              + refusal.getMessage()
+              + ". Run `tieline cluster set KEY=VALUE` or `tieline cluster set --remove KEY` first,"
+              + " or use the application version that the nodes run",
+          refusal);
+    }
+  }
+
+  /**
    * Returns the application settings of {@code settings} without the keys that {@code code}
    * refuses.
    */
