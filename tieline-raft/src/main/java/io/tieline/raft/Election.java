@@ -323,6 +323,7 @@ final class Election {
         && (group.log.getLastIndex() > 0 || getRank(context.nodeName) == 0)
         && pendingVoteSyncCount == 0
         && group.conflicts.listPeerNames(RecoveryConflicts.Kind.LATER_CANDIDATE).isEmpty()
+        && group.conflicts.listPeerNames(RecoveryConflicts.Kind.SUCCESSOR_CANDIDATE).isEmpty()
         && !group.snapshots.isInstalling()
         && !context.network.isSuspended()
         && !context.isDiskStalled();

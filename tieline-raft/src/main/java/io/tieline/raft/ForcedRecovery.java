@@ -57,13 +57,21 @@ final class ForcedRecovery {
 
   /**
    * Returns whether the clocks say that {@code group} stopped before the sender's recovery. An id
-   * in the future shows no order.
+   * in the future shows no order, unless this node has been a member of that recovery.
    */
   static boolean hasStoppedBefore(RaftGroup group, Message.Header header) {
     return (group.getBarrierState() != JoinBarrier.State.JOINED
             || group.election.getLeaderlessNs() >= MIN_LEADERLESS_NS)
         && !group.getMetadata().hasContinuedAfter(header)
-        && header.recoveryId() <= group.getMedianWallClockMs();
+        && (hasRecipientParticipated(header) || header.recoveryId() <= group.getMedianWallClockMs());
+  }
+
+  /**
+   * Returns whether this node has had a replica of the sender's recovery. A recovery clears all
+   * incarnations, and its leaders name only those of replicas with its id.
+   */
+  static boolean hasRecipientParticipated(Message.Header header) {
+    return header.recipientIncarnation() != Configuration.NO_INCARNATION;
   }
 
   /** Returns whether the sender's recovery lacks an entry that {@code group} knows as committed. */

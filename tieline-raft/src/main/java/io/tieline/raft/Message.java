@@ -112,4 +112,7 @@ sealed interface Message {
 
   /** The requester's configuration was replaced by {@code committed}. */
   record Superseded(long requesterIncarnation, Configuration committed) implements Response {}
+
+  /** Refuses the vote for a forced recovery that lacks entries of the sender's log. */
+  record EntriesOmitted(long requesterIncarnation) implements Response {}
 }

@@ -3,6 +3,7 @@ package io.tieline.raft;
 import io.tieline.raft.Message.Append;
 import io.tieline.raft.Message.AppendAccepted;
 import io.tieline.raft.Message.AppendRejected;
+import io.tieline.raft.Message.EntriesOmitted;
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.Message.MembershipQuery;
 import io.tieline.raft.Message.Resignation;
@@ -36,6 +37,7 @@ final class MessageCodec {
   private static final int PROBE_RESPONSE = 12;
   private static final int PREPARE_TAKEOVER = 13;
   private static final int TAKEOVER_READY = 14;
+  private static final int ENTRIES_OMITTED = 15;
   private static final JoinBarrier.State[] BARRIER_STATES = JoinBarrier.State.values();
 
   private MessageCodec() {}
@@ -97,6 +99,7 @@ final class MessageCodec {
       case Message.TakeoverReady response -> startResponse(output, TAKEOVER_READY, response);
       case Resignation _ -> output.writeByte(RESIGNATION);
       case MembershipQuery _ -> output.writeByte(MEMBERSHIP_QUERY);
+      case EntriesOmitted response -> startResponse(output, ENTRIES_OMITTED, response);
       case Superseded response ->
           response.committed().write(startResponse(output, SUPERSEDED, response));
     }
@@ -150,6 +153,7 @@ final class MessageCodec {
       case TAKEOVER_READY -> new Message.TakeoverReady(input.readLong());
       case RESIGNATION -> new Resignation();
       case MEMBERSHIP_QUERY -> new MembershipQuery();
+      case ENTRIES_OMITTED -> new EntriesOmitted(input.readLong());
       case SUPERSEDED -> new Superseded(input.readLong(), Configuration.read(input));
       default -> throw new MalformedDataException("unknown replication message type " + type);
     };

@@ -20,8 +20,14 @@ final class RecoveryConflicts {
      * The peer campaigns with a log that lacks committed entries of this replica since a rollback.
      */
     ROLLED_BACK_CANDIDATE,
-    /** The peer refuses to vote for the recovery of this replica. */
-    REFUSING_VOTER
+    /** The peer campaigns for a recovery that this node had joined before its disk was rolled back. */
+    SUCCESSOR_CANDIDATE,
+    /** The peer refuses to vote for the recovery of this replica, which lacks its entries. */
+    REFUSING_VOTER,
+    /** The peer refuses for another reason: the clocks, or a recent leader. */
+    DEFERRING_VOTER,
+    /** The peer refuses, but had joined this recovery before its disk was rolled back. */
+    OUTDATED_VOTER
   }
 
   /** How long one message of a peer counts. */

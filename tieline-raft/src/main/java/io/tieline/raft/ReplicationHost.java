@@ -419,10 +419,10 @@ public final class ReplicationHost {
           sendRefusal(group, peer, header);
         } else if (message instanceof Message.Append) {
           group.conflicts.recordConflict(peer, Kind.UNAWARE_LEADER);
-        } else if (message instanceof Message.VoteResponse
+        } else if ((message instanceof Message.VoteResponse || message instanceof Message.EntriesOmitted)
             && !joined
             && !group.isNewlyRecovered()) {
-          group.conflicts.recordConflict(peer, Kind.REFUSING_VOTER);
+          group.conflicts.recordConflict(peer, classifyRefusal(group, peer, message));
         }
         return false;
       }
@@ -449,9 +449,10 @@ public final class ReplicationHost {
         RaftGroup group, PeerChannel peer, Header header, Message.VoteRequest request) {
       boolean stoppedBefore = ForcedRecovery.hasStoppedBefore(group, header);
       if (ForcedRecovery.omitsEntries(group, header, group.log.getLastPosition())) {
+        Kind kindByClocks = stoppedBefore ? Kind.LATER_CANDIDATE : Kind.ABANDONED_CANDIDATE;
         group.conflicts.recordConflict(
-            peer, stoppedBefore ? Kind.LATER_CANDIDATE : Kind.ABANDONED_CANDIDATE);
-        sendRefusal(group, peer, header);
+            peer, ForcedRecovery.hasRecipientParticipated(header) ? Kind.SUCCESSOR_CANDIDATE : kindByClocks);
+        group.respond(peer, QuorumRound.NONE, new Message.EntriesOmitted(header.incarnation()));
       } else if (!stoppedBefore) {
         sendRefusal(group, peer, header);
       } else if (request.preVote()) {
@@ -464,6 +465,13 @@ public final class ReplicationHost {
 
     private void sendRefusal(RaftGroup group, PeerChannel peer, Header request) {
       group.respond(peer, QuorumRound.NONE, context.createVoteResponse(request, true, false));
+    }
+
+    private static Kind classifyRefusal(RaftGroup group, PeerChannel peer, Message refusal) {
+      if (group.log.getConfiguration().getIncarnation(peer.getName()) != Configuration.NO_INCARNATION) {
+        return Kind.OUTDATED_VOTER;
+      }
+      return refusal instanceof Message.EntriesOmitted ? Kind.REFUSING_VOTER : Kind.DEFERRING_VOTER;
     }
 
     private void discardHistory(

@@ -54,6 +54,15 @@ final class WaitReasons {
   }
 
   private static String describeConflict(RaftGroup group) {
+    List<String> outdatedNames =
+        group.conflicts.listPeerNames(Kind.SUCCESSOR_CANDIDATE).isEmpty()
+            ? group.conflicts.listPeerNames(Kind.OUTDATED_VOTER)
+            : List.of(group.context.nodeName);
+    if (!outdatedNames.isEmpty()) {
+      return outdatedNames
+          + " had joined a forced recovery, but restarted with data from before it; to continue the recovery, "
+          + describeReset(outdatedNames);
+    }
     List<String> recoveredNames =
         Stream.of(Kind.LATER_CANDIDATE, Kind.ABANDONED_CANDIDATE)
             .flatMap(kind -> group.conflicts.listPeerNames(kind).stream())
@@ -72,17 +81,29 @@ final class WaitReasons {
           + describeChoice(rolledBackNames);
     }
     List<String> refusingNames = group.conflicts.listPeerNames(Kind.REFUSING_VOTER);
-    return refusingNames.isEmpty()
+    if (!refusingNames.isEmpty()) {
+      return refusingNames
+          + " refuse this replica's forced recovery, which may lack their entries"
+          + describeChoice(group.getVoters().stream().filter(name -> !refusingNames.contains(name)).toList());
+    }
+    List<String> deferringNames = group.conflicts.listPeerNames(Kind.DEFERRING_VOTER);
+    return deferringNames.isEmpty()
         ? ""
-        : refusingNames
-            + " refuse this replica's forced recovery, which may lack their entries"
-            + describeChoice(group.getVoters());
+        : deferringNames
+            + " refuse this replica's forced recovery, although it has all their entries; check their clocks, or "
+            + describeReset(deferringNames);
   }
 
   private static String describeChoice(List<String> nodeNames) {
-    return "; to keep them, stop "
+    return "; to keep them, "
+        + describeReset(nodeNames)
+        + "; or run 'tieline cluster force-recover' to keep those writes instead";
+  }
+
+  private static String describeReset(List<String> nodeNames) {
+    return "stop "
         + String.join(" and ", nodeNames)
-        + " and empty each one's data directory, which loses the writes that were acknowledged only there; or run 'tieline cluster force-recover' to keep those writes instead";
+        + " and empty each one's data directory, which loses the writes that were acknowledged only there";
   }
 
   private static String describeElection(RaftGroup group) {

@@ -201,6 +201,72 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @Test
+  void imageFromBeforeAFinishedRecoveryVotesDespiteASlowClock() {
+    List.of(b, c).forEach(TestNode::kill);
+    cluster.world.runFor(3 * SECOND);
+    Map<String, byte[]> image = a.disk.captureImage();
+    recoverGroup();
+    List<String> voters = List.of("a", "d", "e");
+    changeVoters(voters);
+    cluster.waitForReplication(GROUP, voters);
+
+    List.of(a, d, e).forEach(TestNode::kill);
+    a.disk.restoreImage(image);
+    List.of(a, d, e).forEach(TestNode::start);
+    a.getLoop().stepWallClock(-3_600_000);
+
+    cluster.commitCommands(GROUP, 1);
+    cluster.waitForReplication(GROUP, voters);
+    assertThat(d.getMachine(GROUP).lossCount).isZero();
+  }
+
+  @Test
+  void statusAdvisesEmptyingOnlyTheImageWhoseEntriesAFinishedRecoveryDiscarded() {
+    cluster.isolate(c);
+    cluster.commitCommands(GROUP, 3);
+    List.of(a, b).forEach(TestNode::kill);
+    Map<String, byte[]> image = a.disk.captureImage();
+    GroupHistory lostHistory = history.createCopy();
+    history.discardAfter(c.getMachine(GROUP).getCommandIndex());
+    cluster.heal();
+    recoverGroup();
+    List.of(a, b).forEach(TestNode::start);
+    changeVoters(VOTERS);
+    cluster.waitForReplication(GROUP, VOTERS);
+
+    List.of(a, b, c).forEach(TestNode::kill);
+    a.disk.restoreImage(image);
+    a.lostHistory = lostHistory;
+    List.of(a, b, c).forEach(TestNode::start);
+    assertStaysLeaderless();
+    for (TestNode node : List.of(a, b, c)) {
+      assertThat(node.getStatus(GROUP).waitReason()).contains("stop a and empty");
+    }
+    KnownIssue.expectFailure(
+        "leader beside the image",
+        () -> assertThat(b.isLeader(GROUP) || c.isLeader(GROUP)).as("leader beside the image").isTrue());
+
+    a.kill();
+    a.disk.restoreImage(Map.of());
+    a.start();
+    cluster.commitCommands(GROUP, 1);
+    cluster.waitForReplication(GROUP, VOTERS);
+  }
+
+  @Test
+  void statusDoesNotAdviseEmptyingARecoveryThatOnlyClocksRefuse() {
+    List.of(b, c).forEach(TestNode::kill);
+    a.restart();
+    a.getLoop().stepWallClock(600_000);
+    recoverGroup();
+    a.restart();
+    List.of(b, c).forEach(TestNode::start);
+
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).waitReason()).contains("check their clocks, or stop b and c and empty");
+  }
+
+  @Test
   void imageOfTheRecoveredVoterElectsNoSecondLeader() {
     List.of(b, c).forEach(TestNode::kill);
     recoverGroup();
