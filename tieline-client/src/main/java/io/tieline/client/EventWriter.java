@@ -244,7 +244,10 @@ public final class EventWriter implements AutoCloseable {
     staging.refuseEvents(CLOSED_REASON);
     List<Long> tags = new ArrayList<>();
     stream.close(tags::add);
-    staging.discardEvents(tags::add);
+    staging.discardEvents(tag -> {
+      stream.reportDroppedEvents();
+      tags.add(tag);
+    });
     tags.forEach(
         tag -> reportResult(tag, EventResult.OWNER_UNREACHABLE, ResultListener.NO_PARTITION));
   }

@@ -63,7 +63,8 @@ final class ForcedRecovery {
     return (group.getBarrierState() != JoinBarrier.State.JOINED
             || group.election.getLeaderlessNs() >= MIN_LEADERLESS_NS)
         && !group.getMetadata().hasContinuedAfter(header)
-        && (hasRecipientParticipated(header) || header.recoveryId() <= group.getMedianWallClockMs());
+        && (hasRecipientParticipated(header)
+            || header.recoveryId() <= group.getMedianWallClockMs());
   }
 
   /**

@@ -20,7 +20,9 @@ final class RecoveryConflicts {
      * The peer campaigns with a log that lacks committed entries of this replica since a rollback.
      */
     ROLLED_BACK_CANDIDATE,
-    /** The peer campaigns for a recovery that this node had joined before its disk was rolled back. */
+    /**
+     * The peer campaigns for a recovery that this node had joined before its disk was rolled back.
+     */
     SUCCESSOR_CANDIDATE,
     /** The peer refuses to vote for the recovery of this replica, which lacks its entries. */
     REFUSING_VOTER,

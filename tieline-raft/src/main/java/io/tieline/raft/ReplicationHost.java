@@ -419,7 +419,8 @@ public final class ReplicationHost {
           sendRefusal(group, peer, header);
         } else if (message instanceof Message.Append) {
           group.conflicts.recordConflict(peer, Kind.UNAWARE_LEADER);
-        } else if ((message instanceof Message.VoteResponse || message instanceof Message.EntriesOmitted)
+        } else if ((message instanceof Message.VoteResponse
+                || message instanceof Message.EntriesOmitted)
             && !joined
             && !group.isNewlyRecovered()) {
           group.conflicts.recordConflict(peer, classifyRefusal(group, peer, message));
@@ -451,7 +452,10 @@ public final class ReplicationHost {
       if (ForcedRecovery.omitsEntries(group, header, group.log.getLastPosition())) {
         Kind kindByClocks = stoppedBefore ? Kind.LATER_CANDIDATE : Kind.ABANDONED_CANDIDATE;
         group.conflicts.recordConflict(
-            peer, ForcedRecovery.hasRecipientParticipated(header) ? Kind.SUCCESSOR_CANDIDATE : kindByClocks);
+            peer,
+            ForcedRecovery.hasRecipientParticipated(header)
+                ? Kind.SUCCESSOR_CANDIDATE
+                : kindByClocks);
         group.respond(peer, QuorumRound.NONE, new Message.EntriesOmitted(header.incarnation()));
       } else if (!stoppedBefore) {
         sendRefusal(group, peer, header);
@@ -468,7 +472,8 @@ public final class ReplicationHost {
     }
 
     private static Kind classifyRefusal(RaftGroup group, PeerChannel peer, Message refusal) {
-      if (group.log.getConfiguration().getIncarnation(peer.getName()) != Configuration.NO_INCARNATION) {
+      if (group.log.getConfiguration().getIncarnation(peer.getName())
+          != Configuration.NO_INCARNATION) {
         return Kind.OUTDATED_VOTER;
       }
       return refusal instanceof Message.EntriesOmitted ? Kind.REFUSING_VOTER : Kind.DEFERRING_VOTER;

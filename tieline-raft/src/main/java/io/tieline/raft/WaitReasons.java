@@ -84,7 +84,8 @@ final class WaitReasons {
     if (!refusingNames.isEmpty()) {
       return refusingNames
           + " refuse this replica's forced recovery, which may lack their entries"
-          + describeChoice(group.getVoters().stream().filter(name -> !refusingNames.contains(name)).toList());
+          + describeChoice(
+              group.getVoters().stream().filter(name -> !refusingNames.contains(name)).toList());
     }
     List<String> deferringNames = group.conflicts.listPeerNames(Kind.DEFERRING_VOTER);
     return deferringNames.isEmpty()

@@ -65,6 +65,9 @@ final class Feed implements PartitionQueue.TokenListener {
   /** Lets owners tell this writer of {@link #requestedName} from others. */
   final int writerId;
 
+  /** Whether a stream has closed with unacknowledged events under the present name. */
+  boolean hasDroppedEvents;
+
   private final IngestRouter router;
   private String name;
   private final boolean unnamed;
@@ -104,15 +107,38 @@ final class Feed implements PartitionQueue.TokenListener {
     if (!name.equals(requestedName)) {
       return;
     }
+    setName(FeedToken.createUniqueName(requestedName, writerId));
+    router.loop.getLog().logWarning(FeedToken.describeConflict(requestedName, writerId));
+  }
+
+  /** Leaves the present name lost, because a confirmation would cover the dropped events. */
+  private void renameIfEventsWereDropped() {
+    if (hasDroppedEvents) {
+      hasDroppedEvents = false;
+      String lostName = name;
+      setName(FeedToken.createSuccessorName(requestedName, router.createWriterId()));
+      router
+          .loop
+          .getLog()
+          .logWarning(
+              "the feed '"
+                  + lostName
+                  + "' is lost, because a writer closed with unacknowledged events; its other writers continue as '"
+                  + name
+                  + "'");
+    }
+  }
+
+  private void setName(String newName) {
     tokens.keySet().forEach(queue -> queue.removeTokenListener(name, this));
     discardTokens();
-    name = FeedToken.createUniqueName(requestedName, writerId);
+    name = newName;
     streams.forEach(stream -> stream.feed = name);
-    router.loop.getLog().logWarning(FeedToken.describeConflict(requestedName, writerId));
   }
 
   /** Requests and echoes the tokens that are due. */
   void advanceTokens() {
+    renameIfEventsWereDropped();
     long nowNs = router.loop.getNowNs();
     if (nowNs >= nextRequestNs) {
       nextRequestNs = nowNs + TOKEN_INTERVAL_NS - nowNs % TOKEN_INTERVAL_NS;

@@ -60,6 +60,11 @@ public record FeedToken(
     return appendSuffix(name, "~" + HexFormat.of().toHexDigits(writerId));
   }
 
+  /** Unlike a unique name, this one lets a later process resume the feed {@code name}. */
+  static String createSuccessorName(String name, int id) {
+    return appendSuffix(name, "." + HexFormat.of().toHexDigits(id));
+  }
+
   /**
    * Returns the writer id in a {@linkplain #createUniqueName unique name}, or {@link #NO_WRITER}.
    */

@@ -34,7 +34,7 @@ public final class IngestStream {
   final RouteVerifier verifier;
   final DeferredEvents deferredEvents;
 
-  /** Changes only to a {@linkplain FeedToken#createUniqueName unique name}. */
+  /** Changes only to a {@linkplain FeedToken#createUniqueName unique} or a successor name. */
   String feed;
 
   /** The {@link FeedToken#writerId} of a request that passed a token. */
@@ -226,10 +226,20 @@ public final class IngestStream {
   public void close(LongConsumer tagConsumer) {
     if (!closed) {
       closed = true;
+      if (pendingCount > 0) {
+        reportDroppedEvents();
+      }
       router.onStreamClosed(this);
       locator.discardEvents(tagConsumer);
       deferredEvents.discardEvents(tagConsumer);
       lanes.forEach(lane -> lane.discardEvents(tagConsumer));
+    }
+  }
+
+  /** States that closing dropped events, so the feed's other streams must not confirm its name. */
+  public void reportDroppedEvents() {
+    if (streamFeed != null) {
+      streamFeed.hasDroppedEvents = true;
     }
   }
 

@@ -53,7 +53,10 @@ final class FeedFixture {
 
   /** Starts a feed in the site of {@code fromMeter} that writes every 500 ms until it is closed. */
   IngestStream startFeed(String name, int fromMeter, int toMeter) {
-    SimulatedClient client = cluster.addClient(fromMeter < 12 ? "a" : "b");
+    return startFeed(cluster.addClient(fromMeter < 12 ? "a" : "b"), name, fromMeter, toMeter);
+  }
+
+  IngestStream startFeed(SimulatedClient client, String name, int fromMeter, int toMeter) {
     cluster.waitUntil("the map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
     IngestStream stream = client.getIngestRouter().openStream(0, name, false, (tag, result) -> {});
     writePeriodically(stream, fromMeter, toMeter);

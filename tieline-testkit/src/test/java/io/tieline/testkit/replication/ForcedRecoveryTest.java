@@ -244,7 +244,10 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     }
     KnownIssue.expectFailure(
         "leader beside the image",
-        () -> assertThat(b.isLeader(GROUP) || c.isLeader(GROUP)).as("leader beside the image").isTrue());
+        () ->
+            assertThat(b.isLeader(GROUP) || c.isLeader(GROUP))
+                .as("leader beside the image")
+                .isTrue());
 
     a.kill();
     a.disk.restoreImage(Map.of());
@@ -263,7 +266,8 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     List.of(b, c).forEach(TestNode::start);
 
     assertStaysLeaderless();
-    assertThat(a.getStatus(GROUP).waitReason()).contains("check their clocks, or stop b and c and empty");
+    assertThat(a.getStatus(GROUP).waitReason())
+        .contains("check their clocks, or stop b and c and empty");
   }
 
   @Test
