@@ -8,4 +8,6 @@ Found by the ground-truth simulation. Sequences 2 and 3 were saved. One request 
 
 **Cost.** An undeclared, descending backlog from before a meter's first saved reading and a small clock correction can get `sequence_conflict`. It is saved as backfill.
 
+**Left.** A reset that reaches a gap still passes as a backlog: `ResetIntoGapTest`. Extending the fix to gaps rejected it, but also the valid backlogs of identity-2, in three test cases.
+
 **Test.** `EventIdentityTest.rejectsAResetCounterThatFollowsALateReadingInItsRequest`.
