@@ -1,4 +1,5 @@
 package io.tieline.engine.partition;
+import io.tieline.engine.partition.owner.PartitionOwner;
 
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.raft.Replica;
@@ -18,8 +19,12 @@ final class OwnerTimeEstimator {
 
   private static final long SEED_TOLERANCE_MS = 250;
 
-  /** The longest lasting delay of a leader's frames that the wall clock may add to an estimate. */
-  private static final long MAX_FRAME_DELAY_MS = 1_000;
+  /**
+   * What the wall clock may add to an estimate: a lasting delay of a leader's frames of 1 s, and
+   * the age of its last entry when it sent the last frame.
+   */
+  private static final long MAX_FRAME_DELAY_MS =
+      1_000 + PartitionOwner.ACTIVE_TICK_INTERVAL_NS / NS_PER_MS;
 
   /** Once {@link #followedNs} has reached this, the wall clock can add only such a delay. */
   private static final long MIN_FOLLOWED_NS = 500_000_000;

@@ -48,7 +48,7 @@ public final class PartitionOwner implements IngestTarget {
   private static final long CHECK_PERIOD_NS = 100_000_000;
 
   /** The time without an entry after which a tick is logged, while a source can become silent. */
-  private static final int ACTIVE_TICK_INTERVAL_NS = 150_000_000;
+  public static final int ACTIVE_TICK_INTERVAL_NS = 150_000_000;
 
   /** The same otherwise, when ticks only keep the logged wall-clock time recent. */
   private static final long IDLE_TICK_INTERVAL_NS = 950_000_000;
