@@ -148,6 +148,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [copies-5](bug-copies-5-unknown-meters-exhaust-heap.md): Large bodies of unknown meters still exhaust a small heap
 - [copies-6](bug-copies-6-small-requests-at-ceiling.md): The heap's ceiling refused small requests
 - [documents](bug-documents-contradictions.md): Pages contradicted each other
+- [endpoints-1](bug-endpoints-1-kafka-clock-step-back.md): The Kafka source stopped reading after a step back of its wall clock
 - [endpoints-2](bug-endpoints-2-one-refusal-closes-writer.md): One refusal of a token and a pause closed a Java writer
 - [endpoints-3](bug-endpoints-3-alerts-need-an-owner.md): Two alerts could not fire in the outage that they describe
 - [endpoints-4](bug-endpoints-4-false-displacement.md): The only MQTT source exited as displaced
@@ -212,6 +213,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [known-86](bug-known-86-unreachable-site-pauses-source.md): One unreachable site paused a whole source
 - [known-87](bug-known-87-restored-rules.md): A trial restore sent commands to the real webhooks
 - [known-88](bug-known-88-upgrade-changes-earlier-events.md): An upgrade changed the effect of acknowledged events (known-88, partly fixed)
+- [lead](bug-lead-closed-writer-of-shared-feed.md): A writer confirmed the events that another writer of its feed had dropped
 - [ledger-1](bug-ledger-1-csv-title-corrupts-first-row.md): Below a title, a CSV file's first row was read from later input
 - [libraries-1](bug-libraries-1-client-on-unready-node.md): A WebSocket client stayed on a node that answers no reads
 - [libraries-2](bug-libraries-2-appended-field-missing.md): A fresh WebSocket copy lacked an appended field
@@ -220,6 +222,8 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [libraries-5](bug-libraries-5-refusals-starve-client.md): Refused subscriptions made a client's other copies stale
 - [lifecycle-1](bug-lifecycle-1-rollback-after-new-setting.md): A rollback after a new setting stopped every partition (lifecycle-1)
 - [migration-1](bug-migration-1-upgrade-with-dead-nodes.md): The upgrade steps led a site with two dead nodes into a wait
+- [migration-2](bug-migration-2-removed-nodes-block-election.md): Nodes that a99bac65 had removed blocked every election after the upgrade
+- [migration-3](bug-migration-3-old-disk-refuses-recovery.md): An old disk with a slow clock stopped a recovered site (migration-3)
 - [lead](bug-mqtt-false-sequence-gap.md): The MQTT source warned of missing sequences, although none was lost
 - [operations-2](bug-operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
 - [operations-3](bug-operations-3-duplicate-process.md): A second process with a member's name voted and led
@@ -233,6 +237,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [operations-14](bug-operations-14-changes-moves-unlisted-meters.md): `--changes` moved unlisted meters, and accepted look-alike ids
 - [operations-15](bug-operations-15-sigterm-upload.md): SIGTERM dropped an upload
 - [oracles](bug-oracles-too-wide.md): The checkers exempted more than the promises do
+- [overloads-2](bug-overloads-2-timeout-reply-expires-history.md): After a stalled node's 503, the retry of a history gets `expired`
 - [peers-1](bug-peers-1-abandoned-recovery.md): One disk of an abandoned recovery erased the other four
 - [peers-2](bug-peers-2-interrupted-recovery.md): A crash during a forced recovery blocked three intact disks
 - [peers-3](bug-peers-3-recovery-of-readdressed-nodes.md): `force-recover` ignored a readdressed node with the longer log
@@ -336,4 +341,5 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [votes-2](bug-votes-2-archived-service-loader.md): An archived application version could not use ServiceLoader (votes-2)
 - [votes-3](bug-votes-3-narrowed-range-stops-upgrade.md): A new version stopped at an event that the former one had applied (votes-3)
 - [votes-4](bug-votes-4-manifest-class-path.md): Libraries in a manifest's Class-Path were not archived (votes-4)
+- [lead](bug-votes-lead-topology-after-rollback.md): After a rollback, `topology apply` ignored a refused setting's former value
 - [lead](bug-waiting-readings-of-readded-meter.md): A re-added meter got the waiting readings of its former device

@@ -22,11 +22,11 @@ Failures that the developers, also models, saw and did not trace:
 
 - `verify cluster` on shared cores reported 202 `SLOW_REPLY` and 156 `SLOW_HEAL` on 34799a18, and `FALSE_STALE` in another run at a load average of 60.
 - A full `bench backfill` on 8 cores ended with too low a `reading_count`. Its generator did not resend `OVERLOADED` readings; it now does, but that size was not run again.
-- In `ReconciliationTest.theOtherMetersOfALostChangeGetTheirOwnersWhileGatewaysRun`, one count is 2 below its acknowledgements, probably from the destroyed site.
 
 From the developers' reading:
 
 - Takeovers and moves do not check that the state fits the host's heap.
 - A step of the median clock during a failover of over 3 s makes the meters silent until they report.
 - A reading that a source's full buffer has refused can still reach a meter that was added again. With two sites down, deferred readings can wait for both.
-- After an application's rollback, `topology apply` and the sources do not use a refused setting's former value.
+- After an application's rollback, a merge of conflicting topology changes and the sources' detection of known zeros use a refused setting's default.
+- A step back of the wall clock during the Kafka source's `describeTopic` or `readGroupOffsets` can delay that call.

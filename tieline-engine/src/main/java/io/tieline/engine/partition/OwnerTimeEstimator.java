@@ -1,6 +1,6 @@
 package io.tieline.engine.partition;
-import io.tieline.engine.partition.owner.PartitionOwner;
 
+import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
