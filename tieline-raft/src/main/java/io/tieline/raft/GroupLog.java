@@ -173,6 +173,21 @@ final class GroupLog {
     return new LogPosition(getTerm(index), index);
   }
 
+  /** Returns 0 if {@code index} is before the base or after the last entry. */
+  long findTerm(long index) {
+    return index < base.index() || index > lastIndex ? 0 : getTerm(index);
+  }
+
+  /**
+   * Like {@link #containsEntry} for a committed entry of any history. A rollback makes the terms
+   * jump, so only failovers may separate a compacted entry from the base.
+   */
+  boolean descendsFromEntry(long index, long term) {
+    return term > 0
+        && containsEntry(index, term)
+        && base.term() - term <= Leader.MAX_FAILOVER_TERM_COUNT;
+  }
+
   LogPosition getLastPosition() {
     return getPosition(lastIndex);
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
   /** A larger step comes from the term of a replica that has another history. */
-  private static final int MAX_FAILOVER_TERM_COUNT = 64;
+  static final int MAX_FAILOVER_TERM_COUNT = 64;
 
   /** The silence of a quorum after which the leader steps down. */
   private static final long QUORUM_TIMEOUT_NS = 10 * TimeoutClock.TICK_NS;

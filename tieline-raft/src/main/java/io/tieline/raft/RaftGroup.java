@@ -482,6 +482,16 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public long findEntryTerm(long index) {
+    return log.findTerm(index);
+  }
+
+  @Override
+  public boolean includesEntry(long index, long term) {
+    return log.descendsFromEntry(index, term);
+  }
+
+  @Override
   public boolean hasJoined() {
     return applier.getAppliedIndex() >= joinIndex;
   }

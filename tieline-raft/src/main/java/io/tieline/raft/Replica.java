@@ -45,6 +45,16 @@ public interface Replica {
     return 0;
   }
 
+  /** Returns the term of the entry at {@code index}; 0 if the log lacks it. */
+  default long findEntryTerm(long index) {
+    return 0;
+  }
+
+  /** Returns whether this replica's history is known to include the given committed entry. */
+  default boolean includesEntry(long index, long term) {
+    return false;
+  }
+
   /** Returns the name of the presumed leader; empty if unknown. */
   String getLeaderName();
 

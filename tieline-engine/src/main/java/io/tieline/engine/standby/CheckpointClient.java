@@ -260,12 +260,14 @@ public final class CheckpointClient {
             .writeLong(copyId)
             .writeVarLong(previous.epoch())
             .writeVarLong(
-                previous.findCheckpoint(partitionId).map(CheckpointInfo::index).orElse(0L)),
+                previous.findCheckpoint(partitionId).map(CheckpointInfo::index).orElse(0L))
+            .writeVarLong(
+                previous.findCheckpoint(partitionId).map(CheckpointInfo::term).orElse(0L)),
         reply -> readCheckpoint(reply, requestNs));
   }
 
   private CheckpointInfo readCheckpoint(WireReader reply, long requestNs) {
-    CheckpointInfo checkpoint = CheckpointInfo.read(reply);
+    CheckpointInfo checkpoint = CheckpointInfo.read(reply).withTerm(reply.readVarLong());
     logTimesNsByGroup.put(checkpoint.groupId(), requestNs - reply.readVarLong() * 1_000_000);
     clockOffsetsMsByGroup.put(
         checkpoint.groupId(), reply.readLong() - Math.floorDiv(loop.getNowNs(), 1_000_000));

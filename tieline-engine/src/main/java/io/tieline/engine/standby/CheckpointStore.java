@@ -44,13 +44,14 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointStore {
   /**
    * Request: a group id, a copy id, the pending move's seed id or 0. Reply: a {@link
-   * CheckpointInfo}, the age of its owner time in milliseconds, and the voters' median wall clock.
+   * CheckpointInfo}, its term, the age of its owner time in milliseconds, and the voters' median
+   * wall clock.
    */
   static final String CREATE_METHOD = "checkpoint.create";
 
   /**
-   * The same on any replica. Request: a partition id, a copy id, the epoch, and the index that the
-   * checkpoint must exceed. The reply's age is 0.
+   * The same on any replica. Request: a partition id, a copy id, the epoch, and the index and term
+   * of an entry that the checkpoint must include and exceed. The reply's age is 0.
    */
   static final String CREATE_AT_REPLICA_METHOD = "checkpoint.create-at-replica";
 
@@ -237,9 +238,15 @@ final class CheckpointStore {
     long copyId = request.readLong();
     long epoch = request.readVarLong();
     long previousIndex = request.readVarLong();
+    long previousTerm = request.readVarLong();
     Replica replica = partitions.findReplica(partitionId);
     String problem =
-        "this node has no state of partition " + partitionId + " after index " + previousIndex;
+        "this node has no state of partition "
+            + partitionId
+            + " after index "
+            + previousIndex
+            + " of term "
+            + previousTerm;
     if (replica == null
         || replica.getEpoch() != epoch
         || replica.requireCommittedEntries() <= previousIndex) {
@@ -249,6 +256,7 @@ final class CheckpointStore {
     loop.createTimer(
             () -> {
               if (partitions.findReplica(partitionId) == replica
+                  && replica.includesEntry(previousIndex, previousTerm)
                   && Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex()
                       > previousIndex) {
                 createPartitionCheckpoint(
@@ -282,10 +290,11 @@ final class CheckpointStore {
     putEntry(name, bytes.getArray(), bytes.getLength(), UNREAD_TIMEOUT_NS);
     // A sealed edit counts as applied, since a restored partition activates it by itself.
     ChangeStatus status = state.getChange().getStatus();
+    long index = Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex();
     reply.onSuccess(
         new CheckpointInfo(
                 partitionId,
-                Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex(),
+                index,
                 bytes.getLength(),
                 CheckpointInfo.computeChecksum(bytes.getArray(), bytes.getLength()),
                 status.phase() == ChangeStatus.Phase.SEALED
@@ -293,6 +302,8 @@ final class CheckpointStore {
                     : state.getChange().getVersions().editVersion(),
                 partitions.isChanging(partitionId))
             .write(new WireWriter())
+            .writeVarLong(
+                Objects.requireNonNull(replication.findReplica(partitionId)).findEntryTerm(index))
             .writeVarLong(ageMs.getAsLong())
             .writeLong(getMedianWallClockMs(partitionId)));
   }
@@ -324,6 +335,7 @@ final class CheckpointStore {
           reply.onSuccess(
               checkpoint
                   .write(new WireWriter())
+                  .writeVarLong(checkpoint.term())
                   .writeVarLong(0)
                   .writeLong(getMedianWallClockMs(groupId)));
         });

@@ -15,11 +15,27 @@ import java.util.zip.CRC32C;
  * @param checksum the CRC-32C of its bytes
  * @param editVersion the last topology change that had edited or sealed the partition
  * @param changing whether the partition was in a topology change, or lacked one
+ * @param term the term of its last entry; 0 if unknown, as after {@link #read}
  */
 public record CheckpointInfo(
-    int groupId, long index, int length, int checksum, long editVersion, boolean changing) {
+    int groupId,
+    long index,
+    int length,
+    int checksum,
+    long editVersion,
+    boolean changing,
+    long term) {
   /** Matches the results of {@link #getFileName}. Its group is the copy id. */
   public static final Pattern FILE_NAME = Pattern.compile("checkpoint-([0-9a-f]{16})-[0-9]+");
+
+  public CheckpointInfo(
+      int groupId, long index, int length, int checksum, long editVersion, boolean changing) {
+    this(groupId, index, length, checksum, editVersion, changing, 0);
+  }
+
+  public CheckpointInfo withTerm(long newTerm) {
+    return new CheckpointInfo(groupId, index, length, checksum, editVersion, changing, newTerm);
+  }
 
   public static int computeChecksum(byte[] bytes, int length) {
     CRC32C checksum = new CRC32C();

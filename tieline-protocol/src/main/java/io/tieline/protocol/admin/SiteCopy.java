@@ -65,20 +65,24 @@ public record SiteCopy(
         .writeList(checkpoints, (writer, checkpoint) -> checkpoint.write(writer));
   }
 
-  /** Appends {@link #partialUnixMs}, which a backup lacks. */
+  /** Appends {@link #partialUnixMs} and the checkpoints' terms, which a backup lacks. */
   public WireWriter writeForStandby(WireWriter output) {
-    return write(output).writeVarLong(partialUnixMs);
+    write(output).writeVarLong(partialUnixMs);
+    checkpoints.forEach(checkpoint -> output.writeVarLong(checkpoint.term()));
+    return output;
   }
 
   /** The file of an earlier release ends before {@link #partialUnixMs}. */
   public static SiteCopy readForStandby(WireReader input) {
     SiteCopy copy = read(input);
-    return new SiteCopy(
-        copy.id,
-        copy.epoch,
-        copy.completeUnixMs,
-        copy.checkpoints,
-        input.hasRemaining() ? input.readVarLong() : 0);
+    long partialUnixMs = input.hasRemaining() ? input.readVarLong() : 0;
+    List<CheckpointInfo> checkpoints =
+        input.hasRemaining()
+            ? copy.checkpoints.stream()
+                .map(checkpoint -> checkpoint.withTerm(input.readVarLong()))
+                .toList()
+            : copy.checkpoints;
+    return new SiteCopy(copy.id, copy.epoch, copy.completeUnixMs, checkpoints, partialUnixMs);
   }
 
   public static SiteCopy read(WireReader input) {

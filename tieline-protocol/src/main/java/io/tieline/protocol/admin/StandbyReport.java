@@ -104,7 +104,8 @@ public record StandbyReport(
   }
 
   /**
-   * A rollback of the site lowers its indexes, so a higher index must also be from a later time.
+   * A rollback of the site lowers its indexes, so a higher index must also be from a later time,
+   * and not from an earlier term.
    */
   boolean hasNewerCheckpointThan(StandbyReport other, int groupId) {
     if (PartitionInfo.isCatalog(groupId)) {
@@ -114,7 +115,17 @@ public record StandbyReport(
     return requireCopy().epoch() == other.requireCopy().epoch()
         && (isNewerThan(other)
             || requireCopy().partialUnixMs() > other.requireCopy().completeUnixMs())
-        && getIndex(groupId) > other.getIndex(groupId);
+        && getIndex(groupId) > other.getIndex(groupId)
+        && !other.hasHigherTermThan(this, groupId);
+  }
+
+  /** Returns false if either term is unknown. */
+  private boolean hasHigherTermThan(StandbyReport other, int groupId) {
+    return other.getTerm(groupId) > 0 && getTerm(groupId) > other.getTerm(groupId);
+  }
+
+  private long getTerm(int groupId) {
+    return requireCopy().findCheckpoint(groupId).map(CheckpointInfo::term).orElse(0L);
   }
 
   private boolean isRenewedAfter(StandbyReport other) {
@@ -141,14 +152,16 @@ public record StandbyReport(
       return isMeasurablyNewerThan(other);
     }
     // A partial copy can be ahead in some partitions and behind in others.
-    return hasHigherIndexThan(other)
-        && (!other.hasHigherIndexThan(this)
+    return hasHigherIndexOrTermThan(other)
+        && (!other.hasHigherIndexOrTermThan(this)
             || ownCopy.completeUnixMs() > otherCopy.completeUnixMs());
   }
 
-  private boolean hasHigherIndexThan(StandbyReport other) {
+  private boolean hasHigherIndexOrTermThan(StandbyReport other) {
     return requireCopy().checkpoints().stream()
-        .anyMatch(checkpoint -> checkpoint.index() > other.getIndex(checkpoint.groupId()));
+        .anyMatch(checkpoint ->
+            checkpoint.index() > other.getIndex(checkpoint.groupId())
+                || hasHigherTermThan(other, checkpoint.groupId()));
   }
 
   private boolean isMeasurablyNewerThan(StandbyReport other) {

@@ -8,7 +8,9 @@ import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.MergedCopy;
 import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.raft.storage.AtomicFile;
 import io.tieline.runtime.wire.WireWriter;
@@ -177,6 +179,56 @@ final class StandbyFaultTest {
           .isLessThanOrEqualTo(1);
     }
     fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerWithADiscardedHistoryDoesNotReplaceTheCopy(boolean isolatesHolder) {
+    fixture.topology.checksCounts = false;
+    List<SimulatedNode> nodes = cluster.listNodes("a");
+    Map<SimulatedNode, Map<String, byte[]>> images = new HashMap<>();
+    nodes.forEach(node -> images.put(node, node.getDisk().captureImage()));
+    fixture.world.runFor(90_000 * MS);
+    SimulatedNode follower = nodes.getLast();
+    if (isolatesHolder) {
+      // Its copy stays an ancestor of the follower's state, so only the merge can reject it.
+      cluster.getNetwork().isolate("b-2");
+      fixture.world.runFor(30_000 * MS);
+    }
+    Map<String, byte[]> discardedImage = follower.getDisk().captureImage();
+    for (SimulatedNode node : nodes) {
+      node.losePower();
+      node.getDisk().restoreImage(Objects.requireNonNull(images.get(node)));
+    }
+    fixture.topology.stopRepeatedReadings();
+    long rollbackUnixMs = getUnixMs();
+    nodes.forEach(SimulatedNode::start);
+    fixture.world.runFor(25_000 * MS);
+    nodes.forEach(SimulatedNode::kill);
+    fixture.world.runFor(3_000 * MS);
+    SiteCopy expected = mergeCopies();
+    assertThat(expected.completeUnixMs()).isGreaterThan(rollbackUnixMs);
+    if (isolatesHolder) {
+      cluster.getNetwork().heal();
+      cluster.getNetwork().isolate("b-1", "b-3");
+    }
+    follower.getDisk().restoreImage(discardedImage);
+    follower.start();
+    fixture.world.runFor(40_000 * MS);
+    fixture.destroySite("a");
+    cluster.getNetwork().heal();
+    assertThat(mergeCopies().listPartitionCheckpoints())
+        .isEqualTo(expected.listPartitionCheckpoints());
+  }
+
+  private SiteCopy mergeCopies() {
+    var sites = fixture.getMap().getSites();
+    return MergedCopy.mergeReports(
+            cluster.waitForResult(
+                StandbyReport.collectReports(
+                    cluster.createAdminClient("c"), sites.get(1).nodes(), sites.getFirst())))
+        .orElseThrow()
+        .createCopy();
   }
 
   @Test
