@@ -121,6 +121,7 @@ final class IngestSession implements ConnectionListener {
     }
     lastBatch = reply;
     if (target != null && batchWriterId != FeedToken.NO_WRITER) {
+      target.recordFeedWriter(feed, batchWriterId);
       int newWriterId =
           chains.recordBatch(partitionId, feed, batchWriterId, batch, loop.getNowNs());
       reportConflict(partitionId, feed, batchWriterId, newWriterId);
@@ -153,6 +154,9 @@ final class IngestSession implements ConnectionListener {
       int partitionId, @Nullable IngestTarget target, String feed, WireReader frame) {
     int writerId = frame.readVarInt();
     long lastToken = writerId == FeedToken.NO_WRITER ? FeedToken.NO_TOKEN : frame.readLong();
+    if (target != null) {
+      target.recordFeedWriter(feed, writerId);
+    }
     answerQuery(partitionId, target, feed);
     if (target != null
         && lastToken != FeedToken.NO_TOKEN
@@ -165,6 +169,7 @@ final class IngestSession implements ConnectionListener {
   private void onConfirmation(
       int partitionId, @Nullable IngestTarget target, String feed, int writerId, long token) {
     if (target != null && writerId != FeedToken.NO_WRITER) {
+      target.recordFeedWriter(feed, writerId);
       long tokenAgeNs = target.createFeedToken(feed) - token;
       int newWriterId =
           chains.recordConfirmation(partitionId, feed, writerId, tokenAgeNs, loop.getNowNs());

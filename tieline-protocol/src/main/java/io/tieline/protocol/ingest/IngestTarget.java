@@ -41,6 +41,9 @@ public interface IngestTarget {
    */
   long createFeedToken(String feed);
 
+  /** Records that {@code writerId}, unless it is {@link FeedToken#NO_WRITER}, uses {@code feed}. */
+  default void recordFeedWriter(String feed, int writerId) {}
+
   /**
    * Records that every current event which {@code feed} had when it received {@code token} is
    * acknowledged. Ignores a token whose time it does not know.

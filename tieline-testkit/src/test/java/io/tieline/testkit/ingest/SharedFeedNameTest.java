@@ -8,6 +8,7 @@ import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.issue.KnownIssue;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +159,47 @@ class SharedFeedNameTest {
       fixture.runForMs(round == 5 ? 2_000 : 150);
     }
     assertThat(fixture.readFreshness("a", "transformer/T2").status()).isNotEqualTo(STALE);
+  }
+
+  /** M2 and M12 report only once, to the restarted gateway, which pauses during the failover. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 12})
+  void aRestartedGatewayKeepsItsOwnMetersAcrossAFailover(int darkMeter) {
+    fixture.startFeed(FEED, darkMeter + 1, darkMeter + 2);
+    fixture.runForMs(1_000);
+    IngestStream second = fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(10_000);
+    second.close();
+    fixture.postReading(FEED, darkMeter, false, null);
+    fixture.getOwner("transformer/T" + darkMeter).losePower();
+    fixture.runForMs(3_000);
+
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(2_000);
+    assertThat(fixture.readFreshness("a", "transformer/T" + darkMeter).status())
+        .isNotEqualTo(STALE);
+  }
+
+  /** The owner changes after the rename, before it has moved M2 to the lost feed. */
+  @Test
+  void aGatewayThatWasRenamedJustBeforeAFailoverDoesNotVouchForTheOther() {
+    FeedToken[] tokens = {fixture.postReading(FEED, 2, false, null), null};
+    for (int round = 0;
+        round < 80 && !Arrays.stream(tokens).allMatch(token -> token != null && token.renamed());
+        round++) {
+      tokens[round % 2] = fixture.postReading(FEED, round % 2, false, tokens[round % 2]);
+      fixture.runForMs(100);
+    }
+    assertThat(tokens).allMatch(FeedToken::renamed);
+    fixture.transferOwnership("a", "transformer/T2");
+    for (int round = 0; round < 30; round++) {
+      tokens[round % 2] = fixture.postReading(FEED, round % 2, false, tokens[round % 2]);
+      fixture.runForMs(100);
+    }
+
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(3_000);
+    KnownIssue.expectFailure("the status of T2", () -> assertStatus(2, STALE));
   }
 
   @Test

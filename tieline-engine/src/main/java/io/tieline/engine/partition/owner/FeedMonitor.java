@@ -16,8 +16,10 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -119,6 +121,9 @@ final class FeedMonitor {
   /** The feeds that were proposed as lost, until the published rows count their sources. */
   private final Set<String> unpublishedLosses = new HashSet<>();
 
+  /** The writers that this owner last saw without their unique name, least recent first. */
+  private final SequencedSet<Integer> unrenamedWriterIds = new LinkedHashSet<>();
+
   ImportedProofs importedProofs = new ImportedProofs();
   final FeedTokens tokens;
 
@@ -165,6 +170,7 @@ final class FeedMonitor {
     tokens.continueFrom(predecessor.tokens);
     importedProofs = predecessor.importedProofs;
     failoverDeadlineNs = predecessor.failoverDeadlineNs;
+    unrenamedWriterIds.addAll(predecessor.unrenamedWriterIds);
     proofs.clear();
     predecessor.proofs.forEach((name, proof) -> {
       FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
@@ -221,14 +227,22 @@ final class FeedMonitor {
     return feeds.findFeed(name) != null || feeds.findTransitFeed(name) != null;
   }
 
-  /** If {@code name} is a writer's unique name and not yet confirmed, marks its former feed. */
+  void recordFeedWriter(String name, int writerId) {
+    if (writerId != FeedToken.NO_WRITER && writerId != FeedToken.parseWriterId(name)) {
+      unrenamedWriterIds.addLast(writerId);
+      if (unrenamedWriterIds.size() > 2 * FeedTable.ID_LIMIT) {
+        unrenamedWriterIds.removeFirst();
+      }
+    }
+  }
+
+  /**
+   * If {@code name} is the unique name of a writer that this owner last saw under its former name,
+   * marks that feed. After an earlier rename, the feed may belong to a restarted writer alone.
+   */
   void markFormerFeedShared(String name) {
     int writerId = FeedToken.parseWriterId(name);
-    if (writerId == FeedToken.NO_WRITER) {
-      return;
-    }
-    FeedProof proof = proofs.get(name);
-    if (proof != null && proof.confirmedNs != Proof.NO_TIME) {
+    if (!unrenamedWriterIds.remove(writerId)) {
       return;
     }
     for (int id = 0; id < feeds.getIdBound(); id++) {

@@ -266,6 +266,11 @@ public final class PartitionOwner implements IngestTarget {
   }
 
   @Override
+  public void recordFeedWriter(String feed, int writerId) {
+    feeds.recordFeedWriter(feed, writerId);
+  }
+
+  @Override
   public long createFeedToken(String feed) {
     feeds.markFormerFeedShared(feed);
     return feeds.tokens.createToken(feed);
