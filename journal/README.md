@@ -181,6 +181,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [history-8](bug-history-8-rows-during-cut.md): A new reader got no last version during a cut
 - [history-9](bug-history-9-change-during-cut.md): A change during a cut was never archived in the other sites
 - [history-10](bug-history-10-false-outage-after-move.md): Reporting meters were outages after a move
+- [holders-1](bug-holders-1-discarded-history.md): A follower with a discarded history replaced the standby's newer copy (holders-1)
 - [holds-1](bug-holds-1-pipelined-gateway-renamed.md): One pipelining HTTP gateway was renamed as two (holds-1)
 - [holds-2](bug-holds-2-delay-taken-for-clock-error.md): A hold passed on readings older than `max_clock_lag_ms` (holds-2)
 - [holds-3](bug-holds-3-alternating-intervals.md): Alternating request intervals hid a current series (holds-3)
@@ -237,6 +238,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [operations-14](bug-operations-14-changes-moves-unlisted-meters.md): `--changes` moved unlisted meters, and accepted look-alike ids
 - [operations-15](bug-operations-15-sigterm-upload.md): SIGTERM dropped an upload
 - [oracles](bug-oracles-too-wide.md): The checkers exempted more than the promises do
+- [overloads-1](bug-overloads-1-failover-marks-sole-feed-shared.md): A failover moved a sole gateway's dark meters behind `NAME~shared`
 - [overloads-2](bug-overloads-2-timeout-reply-expires-history.md): After a stalled node's 503, the retry of a history gets `expired`
 - [peers-1](bug-peers-1-abandoned-recovery.md): One disk of an abandoned recovery erased the other four
 - [peers-2](bug-peers-2-interrupted-recovery.md): A crash during a forced recovery blocked three intact disks

@@ -9,17 +9,12 @@ cannot fail later, and is logged with an unlimited margin.
 
 **Cost.** That scan, and a third value in each bucket of its reply.
 
-**Second fix.** An owner could still change before that scan. It now asks its followers to record sums too. They apply and record every entry meanwhile, because they do not know
-which versions were published. A new owner continues its own record if the graph, history and views are the same, and its owner time is within 0.5 s of the last request's.
-Each inherited step bounds the weight for 1 s before and after its time. A record only ever shows that a spike was not needed; without one, the hold restarts.
+**Open.** The hold still restarts once if the owner changes before the other meters' next readings, that scan and its log entry. The next owner cannot tell the spike from a steady load that
+froze just before other meters rose, so it sends no command.
 
-**Failed attempts.** One lower bound for all inherited steps contained the load from before the hold. Recording during the takeover's replay loses all entries before the last checkpoint.
+**A second fix, undone.** In 87ac5168, followers applied and recorded every entry during a hold on a sum. On real processes a hold of 15 s then shed after 15.7 s instead of 23.9 s.
+But the overloads tester, a model, saw longer stale spells under load. With 201 new holds, 500,000 readings/s and three nodes on 8 cores, a region's highest feed age was 3.3, 2.9 and 2.2 s
+with that commit, and 2.3, 2.6 and 1.7 s in simultaneous runs without it. A stale region at the start of an overload is worse than a rare late command.
+The spell that remains coincides with the followers' CPU rising tenfold after `rules apply`; it was not traced further.
 
-**Its cost.** During a hold on a sum, three replicas apply each reading instead of one. A budget per node bounds that work; its CPU time was not measured. `rule.record` is a new method.
-
-**Open.** A minimum or maximum is recorded by scans of the sources, which followers do not run. Its hold can still restart once, and so can one on a sum in its first 2 s,
-beyond the budget, or if the new owner has just started.
-
-**Test.** `HoldRestartTest.anUnneededSpikeBeforeAChangeOfOwnerDoesNotRestartAHold` failed before the fix. `anUnneededSpikeJustBeforeAChangeOfOwnerDoesNotRestartAHold` failed before the second.
-`aBrieflyNeededSpikeBeforeAChangeOfOwnerRestartsAHold` checks that a dip of 20 ms is kept. The script is `views/known_52_spike_before_failover.py`.
-`anUnneededExtremeBeforeAChangeOfOwnerDoesNotRestartAHold` is the expected failure.
+**Test.** `HoldRestartTest.anUnneededSpikeBeforeAChangeOfOwnerDoesNotRestartAHold` failed before the fix. `anUnneededSpikeJustBeforeAChangeOfOwnerDoesNotRestartAHold` is the expected failure.

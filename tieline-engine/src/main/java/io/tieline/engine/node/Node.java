@@ -82,8 +82,7 @@ public final class Node {
             controlServer,
             partitionClient,
             () -> directory.getMap() != null,
-            partitionHost::findOwner,
-            partitionHost::findGuardedGraph));
+            partitionHost::findOwner));
     PartitionQueries partitionQueries = new PartitionQueries(directory, controlClient);
     queryService = new QueryService(loop, controlServer, partitionQueries, partitionHost);
     parentService =

@@ -91,14 +91,6 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return state.getGraph();
   }
 
-  @Nullable ActorGraph findGuardedGraph() {
-    ActorGraph graph = isStopped() || runner.versioned.needsCheckpoint() ? null : state.getGraph();
-    if (graph != null) {
-      graph.setGuard(runner.guard);
-    }
-    return graph;
-  }
-
   /** Returns the owner once it has committed its first tick, otherwise null. */
   @Nullable PartitionOwner findOwner() {
     return serving ? owner : null;
@@ -197,10 +189,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return Discontinuity.create(loop.getRandom(), replica);
   }
 
-  /**
-   * A follower promptly applies only what its node reports: actors, losses and the application. It
-   * also applies the entries that it records for a hold, if it runs the active version.
-   */
+  /** A follower promptly applies only what its node reports: actors, losses and the application. */
   @Override
   public boolean deferCommand(WireReader command) {
     EntryType type = EntryType.read(command);
@@ -211,9 +200,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
         && (type.hasOwnerTime()
             || type == EntryType.CHANGE_STEP
             || PartitionState.isRuleEntry(type))
-        && runner.checkpoints.deferCommand()
-        && (runner.versioned.needsCheckpoint()
-            || !host.admitRecordedEntry(replica.getGroupId(), command.getRemaining()));
+        && runner.checkpoints.deferCommand();
   }
 
   @Override
@@ -227,7 +214,6 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     if (type == EntryType.CHECKPOINT_CHUNK) {
       return;
     }
-    host.onEntryApplied(replica.getGroupId(), state.getGraph());
     if (type == EntryType.APPLICATION_ACTIVATION) {
       runner.publishSettings();
       activationIndex = 0;

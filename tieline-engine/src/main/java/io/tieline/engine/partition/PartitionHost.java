@@ -500,25 +500,6 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return partition == null ? null : partition.findOwner();
   }
 
-  /**
-   * Returns the graph of this node's replica, with its guard set; null if it has stopped or
-   * diverged.
-   */
-  public @Nullable ActorGraph findGuardedGraph(int partitionId) {
-    Partition partition = partitions.get(partitionId);
-    return partition == null ? null : partition.findGuardedGraph();
-  }
-
-  boolean admitRecordedEntry(int partitionId, int byteCount) {
-    return scanService != null && scanService.admitEntry(partitionId, byteCount);
-  }
-
-  void onEntryApplied(int partitionId, @Nullable ActorGraph graph) {
-    if (scanService != null && graph != null) {
-      scanService.onEntryApplied(partitionId, graph);
-    }
-  }
-
   RowTables getRowTables() {
     return Objects.requireNonNull(rowTables, "setRowTables must be called before a replica leads");
   }

@@ -11,12 +11,12 @@ final class ExtremeRecorder extends WeightRecorder {
   private Long2LongHashMap countedSinceMs = new Long2LongHashMap(NOT_COUNTED);
 
   ExtremeRecorder(PartitionOwner owner) {
-    super(owner.getGraph());
+    super(owner);
   }
 
   @Override
   void recordScan(SourceScan scan) {
-    long nowMs = scan.owner.getTimeMs();
+    long nowMs = owner.getTimeMs();
     Long2LongHashMap previous = countedSinceMs;
     countedSinceMs = new Long2LongHashMap(NOT_COUNTED);
     long retainedCount = 0;

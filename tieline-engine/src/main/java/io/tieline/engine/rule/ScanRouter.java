@@ -89,20 +89,6 @@ final class ScanRouter {
     return result;
   }
 
-  /** Sends {@code arguments} to each replica of the partition once, and ignores the results. */
-  void notifyReplicas(int partitionId, String method, byte[] arguments) {
-    if (!hasMap.getAsBoolean()) {
-      return;
-    }
-    for (String name : listReplicas(partitionId)) {
-      NodeInfo node = partitions.getMap().findNode(name);
-      if (node != null) {
-        WireWriter body = new WireWriter().writeRaw(arguments, 0, arguments.length);
-        var _ = admin.call(node.endpoint(), method, body, reply -> true);
-      }
-    }
-  }
-
   /** Returns the first route that answers {@code probe}, or {@code present} if none does. */
   private CompletableFuture<List<String>> findRoute(Path path, List<String> present, byte[] probe) {
     CompletableFuture<List<String>> running = searches.get(path);

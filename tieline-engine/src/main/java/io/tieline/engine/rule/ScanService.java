@@ -3,7 +3,6 @@ package io.tieline.engine.rule;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.owner.GraphWalk;
 import io.tieline.engine.partition.owner.PartitionOwner;
-import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -28,73 +27,31 @@ import org.jspecify.annotations.Nullable;
 public final class ScanService {
   static final String SCAN_METHOD = "rule.scan";
 
-  /** Makes a follower record a {@link Scope}. */
-  private static final String RECORD_METHOD = "rule.record";
-
-  private static final long MIN_FOLLOWER_REQUEST_INTERVAL_NS = 900_000_000L;
+  /** How long a {@link WeightRecorder} continues after the last request for it. */
+  private static final long RECORDING_TIMEOUT_NS = 5_000_000_000L;
 
   /** Rules whose requests differ only in the threshold of a sum share a recorder. */
-  record Scope(Condition condition, List<Integer> path, List<ActorAddress> actors) {
-    static Scope read(WireReader input) {
-      return new Scope(
-          Condition.read(input),
-          input.readList(WireReader::readVarInt),
-          input.readList(MapCodec::readAddress));
-    }
+  private record RecorderKey(
+      PartitionOwner owner, Condition condition, List<Integer> path, List<ActorAddress> actors) {}
 
-    WireWriter write(WireWriter output) {
-      return condition
-          .write(output)
-          .writeList(path, (writer, typeIndex) -> writer.writeVarLong(typeIndex))
-          .writeList(actors, MapCodec::writeAddress);
-    }
-  }
-
-  private record RecorderKey(PartitionOwner owner, Scope scope) {}
-
-  private final FollowerRecorders followerRecorders;
   private final Map<RecorderKey, WeightRecorder> recorders = new HashMap<>();
   private final EventLoop loop;
   private final PartitionClient partitions;
   private final ScanRouter router;
   private final IntFunction<@Nullable PartitionOwner> owners;
 
-  /**
-   * {@code owners} and {@code graphs} return this node's owner and graph of a partition id, or
-   * null.
-   */
+  /** {@code owners} returns this node's owner of a partition id, or null. */
   public ScanService(
       EventLoop loop,
       ControlServer server,
       PartitionClient partitions,
       BooleanSupplier hasMap,
-      IntFunction<@Nullable PartitionOwner> owners,
-      IntFunction<@Nullable ActorGraph> graphs) {
+      IntFunction<@Nullable PartitionOwner> owners) {
     this.loop = loop;
     this.partitions = partitions;
     router = new ScanRouter(server, partitions, hasMap);
     this.owners = owners;
     server.register(SCAN_METHOD, Role.NODE, this::handleRequest);
-    followerRecorders = new FollowerRecorders(loop, graphs);
-    server.register(RECORD_METHOD, Role.NODE, this::handleRecordRequest);
-  }
-
-  /** Returns whether a follower must apply a committed entry now, in order to record it. */
-  public boolean admitEntry(int partitionId, int byteCount) {
-    return followerRecorders.admitEntry(partitionId, byteCount);
-  }
-
-  /** Call this after each entry that a replica has applied to {@code graph}. */
-  public void onEntryApplied(int partitionId, ActorGraph graph) {
-    followerRecorders.onEntryApplied(partitionId, graph);
-  }
-
-  private void handleRecordRequest(WireReader request, ControlCallback reply) {
-    int partitionId = request.readVarInt();
-    if (owners.apply(partitionId) == null) {
-      followerRecorders.renewRecorder(partitionId, request.readVarLong(), Scope.read(request));
-    }
-    reply.onSuccess(new WireWriter(0));
   }
 
   ClusterMap getMap() {
@@ -102,9 +59,12 @@ public final class ScanService {
   }
 
   private void handleRequest(WireReader request, ControlCallback reply) {
-    int partitionId = request.readVarInt();
-    Scope scope = Scope.read(request);
-    scanActors(partitionId, scope.condition(), scope.path(), scope.actors(), request.readBoolean())
+    scanActors(
+            request.readVarInt(),
+            Condition.read(request),
+            request.readList(WireReader::readVarInt),
+            request.readList(MapCodec::readAddress),
+            request.readBoolean())
         .whenComplete((values, failure) -> {
           if (failure == null) {
             reply.onSuccess(values.write(new WireWriter()));
@@ -135,7 +95,7 @@ public final class ScanService {
         return walk.runSlices(loop, () -> owners.apply(partitionId) == owner)
             .thenCompose(complete -> {
               addHistory(
-                  partitionId, new Scope(condition.withoutSumThreshold(), path, actors), scan);
+                  new RecorderKey(owner, condition.withoutSumThreshold(), path, actors), scan);
               return scanRemoteInputs(partitionId, walk, condition, scan.values, visitsSources);
             })
             .thenApply(replies -> scan.values);
@@ -146,38 +106,38 @@ public final class ScanService {
             "this node does not own the scanned actors in partition " + partitionId));
   }
 
-  private void addHistory(int partitionId, Scope scope, SourceScan scan) {
+  private void addHistory(RecorderKey key, SourceScan scan) {
     if (!scan.recordable) {
       scan.values.histories.add(new WeightHistory(0));
     } else if (!scan.leafViews.isEmpty()) {
-      long nowNs = loop.getNowNs();
-      WeightRecorder recorder =
-          recorders.computeIfAbsent(
-              new RecorderKey(scan.owner, scope), key -> startRecorder(partitionId, key, scan));
-      recorder.renewRecording(scan.owner.getTimeMs(), nowNs);
+      WeightRecorder recorder = recorders.computeIfAbsent(key, _ -> startRecorder(key, scan));
+      recorder.expiryNs = loop.getNowNs() + RECORDING_TIMEOUT_NS;
       recorder.recordScan(scan);
       scan.values.histories.add(recorder.readHistory(scan));
-      if (recorder instanceof SumRecorder sum && nowNs >= sum.nextFollowerRequestNs) {
-        sum.nextFollowerRequestNs = nowNs + MIN_FOLLOWER_REQUEST_INTERVAL_NS;
-        WireWriter request =
-            new WireWriter().writeVarLong(partitionId).writeVarLong(scan.owner.getTimeMs());
-        router.notifyReplicas(partitionId, RECORD_METHOD, scope.write(request).toByteArray());
-      }
     }
   }
 
-  private WeightRecorder startRecorder(int partitionId, RecorderKey key, SourceScan scan) {
+  private WeightRecorder startRecorder(RecorderKey key, SourceScan scan) {
     WeightRecorder recorder =
-        key.scope().condition().isOnSum()
-            ? new SumRecorder(key.owner().getGraph(), scan.leafViews)
+        key.condition().isOnSum()
+            ? new SumRecorder(key.owner(), scan.leafViews)
             : new ExtremeRecorder(key.owner());
-    recorder.renewRecording(key.owner().getTimeMs(), loop.getNowNs());
-    recorder.startRecording(loop, () -> recorders.remove(key));
-    if (recorder instanceof SumRecorder sum) {
-      sum.observeTable(key.owner().getTable());
-      followerRecorders.transferSteps(partitionId, key.scope(), sum);
-    }
+    recorder.startRecording();
+    scheduleExpiry(key, recorder, loop.getNowNs() + RECORDING_TIMEOUT_NS);
     return recorder;
+  }
+
+  private void scheduleExpiry(RecorderKey key, WeightRecorder recorder, long deadlineNs) {
+    Runnable task =
+        () -> {
+          if (recorder.expiryNs > deadlineNs) {
+            scheduleExpiry(key, recorder, recorder.expiryNs);
+          } else {
+            recorders.remove(key);
+            recorder.stopRecording();
+          }
+        };
+    loop.createTimer(task).scheduleBy(deadlineNs);
   }
 
   private CompletableFuture<List<FrozenValues>> scanRemoteInputs(
@@ -202,8 +162,10 @@ public final class ScanService {
 
   private static byte[] encodeArguments(
       Condition condition, List<Integer> path, List<ActorAddress> actors, boolean visitsSources) {
-    return new Scope(condition, path, actors)
+    return condition
         .write(new WireWriter())
+        .writeList(path, (writer, typeIndex) -> writer.writeVarLong(typeIndex))
+        .writeList(actors, MapCodec::writeAddress)
         .writeBoolean(visitsSources)
         .toByteArray();
   }

@@ -59,7 +59,7 @@ final class SourceScan implements GraphWalk.Visitor {
   boolean recordable = true;
 
   final boolean visitsSources;
-  final PartitionOwner owner;
+  private final PartitionOwner owner;
   private final ActorGraph graph;
   private final Condition condition;
   private final Map<List<Integer>, SourceWeigher> weighers = new HashMap<>();
@@ -102,7 +102,7 @@ final class SourceScan implements GraphWalk.Visitor {
 
   @Override
   public boolean enterView(int view, List<Integer> path) {
-    weigher = weighers.computeIfAbsent(path, _ -> createWeigher(graph, condition, path));
+    weigher = weighers.computeIfAbsent(path, this::createWeigher);
     discountedView = -1;
     ViewNode node = graph.getViews().getNode(view);
     if (node.inputs().isEmpty()) {
@@ -115,7 +115,7 @@ final class SourceScan implements GraphWalk.Visitor {
     return visitsSources;
   }
 
-  static SourceWeigher createWeigher(ActorGraph graph, Condition condition, List<Integer> path) {
+  private SourceWeigher createWeigher(List<Integer> path) {
     return new SourceWeigher(
         condition, path.stream().map(typeIndex -> (ViewType) graph.getType(typeIndex)).toList());
   }

@@ -1,7 +1,7 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.SourceType;
-import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.engine.rule.SourceScan.LeafView;
 import io.tieline.protocol.link.RowLayout;
@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Records the contribution to a sum at each publication, from the views that link the sources. */
 final class SumRecorder extends WeightRecorder implements RowTable.Listener {
+  private final RowTable table;
   private final List<LeafView> leafViews;
   private final Map<Integer, List<LeafView>> leafViewsByIndex;
   private final int[] slots;
@@ -25,39 +25,17 @@ final class SumRecorder extends WeightRecorder implements RowTable.Listener {
   /** Changes with each topology edit of a leaf view. */
   private long topologyVersionSum;
 
-  /** When the owner next asks its followers to record, on the monotonic clock. */
-  long nextFollowerRequestNs = Long.MIN_VALUE;
-
-  /** Null at a follower. */
-  private @Nullable RowTable table;
-
-  SumRecorder(ActorGraph graph, List<LeafView> leafViews) {
-    super(graph);
+  SumRecorder(PartitionOwner owner, List<LeafView> leafViews) {
+    super(owner);
     this.leafViews = leafViews;
     leafViewsByIndex = leafViews.stream().collect(Collectors.groupingBy(LeafView::view));
+    table = owner.getTable();
     slots = new int[leafViews.size()];
   }
 
-  int getViewCount() {
-    return leafViews.size();
-  }
-
-  /** Takes the steps of {@code predecessor} if it has recorded the same views. */
-  void continueFrom(SumRecorder predecessor) {
-    if (listViewIndexes().equals(predecessor.listViewIndexes())) {
-      topologyVersionSum = predecessor.topologyVersionSum;
-      restoredMsByHandle.putAll(predecessor.restoredMsByHandle);
-      inheritSteps(predecessor);
-    }
-  }
-
-  private List<Integer> listViewIndexes() {
-    return leafViews.stream().map(LeafView::view).toList();
-  }
-
-  /** Records each publication of the owner's {@code table}. */
-  void observeTable(RowTable table) {
-    this.table = table;
+  @Override
+  void startRecording() {
+    super.startRecording();
     for (int index = 0; index < slots.length; index++) {
       slots[index] = table.acquire(graph.getViews().getNode(leafViews.get(index).view()).address());
     }
@@ -67,17 +45,10 @@ final class SumRecorder extends WeightRecorder implements RowTable.Listener {
   @Override
   void stopRecording() {
     super.stopRecording();
-    if (table != null) {
-      table.removeListener(this);
-      for (int slot : slots) {
-        table.release(slot);
-      }
+    table.removeListener(this);
+    for (int slot : slots) {
+      table.release(slot);
     }
-  }
-
-  void publishAndRecord() {
-    graph.publishViews();
-    recordWeight();
   }
 
   @Override
@@ -103,7 +74,7 @@ final class SumRecorder extends WeightRecorder implements RowTable.Listener {
     long weight = 0;
     long versionSum = 0;
     for (int index = 0; index < slots.length; index++) {
-      graph.getViews().readPublishedRow(leafViews.get(index).view(), row);
+      table.readRow(slots[index], row);
       weight += leafViews.get(index).weigher().computeViewWeight(row);
       versionSum += row[RowLayout.TOPOLOGY_VERSION];
     }

@@ -14,12 +14,6 @@ final class WeightHistory {
    */
   record Bounds(long liveWeight, long frozenWeight, long confirmedWeight) {}
 
-  /**
-   * A follower recorded the buckets from this index on. They have no frozen weight, because a
-   * logged hold may already exclude it.
-   */
-  int firstInheritedBucket = Integer.MAX_VALUE;
-
   private final long[] liveWeights;
   private final long[] frozenWeights;
   private final long[] confirmedWeights;
@@ -48,9 +42,7 @@ final class WeightHistory {
     long liveWeight = 0;
     long frozenWeight = 0;
     long confirmedWeight = 0;
-    boolean inherited = false;
     for (WeightHistory history : histories) {
-      inherited |= lastBucket >= history.firstInheritedBucket;
       if (firstBucket < 0 || lastBucket >= history.liveWeights.length) {
         return null;
       }
@@ -66,9 +58,7 @@ final class WeightHistory {
       confirmedWeight = addLowerBounds(confirmedWeight, lowestConfirmed);
       frozenWeight = FrozenValues.addWeights(frozenWeight, highest);
     }
-    return histories.isEmpty()
-        ? null
-        : new Bounds(liveWeight, inherited ? 0 : frozenWeight, confirmedWeight);
+    return histories.isEmpty() ? null : new Bounds(liveWeight, frozenWeight, confirmedWeight);
   }
 
   private static long addLowerBounds(long first, long second) {
@@ -77,7 +67,7 @@ final class WeightHistory {
   }
 
   void write(WireWriter output) {
-    output.writeVarLong(liveWeights.length).writeVarLong(firstInheritedBucket);
+    output.writeVarLong(liveWeights.length);
     for (int bucket = 0; bucket < liveWeights.length; bucket++) {
       output.writeSignedVarLong(liveWeights[bucket]).writeVarLong(frozenWeights[bucket]);
       output.writeSignedVarLong(confirmedWeights[bucket]);
@@ -86,7 +76,6 @@ final class WeightHistory {
 
   static WeightHistory read(WireReader input) {
     WeightHistory history = new WeightHistory(input.readCount());
-    history.firstInheritedBucket = input.readVarInt();
     for (int bucket = 0; bucket < history.liveWeights.length; bucket++) {
       history.addWeights(
           bucket,

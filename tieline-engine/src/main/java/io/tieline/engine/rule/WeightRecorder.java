@@ -1,14 +1,14 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.protocol.cluster.ClusterSettings;
-import io.tieline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Records, at a replica of some sources and only during holds, their total live {@linkplain
+ * Records, at the owner of some sources and only during holds, their total live {@linkplain
  * SourceWeigher weight} over time. A source that turns held is removed from its last reading on.
  *
  * <p>A rule's owner cannot compute this from its copy, because it does not know which version first
@@ -18,12 +18,6 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
     permits SumRecorder, ExtremeRecorder {
   /** The silence timeout divided by this is the resolution of {@link #readHistory}. */
   private static final int BUCKET_COUNT = 120;
-
-  /** How long a recorder continues after the last request for it. */
-  private static final long RECORDING_TIMEOUT_NS = 5_000_000_000L;
-
-  /** A new owner only estimates its predecessor's time, so inherited steps have this tolerance. */
-  private static final long MAX_INHERITED_ERROR_MS = 1_000;
 
   /** The weight from {@code timeMs}, an owner time, until the next step. */
   static final class Step {
@@ -44,68 +38,30 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
     }
   }
 
+  final PartitionOwner owner;
   final ActorGraph graph;
   final List<Step> steps = new ArrayList<>();
 
   /** When recording ends, on the monotonic clock. */
-  private long expiryNs;
+  long expiryNs;
 
   private boolean hasFrozenWeights;
 
-  /** The owner time minus the monotonic time, at the last renewal. */
-  private long timeOffsetMs;
-
-  /** The steps up to this owner time were recorded by a follower. */
-  private long lastInheritedMs = Long.MIN_VALUE;
-
-  WeightRecorder(ActorGraph graph) {
-    this.graph = graph;
+  WeightRecorder(PartitionOwner owner) {
+    this.owner = owner;
+    graph = owner.getGraph();
   }
 
   static long getBucketMs(ClusterSettings settings) {
     return Math.ceilDiv(settings.silentAfterMs(), BUCKET_COUNT);
   }
 
-  /** Prolongs the recording for a request from the owner time {@code ownerTimeMs}. */
-  final void renewRecording(long ownerTimeMs, long nowNs) {
-    expiryNs = nowNs + RECORDING_TIMEOUT_NS;
-    timeOffsetMs = ownerTimeMs - nowNs / 1_000_000;
-  }
-
-  /** Records until {@link #expiryNs}, and then runs {@code expiryTask}. */
-  final void startRecording(EventLoop loop, Runnable expiryTask) {
+  void startRecording() {
     graph.getSources().addHeldListener(this);
-    scheduleExpiry(loop, expiryTask);
-  }
-
-  private void scheduleExpiry(EventLoop loop, Runnable expiryTask) {
-    long deadlineNs = expiryNs;
-    Runnable task =
-        () -> {
-          if (expiryNs > deadlineNs) {
-            scheduleExpiry(loop, expiryTask);
-          } else {
-            expiryTask.run();
-            stopRecording();
-          }
-        };
-    loop.createTimer(task).scheduleBy(deadlineNs);
   }
 
   void stopRecording() {
     graph.getSources().removeHeldListener(this);
-  }
-
-  /**
-   * Takes the steps of a follower's recorder, unless the owner time has jumped since its last
-   * renewal. Call it before the first step.
-   */
-  final void inheritSteps(WeightRecorder predecessor) {
-    if (Math.abs(timeOffsetMs - predecessor.timeOffsetMs) <= MAX_INHERITED_ERROR_MS / 2) {
-      predecessor.applyFrozenWeights();
-      steps.addAll(predecessor.steps);
-      lastInheritedMs = graph.getTimeMs();
-    }
   }
 
   /** Records the present weight, after {@code scan} has completed. */
@@ -189,29 +145,21 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
   /** Returns the completely recorded buckets. */
   final WeightHistory readHistory(SourceScan scan) {
     applyFrozenWeights();
-    long nowMs = scan.owner.getTimeMs();
+    long nowMs = owner.getTimeMs();
     long bucketMs = getBucketMs(graph.getSettings());
-    long startMs = steps.getFirst().timeMs;
-    int inheritedBucket = Integer.MAX_VALUE;
-    if (startMs <= lastInheritedMs) {
-      startMs = Math.min(lastInheritedMs, startMs + MAX_INHERITED_ERROR_MS);
-      inheritedBucket = (int) ((nowMs - lastInheritedMs) / bucketMs);
-    }
-    WeightHistory history = new WeightHistory((int) ((nowMs - startMs) / bucketMs));
-    history.firstInheritedBucket = inheritedBucket;
-    long endMs = nowMs;
+    WeightHistory history = new WeightHistory((int) ((nowMs - steps.getFirst().timeMs) / bucketMs));
+    long firstBucket = 0;
     long[] unconfirmedWeights = sumUnconfirmedWeights(scan);
     for (int index = steps.size() - 1; index >= 0; index--) {
       Step step = steps.get(index);
-      long errorMs = step.timeMs <= lastInheritedMs ? MAX_INHERITED_ERROR_MS : 0;
-      long latestEndMs = Math.max(endMs, Math.min(endMs + errorMs, lastInheritedMs));
+      long lastBucket = (nowMs - step.timeMs) / bucketMs;
       history.addWeights(
-          (nowMs - latestEndMs) / bucketMs,
-          (nowMs - step.timeMs + errorMs) / bucketMs,
+          firstBucket,
+          lastBucket,
           step.weight,
           step.frozenWeight,
           FrozenValues.clampWeight(step.weight - unconfirmedWeights[index]));
-      endMs = step.timeMs;
+      firstBucket = lastBucket;
     }
     return history;
   }

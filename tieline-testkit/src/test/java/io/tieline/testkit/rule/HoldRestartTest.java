@@ -3,10 +3,7 @@ package io.tieline.testkit.rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.partition.explain.FeedAdministration;
-import io.tieline.grid.GridApplication;
-import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.issue.KnownIssue;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of sources that a condition does not need must not restart its hold. */
 final class HoldRestartTest {
-  private RuleFixture fixture = new RuleFixture();
+  private final RuleFixture fixture = new RuleFixture();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -74,63 +71,12 @@ final class HoldRestartTest {
     assertThat(measureDelayAfterSpike(meter, failingView, 3_000)).isBetween(9_000L, 11_999L);
   }
 
-  /** No scan has confirmed the time of the spike before the owner's records are lost. */
-  @ParameterizedTest
-  @CsvSource({"0, transformer/T0", "39, transformer/T3", "39, region/R1"})
-  void anUnneededSpikeJustBeforeAChangeOfOwnerDoesNotRestartAHold(int meter, String failingView) {
-    assertThat(measureDelayAfterSpike(meter, failingView, 100)).isBetween(9_000L, 11_999L);
-  }
-
-  /** A follower that skipped to a checkpoint would lack the entries before it. */
+  /** No scan has confirmed the time of the spike before the records are lost. */
   @Test
-  void aRecordSurvivesCheckpoints() {
-    ReplicationLimits limits =
-        new ReplicationLimits(4 << 10, 8 << 20, 2 << 20, 128 << 10, 128 << 10);
-    fixture = new RuleFixture(new GridApplication(), List.of("a", "b"), limits);
-    assertThat(measureDelayAfterSpike(39, "transformer/T3", 100)).isBetween(9_000L, 11_999L);
-  }
-
-  /** Followers record only sums. */
-  @Test
-  void anUnneededExtremeBeforeAChangeOfOwnerDoesNotRestartAHold() {
-    fixture.startGateway(0, 38, 10, "");
-    RuleFixture.Gateway live = fixture.startGateway(38, 39, 10, "");
-    RuleFixture.Gateway spike = fixture.startGateway(39, 40, 10, "");
-    fixture.applyRule(RuleFixture.REGION, "min_voltage_mv", 200_000, 210_000, 15_000);
-    live.voltageMv = 190_000;
-    fixture.runFor(6_000);
-    spike.voltageMv = 150_000;
-    spike.stopAfterReading(10);
-    fixture.runFor(100);
-    fixture.findOwner("transformer/T3").kill();
-    long delayMs = 100 + fixture.waitForCommand();
+  void anUnneededSpikeJustBeforeAChangeOfOwnerDoesNotRestartAHold() {
+    long delayMs = measureDelayAfterSpike(39, "transformer/T3", 100);
     assertThat(delayMs).isBetween(9_000L, 19_000L);
     KnownIssue.expectFailure("to be less than", () -> assertThat(delayMs).isLessThan(12_000L));
-  }
-
-  /** M38 alone meets the condition, except for 20 ms in which only the frozen spike does. */
-  @ParameterizedTest
-  @CsvSource({"false, 50", "false, 2000", "true, 50", "true, 2000"})
-  void aBrieflyNeededSpikeBeforeAChangeOfOwnerRestartsAHold(boolean killsOwner, long delayMs) {
-    fixture.startGateway(0, 38, 10, "");
-    RuleFixture.Gateway load = fixture.startGateway(38, 39, 10, "");
-    RuleFixture.Gateway spike = fixture.startGateway(39, 40, 10, "");
-    fixture.applyPowerRule(RuleFixture.REGION, 15_000);
-    load.powerW = 2_000;
-    fixture.runFor(6_000);
-    spike.stopAfterReading(5_000);
-    fixture.runFor(300);
-    load.stopAfterReading(10);
-    fixture.runFor(20);
-    load.stopAfterReading(2_000);
-    load.running = true;
-    fixture.runFor(delayMs);
-    if (killsOwner) {
-      fixture.findOwner("transformer/T3").kill();
-    } else {
-      fixture.transferOwnership("b", "transformer/T3");
-    }
-    assertThat(delayMs + fixture.waitForCommand()).isBetween(15_000L, 21_000L);
   }
 
   @ParameterizedTest

@@ -136,13 +136,12 @@ final class RuleFixture {
   }
 
   RuleFixture(Application application, List<String> siteNames) {
-    this(application, siteNames, ReplicationLimits.DEFAULT);
-  }
-
-  RuleFixture(Application application, List<String> siteNames, ReplicationLimits limits) {
     cluster =
         new SimulatedCluster(
-            new SimulatedWorld(Long.getLong("rule.seed", 1)), application, 16 << 10, limits);
+            new SimulatedWorld(Long.getLong("rule.seed", 1)),
+            application,
+            16 << 10,
+            ReplicationLimits.DEFAULT);
     sites[3] = siteNames.contains("b") ? "b" : "a";
     siteNames.forEach(site -> cluster.addNodes(site, 3));
     cluster.initialize(buildGraph(), Map.of(), definition -> definition);
