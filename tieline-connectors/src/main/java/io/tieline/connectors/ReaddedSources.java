@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +29,9 @@ final class ReaddedSources {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaddedSources.class);
 
+  /** Twice the duration of a query while a site is unreachable. */
+  private static final long FILTER_TIMEOUT_MS = 8_000;
+
   private final Supplier<List<Long>> mapVersionsSupplier;
   private final Function<List<Long>, CompletableFuture<List<ActorRemoval>>> removalReader;
   private final ReceiptProver prover;
@@ -47,12 +51,14 @@ final class ReaddedSources {
 
   /**
    * Returns the filter for a source that a look-up has just found in the site, and whose oldest
-   * event has {@code proof}. The map may not show its addition yet. Repeats a failed query.
+   * event has {@code proof}. The map may not show its addition yet. Repeats a failed query. The
+   * look-up holds back the feed, so the result is {@link ObsoleteFilter#NONE} after {@link
+   * #FILTER_TIMEOUT_MS}.
    */
   CompletableFuture<ObsoleteFilter> loadFilter(ReceiptProof proof, int siteIndex) {
     CompletableFuture<ObsoleteFilter> result = new CompletableFuture<>();
     completeFilter(proof, siteIndex, result);
-    return result;
+    return result.completeOnTimeout(ObsoleteFilter.NONE, FILTER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -71,7 +77,7 @@ final class ReaddedSources {
         .whenComplete((filter, failure) -> {
           if (failure == null) {
             result.complete(filter);
-          } else {
+          } else if (!result.isDone()) {
             completeFilter(proof, siteIndex, result);
           }
         });

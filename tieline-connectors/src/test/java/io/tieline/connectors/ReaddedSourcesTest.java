@@ -7,6 +7,7 @@ import io.tieline.connectors.ReaddedSources.ObsoleteFilter;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.PublishedVersion;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,17 @@ final class ReaddedSourcesTest {
     runRound(1L, 1L, 1L);
     assertThat(filter).isCompletedWithValue(ObsoleteFilter.NONE);
     assertThat(queries).isEmpty();
+  }
+
+  @Test
+  void stopsQueryingAfterTheTimeout() {
+    ReceiptProof proof = prover.requestProof();
+    runRound(3L, 3L, 3L);
+    CompletableFuture<ObsoleteFilter> filter = sources.loadFilter(proof, 1);
+    runRound(5L, 5L, 3L);
+    assertThat(filter).succeedsWithin(Duration.ofSeconds(30)).isSameAs(ObsoleteFilter.NONE);
+    queries.getLast().completeExceptionally(new IOException("no answer"));
+    assertThat(rounds).isEmpty();
   }
 
   @Test
