@@ -308,6 +308,8 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [seeds-K](bug-seeds-K-cached-damaged-archive.md): A standby's second holder never got a copy after a damaged file
 - [seeds-L](bug-seeds-L-backfill-after-clock-step.md): Backfill just after a clock's step back is not shown
 - [lead](bug-seeds-M-coarse-clock-set-back.md): A coarse clock that was set back stayed held (seeds-M)
+- [sources-1](bug-sources-1-addition-stalls-healthy-feed.md): Adding a reporting meter during a site's outage makes a source's views stale
+- [sources-2](bug-sources-2-split-changes-block-lookup.md): After changes on both sides of a cut, a source's added meter waited for the heal
 - [standby-1](bug-standby-1-ownerless-partition.md): One partition without an owner stopped the standby copies of its whole site (standby-1)
 - [standby-2](bug-standby-2-short-cut.md): A cut of 3.5 s raised the standby's lag to 18 s (standby-2)
 - [standby-3](bug-standby-3-damaged-copies.md): One damaged file made a holder delete its whole copy (standby-3)

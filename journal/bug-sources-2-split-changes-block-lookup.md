@@ -1,13 +1,13 @@
-# A change on a cut-off side blocked an added meter's look-up
+# sources-2: after changes on both sides of a cut, a source's added meter waited for the heal
 
-Found by the sources tester, a model. The source had seen a topology version that no reachable node knew. An added meter got no reading, and the healthy sites stayed stale until the heal.
+**Found by** the sources tester, a model, in the fix for [waiting readings](bug-waiting-readings-of-readded-meter.md).
 
-**Cause.** Every node refused the [query of removals](bug-waiting-readings-of-readded-meter.md) for that version, and `ReaddedSources.loadFilter` repeated it without a timeout.
+**How it showed.** The meter got no reading, and the source's feed was behind in the healthy sites.
 
-**Fix, partial.** After 8 s the look-up ends without a filter, as it did before the query existed.
+**Cause.** The source reached both sides, and asked for the removals up to its own map's versions. No node had all of those.
 
-**Cost.** After that timeout, a re-added meter gets the waiting readings of its former device.
+**Fix.** After a failed query, the source asks only for the removals of the site that has the meter. A deadline was rejected, because it would save a former device's reading after any slow query.
 
-**Still open.** The feed is held back for those 8 s. From reading, deferred MQTT batches wait for the same query until the heal.
+**Cost.** After such a failure, a meter that was removed in one site and added in another is not recognized. From reading, deferred MQTT batches still wait for the heal.
 
-**Tests.** `ReaddedSourcesTest.stopsQueryingAfterTheTimeout`. `connectors/sources_2_split_changes_block_lookup.py`.
+**Test.** `ReaddedSourcesTest.doesNotWaitForAVersionThatOnlyACutOffSiteHas`, and `connectors/sources_2_split_changes_block_lookup.py`.

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,9 +28,6 @@ final class ReaddedSources {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaddedSources.class);
 
-  /** Twice the duration of a query while a site is unreachable. */
-  private static final long FILTER_TIMEOUT_MS = 8_000;
-
   private final Supplier<List<Long>> mapVersionsSupplier;
   private final Function<List<Long>, CompletableFuture<List<ActorRemoval>>> removalReader;
   private final ReceiptProver prover;
@@ -51,19 +47,24 @@ final class ReaddedSources {
 
   /**
    * Returns the filter for a source that a look-up has just found in the site, and whose oldest
-   * event has {@code proof}. The map may not show its addition yet. Repeats a failed query. The
-   * look-up holds back the feed, so the result is {@link ObsoleteFilter#NONE} after {@link
-   * #FILTER_TIMEOUT_MS}.
+   * event has {@code proof}. The map may not show its addition yet. Repeats a failed query.
    */
   CompletableFuture<ObsoleteFilter> loadFilter(ReceiptProof proof, int siteIndex) {
     CompletableFuture<ObsoleteFilter> result = new CompletableFuture<>();
-    completeFilter(proof, siteIndex, result);
-    return result.completeOnTimeout(ObsoleteFilter.NONE, FILTER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    completeFilter(proof, siteIndex, false, result);
+    return result;
   }
 
+  /**
+   * A retry asks only for the removals of {@code siteIndex}. During a cut, this client's map can
+   * combine versions that no node has together.
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void completeFilter(
-      ReceiptProof proof, int siteIndex, CompletableFuture<ObsoleteFilter> result) {
+      ReceiptProof proof,
+      int siteIndex,
+      boolean isRetry,
+      CompletableFuture<ObsoleteFilter> result) {
     prover
         .readVersion(siteIndex)
         .thenCompose(version -> {
@@ -71,14 +72,17 @@ final class ReaddedSources {
             return CompletableFuture.completedFuture(ObsoleteFilter.NONE);
           }
           List<Long> versions = new ArrayList<>(mapVersionsSupplier.get());
+          if (isRetry) {
+            Collections.fill(versions, 0L);
+          }
           versions.set(siteIndex, version);
           return queryFilter(versions);
         })
         .whenComplete((filter, failure) -> {
           if (failure == null) {
             result.complete(filter);
-          } else if (!result.isDone()) {
-            completeFilter(proof, siteIndex, result);
+          } else {
+            completeFilter(proof, siteIndex, true, result);
           }
         });
   }

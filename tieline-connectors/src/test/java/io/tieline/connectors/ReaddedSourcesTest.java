@@ -7,7 +7,6 @@ import io.tieline.connectors.ReaddedSources.ObsoleteFilter;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.PublishedVersion;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,14 +87,22 @@ final class ReaddedSourcesTest {
   }
 
   @Test
-  void stopsQueryingAfterTheTimeout() {
+  void doesNotWaitForAVersionThatOnlyACutOffSiteHas() {
+    ReaddedSources splitSources =
+        new ReaddedSources(
+            () -> List.of(5L, 5L, 3L),
+            versions ->
+                versions.get(2) > 1
+                    ? CompletableFuture.failedFuture(new IOException("the map lacks version 3"))
+                    : CompletableFuture.completedFuture(REMOVALS),
+            prover);
     ReceiptProof proof = prover.requestProof();
     runRound(3L, 3L, 3L);
-    CompletableFuture<ObsoleteFilter> filter = sources.loadFilter(proof, 1);
+    CompletableFuture<ObsoleteFilter> filter = splitSources.loadFilter(proof, 1);
     runRound(5L, 5L, 3L);
-    assertThat(filter).succeedsWithin(Duration.ofSeconds(30)).isSameAs(ObsoleteFilter.NONE);
-    queries.getLast().completeExceptionally(new IOException("no answer"));
-    assertThat(rounds).isEmpty();
+    runRound(5L, 5L, 3L);
+    assertThat(filter).isCompleted();
+    assertThat(filter.resultNow().test("B", proof)).isTrue();
   }
 
   @Test
