@@ -208,19 +208,19 @@ public final class FaultInjector implements AutoCloseable {
           nodes.waitUntilHealthy();
         }
       }
-      case MOVE_METERS -> runMove(name, topology::commitMove);
+      case MOVE_METERS -> runMove(name, () -> topology.commitMove(false));
       case KILL_DURING_MOVE ->
           runMove(
               name,
               () -> {
-                topology.commitMove();
+                topology.commitMove(false);
                 nodes.runRestart(name, single, "KILL", wait, NO_STEP);
               });
       case CUT_DURING_MOVE ->
           runMove(
               name,
               () -> {
-                topology.commitMove();
+                topology.commitMove(false);
                 injectBetweenSites(FaultKind.SPLIT_SITES, wait);
               });
       case MOVE_DURING_CUT ->
@@ -230,7 +230,7 @@ public final class FaultInjector implements AutoCloseable {
                   injectBetweenSites(
                       FaultKind.SPLIT_SITES,
                       () -> {
-                        topology.commitMove();
+                        topology.commitMove(true);
                         wait.run();
                       }));
       case SPLIT_PARTITION ->

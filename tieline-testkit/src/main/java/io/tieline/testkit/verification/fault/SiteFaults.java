@@ -57,7 +57,7 @@ record SiteFaults(NodeFaults nodes, TopologyFaults topology, Clients clients) {
     Step destroy =
         () -> {
           if (random.nextBoolean()) {
-            topology.commitMove();
+            topology.commitMove(false);
           }
           JavaProcess.killAll(nodes.listProcesses(names));
         };

@@ -56,12 +56,15 @@ public final class TopologyFaults {
   /**
    * Commits a change that exchanges the meters of random pairs of transformers that feed the same
    * watched views. The nodes then carry it out by themselves.
+   *
+   * @param isCut whether sites are unreachable. A file of changes that lists their meters waits for
+   *     the heal, so the whole topology is then applied
    */
-  void commitMove() throws IOException, InterruptedException {
+  void commitMove(boolean isCut) throws IOException, InterruptedException {
     Collections.shuffle(transformers, random);
     List<Transformer> before = List.copyOf(transformers);
     // A file of changes is planned in place only if it lists few meters.
-    boolean listsChanges = random.nextBoolean();
+    boolean listsChanges = random.nextBoolean() && !isCut;
     int candidateCount = listsChanges ? transformers.size() / 3 : transformers.size();
     Map<List<String>, Integer> unpairedIndexes = new HashMap<>();
     for (int index = 0; index < candidateCount; index++) {
