@@ -1,7 +1,33 @@
 # The cost of the fixes since disk format 2
 
 Each comparison has three alternating runs per commit on 32 otherwise idle cores, with 2M meters and 1M readings/s. Cells have the median, and
-the range in parentheses. Every run passed its correctness check. Capacity was not measured again.
+the range in parentheses. Every run passed its correctness check.
+
+## Release 0.2.0
+
+| | a99bac65 | a5c71ccd |
+|---|---|---|
+| `bench steady --seconds 20 --warm-up-seconds 30`: region lag p99, ms | 142 (115-146) | 188 (177-196) |
+| Global region lag p99, ms | 99 (80-104) | 150 (142-160) |
+| Acknowledgement p99, ms | 26 (23-28) | 44 (42-49) |
+| CPU, cores | 3.1 (2.6-3.4) | 3.6 (3.5-3.8) |
+| Resident memory of the largest node, MiB | 437 (433-447) | 641 (634-689) |
+| Traffic between sites, Mbit/s | 53 (51-57) | 150 (144-158) |
+| `bench crash --seconds 18 --warm-up-seconds 45`: longest write pause, ms | 368 (330-460) | 573 (557-1,572) |
+| Highest lag, ms | 552 (466-727) | 752 (687-1,476) |
+| Restart, s | 3.1 (3.0-3.8) | 4.5 (4.2-4.8) |
+
+`bench site-loss --seconds 12 --warm-up-seconds 10`, whose third pair of runs had a busy host:
+
+| | a99bac65 | ab2f27d3 |
+|---|---|---|
+| The standby's highest lag, s | 11.3 (11.2-11.8) | 13.5 (12.3-14.2) |
+| Move, s | 3.3 (3.3-5.2) | 13.6 (11.1-13.8) |
+| Longest stale region in the move, s | 0.2 (0.2-0.6) | 2.0 (1.1-2.5) |
+| Takeover, s | 1.9 (1.6-2.1) | 2.9 (2.4-3.6) |
+| Region lag p99 after that short warm-up, ms | 205 (197-230) | 643 (354-1,148) |
+
+## Earlier commits
 
 `bench steady --seconds 20 --warm-up-seconds 30`:
 
