@@ -226,6 +226,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [migration-2](bug-migration-2-removed-nodes-block-election.md): Nodes that a99bac65 had removed blocked every election after the upgrade
 - [migration-3](bug-migration-3-old-disk-refuses-recovery.md): An old disk with a slow clock stopped a recovered site (migration-3)
 - [lead](bug-mqtt-false-sequence-gap.md): The MQTT source warned of missing sequences, although none was lost
+- [lead](bug-open-seeds.md): Five simulation seeds still fail
 - [operations-2](bug-operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
 - [operations-3](bug-operations-3-duplicate-process.md): A second process with a member's name voted and led
 - [operations-4](bug-operations-4-readdressed-site.md): A site whose nodes all had new addresses stayed down

@@ -2,9 +2,11 @@ package io.tieline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.testkit.issue.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +42,19 @@ class SimulationTest {
   @ValueSource(longs = {501244, 502069, 502363, 503266, 503533})
   void aFeedIsNotConfirmedToAPartitionThatARollbackHasReturnedItsMeterTo(long seed) {
     assertThat(WorkloadKind.ROLLED_BACK_COMMANDS.runSeed(seed, line -> {}).failure()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ROLLED_BACK_COMMANDS, 600989, is in the phase LOCKED",
+    "ROLLED_BACK_COMMANDS, 505929, FALSE_DEGRADED",
+    "GROUND_TRUTH, 602698, FALSE_DEGRADED",
+    "SITE_LOSS, 602617, has silent_meter_count 1",
+    "SITE_LOSS, 500895, is not acknowledged"
+  })
+  void openSeedsKeepEveryPromise(WorkloadKind workload, long seed, String expectedMessage) {
+    SeedResult result = workload.runSeed(seed, line -> {});
+    KnownIssue.expectFailure(expectedMessage, () -> assertThat(result.failure()).isNull());
   }
 
   @ParameterizedTest
