@@ -328,6 +328,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [takeovers-6](bug-takeovers-6-revived-without-export.md): A deleted meter was revived if the export of its return was lost
 - [lead](bug-takeovers-lead-move-needs-two-candidates.md): Two dead nodes of a large standby site refused a move
 - [verifier-1](bug-verifier-1-changes-during-cut.md): `verify cluster` waited for a change that needs the heal
+- [verifier-2](bug-verifier-2-expired-resends.md): `verify cluster` got `expired` for two readings of one meter
 - [views-1](bug-views-1-hold-restarts.md): Sources that did not matter restarted a hold
 - [views-2](bug-views-2-old-voltage.md): A day-old voltage shed load
 - [views-3](bug-views-3-outage-start.md): An outage's start jumped to the return of a feed

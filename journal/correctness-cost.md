@@ -16,6 +16,11 @@ the range in parentheses. Every run passed its correctness check.
 | `bench crash --seconds 18 --warm-up-seconds 45`: longest write pause, ms | 368 (330-460) | 573 (557-1,572) |
 | Highest lag, ms | 552 (466-727) | 752 (687-1,476) |
 | Restart, s | 3.1 (3.0-3.8) | 4.5 (4.2-4.8) |
+| `bench capacity --sites 1 --rate 4000000 --seconds 12 --warm-up-seconds 20`: million readings/s | 19.7 (18.1-21.3) | 5.2 (4.9-6.1) |
+| Million readings per CPU-second | 6.2 (6.0-7.3) | 1.8 (1.8-2.0) |
+| Acknowledgement p99, s | 0.4 (0.2-0.6) | 0.5 (0.4-109); that run was not traced |
+| Million readings refused in the search, and resent | 0 | 12.6 (11.9-27.2) |
+| Resident memory of the largest node, MiB | 1,445 | 3,166 |
 
 `bench site-loss --seconds 12 --warm-up-seconds 10`, whose third pair of runs had a busy host:
 
