@@ -1,4 +1,4 @@
-# Five simulation seeds still fail
+# Six simulation seeds still fail
 
 **Found by** the simulator. A reviewer, a model, traced the first three. No fix was tried, and no oracle was changed.
 
@@ -9,5 +9,6 @@
 | `ground-truth` 602698 | A view behind a healthy feed is degraded | A rebuild of the partition makes every feed confirm again, and the owner changes 0.1 s later |
 | `rolled-back-commands` 505929 | The same | A reconciliation starts after a heal, and a reading waits meanwhile. It was not traced further |
 | `site-loss` 500895 | Readings miss their deadline after a takeover | The seed reduces batches to two events and a few pending ones, so the backlog drains too slowly |
+| `ground-truth` 609668 | A fresh view with a feed age of 385 ms lacks a reading that its feed had by then | Not traced |
 
 **Test.** `SimulationTest.openSeedsKeepEveryPromise`, an expected failure. Any change of the protocol can alter a seed's run.

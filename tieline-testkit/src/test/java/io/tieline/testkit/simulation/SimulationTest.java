@@ -49,6 +49,7 @@ class SimulationTest {
     "ROLLED_BACK_COMMANDS, 600989, is in the phase LOCKED",
     "ROLLED_BACK_COMMANDS, 505929, FALSE_DEGRADED",
     "GROUND_TRUTH, 602698, FALSE_DEGRADED",
+    "GROUND_TRUTH, 609668, UNDERSTATED_FEED_AGE",
     "SITE_LOSS, 602617, has silent_meter_count 1",
     "SITE_LOSS, 500895, is not acknowledged"
   })
