@@ -1,4 +1,4 @@
-# Six simulation seeds still fail
+# Simulation seeds that still fail
 
 **Found by** the simulator. A reviewer, a model, traced the first three. No fix was tried, and no oracle was changed.
 
@@ -10,5 +10,9 @@
 | `rolled-back-commands` 505929 | The same | A reconciliation starts after a heal, and a reading waits meanwhile. It was not traced further |
 | `site-loss` 500895 | Readings miss their deadline after a takeover | The seed reduces batches to two events and a few pending ones, so the backlog drains too slowly |
 | `ground-truth` 609668 | A fresh view with a feed age of 385 ms lacks a reading that its feed had by then | Not traced |
+| `ground-truth` 620693 | [`UNFLAGGED_FEED_LOSS`](../docs/simulation.md#the-ground-truth-workload) | Not traced |
+| `ground-truth` 624811 | [`REJECTED_READING`](../docs/simulation.md#the-ground-truth-workload) | Not traced |
+| `ground-truth` 628549 | [`FALSE_DEGRADED`](../docs/simulation.md#the-ground-truth-workload) | Not traced |
+| `ground-truth` 631952 | [`COMMAND_ON_HELD_VALUE`](../docs/simulation.md#the-ground-truth-workload) | Not traced |
 
 **Test.** `SimulationTest.openSeedsKeepEveryPromise`, an expected failure. Any change of the protocol can alter a seed's run.
