@@ -88,265 +88,265 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 
 Each page has the finder, the symptom, the cause, the attempts and the test. The [README](../README.md#known-issues) lists those that are open.
 
-- [audit-1](bug-audit-1-second-election-silences-meters.md): Two quick elections made every meter silent (audit-1)
-- [audit-2](bug-audit-2-archived-meter-loses-feed.md): A meter from the change archive lost its feed
-- [lead](bug-audit-lead-null-feed-age.md): A stopped feed has no age after a move and a takeover
-- [backups-3](bug-backups-3-silence-timeout-in-hold.md): Lowering the silence timeout during a hold caused an early shed
-- [backups-4](bug-backups-4-setting-during-backup.md): A restored partition ignored `cluster set`
-- [backups-5](bug-backups-5-canary-schemas-stored.md): Commands stored a canary's schemas
-- [backups-6](bug-backups-6-repeated-restore.md): `cluster restore` reported success and restored nothing
-- [backups-7](bug-backups-7-split-activates-canary.md): A split activated a canary's version
-- [backups-8](bug-backups-8-setting-of-newer-version.md): A newer version's setting kept old nodes from starting
-- [backups-9](bug-backups-9-backup-heap.md): A backup exhausted an owner's heap
-- [backups-10](bug-backups-10-rack-majority.md): One of three racks held a majority
-- [backups-13](bug-backups-13-killed-backup.md): A killed backup blocked its repeat
-- [lead](bug-backups-lead-large-checkpoint-lag.md): The standby of a large partition lagged by over 15 s
-- [lead](bug-backups-lead-restore-heap.md): A restore refused checkpoints that a takeover accepts
-- [lead](bug-backups-lead-rules-of-two-files.md): A backup during `rules apply` had rules of both files
-- [brokers-1](bug-brokers-1-replay-of-rejected-records.md): A Kafka replay wrote records that were read between a meter's removal and its addition
-- [brokers-2](bug-brokers-2-header-after-empty-file.md): A CSV header directly below another was taken for a row
-- [brokers-3](bug-brokers-3-retry-of-a-history.md): The retry of a large HTTP history got `expired`
-- [lead](bug-brokers-lead-message-size-limit.md): A broker's size limit refused the deferred batches
-- [clients-1](bug-clients-1-blocked-events-fill-buffer.md): Blocked events took the whole buffer
-- [clients-2](bug-clients-2-second-connection.md): A Python subscription went back to lower versions
-- [clients-3](bug-clients-3-close-and-listeners.md): Closing or a throwing listener left futures and feeds behind
-- [clients-4](bug-clients-4-two-results.md): One event got two results, and a flush never ended
-- [clients-6](bug-clients-6-refused-resume.md): A refused resume discarded the copy for good
-- [clients-8](bug-clients-8-first-url.md): `connect` failed if the first URL had not joined
-- [clients-9](bug-clients-9-missing-heartbeat.md): No heartbeat while every subscribed view was missing
-- [clients-12](bug-clients-12-revoked-token.md): A revoked token kept writing and reading
-- [clients-14](bug-clients-14-valid-input-refused.md): Small chunks and a large frame were refused
-- [commands-1](bug-commands-1-invalid-after-last-gasp.md): Invalid readings left a last gasp a known zero
-- [commands-2](bug-commands-2-handover-renames-feed.md): A replaced source's last messages renamed its successor
-- [commands-4](bug-commands-4-upgrade-suspends-rules.md): An upgrade suspended the rules of a once-restored cluster
-- [commands-5](bug-commands-5-old-rejection-ends-last-gasp.md): A rejected reading from before a last gasp blocked a shed
-- [commands-6](bug-commands-6-voltages-in-turn.md): Meters that reported a sag in turn never passed a hold
-- [commands-7](bug-commands-7-slow-clock-blocks-rule.md): One slow clock blocked a rule on overloaded transformers
-- [commands-8](bug-commands-8-upgrade-changes-feed-name.md): The upgrade changes a source's default feed name
-- [lead](bug-commands-lead-pauses-reset-hold.md): Repeated changes of owner reset a hold
-- [connectors-1](bug-connectors-1-shared-feed-name.md): Sources on different brokers shared a feed
-- [connectors-2](bug-connectors-2-stale-without-lag.md): Distant brokers or an emptied partition kept views stale
-- [connectors-3](bug-connectors-3-mqtt-source-blocked.md): The MQTT source ran out of memory, or was blocked by one message
-- [connectors-5](bug-connectors-5-second-takeover.md): Replayed Kafka records were not replayed after the next takeover
-- [connectors-6](bug-connectors-6-deposed-kafka-leader.md): A source that was cut off with a deposed Kafka leader confirmed its feed
-- [connectors-7](bug-connectors-7-narrowed-partitions.md): A source with fewer `--partitions` confirmed meters that it no longer read
-- [connectors-8](bug-connectors-8-irregular-history-stalls.md): connectors-8, known-32: an irregular history stalled its partition
-- [connectors-10](bug-connectors-10-csv-misread.md): CSV values were saved in the wrong field
-- [connectors-13](bug-connectors-13-message-tail-dropped.md): One `NaN` dropped the rest of a broker message
-- [connectors-14](bug-connectors-14-kafka-backlog-current.md): A Kafka backlog counted as current
-- [connectors-15](bug-connectors-15-silent-retention-and-displacement.md): A loss to retention was not logged, and a displaced MQTT source did not exit
-- [connectors-16](bug-connectors-16-csv-titles.md): A file with a title was refused whole
-- [connectors-18](bug-connectors-18-homoglyphs.md): Some look-alike ids were accepted
-- [console-1](bug-console-1-hidden-rows.md): The console hid a new outage
-- [console-2](bug-console-2-undelivered-command.md): The console showed undelivered commands as done
-- [console-4](bug-console-4-old-load.md): A transformer's load was older than its power
-- [console-5](bug-console-5-unknown-shown-as-known.md): The console reported what it did not know
-- [copies-1](bug-copies-1-posting-timer-hides-series.md): A gateway's own timer hid a current series
-- [copies-2](bug-copies-2-slow-link-reported-as-cut.md): The status called a slow link with TLS cut
-- [copies-3](bug-copies-3-restore-exhausts-heap.md): A restore onto a small heap was not refused
-- [copies-4](bug-copies-4-cut-of-hosted-site.md): The status ignored a cut of a hosted site's own nodes
-- [copies-5](bug-copies-5-unknown-meters-exhaust-heap.md): Large bodies of unknown meters still exhaust a small heap
-- [copies-6](bug-copies-6-small-requests-at-ceiling.md): The heap's ceiling refused small requests
-- [documents](bug-documents-contradictions.md): Pages contradicted each other
-- [endpoints-1](bug-endpoints-1-kafka-clock-step-back.md): The Kafka source stopped reading after a step back of its wall clock
-- [endpoints-2](bug-endpoints-2-one-refusal-closes-writer.md): One refusal of a token and a pause closed a Java writer
-- [endpoints-3](bug-endpoints-3-alerts-need-an-owner.md): Two alerts could not fire in the outage that they describe
-- [endpoints-4](bug-endpoints-4-false-displacement.md): The only MQTT source exited as displaced
-- [endpoints-5](bug-endpoints-5-retained-reading-saved-again.md): A restarted MQTT source saved a retained reading in a re-added meter
-- [endpoints-6](bug-endpoints-6-restart-fires-election-alert.md): One restart of a site fired `TielineFrequentElections`
-- [followups-1](bug-followups-1-restart-hides-former-owner.md): A restart hid that former replicas had served after a move
-- [followups-2](bug-followups-2-recovery-with-fast-clock.md): Open: an abandoned recovery with a fast clock erases the other disks
-- [followups-3](bug-followups-3-apply-returns-early.md): `topology apply` returned before an interrupted change took effect
-- [lead](bug-followups-lead-clocks-choose-history.md): Wrong clocks chose between two histories
-- [lead](bug-followups-lead-skipped-witness.md): `skip-verification` also covered other sites and later epochs
-- [followups lead](bug-followups-lead-suspended-rules-healthy.md): The status was healthy while a restore suspended the rules
-- [gateways-1](bug-gateways-1-session-without-subscription.md): The MQTT source confirmed its feed without a subscription
-- [gateways-2](bug-gateways-2-frozen-high-watermark.md): A crashed Kafka follower left frozen views `fresh`
-- [gateways-3](bug-gateways-3-replay-after-truncation.md): A replay started at an offset of a discarded Kafka log
-- [gateways-4](bug-gateways-4-replay-before-repeated-change.md): A replay discarded the readings of a meter that the lost site had added
-- [gateways-5](bug-gateways-5-offset-reset-latest.md): `auto.offset.reset=latest` skipped records
-- [gateways-6](bug-gateways-6-last-gasp-in-backlog.md): Last gasps in a broker's backlog blocked a rule
-- [gateways-7](bug-gateways-7-outdated-client-map.md): A client kept polling a node with an outdated map
-- [gateways-8](bug-gateways-8-split-with-isolated-node.md): A split failed while one node was cut off from its peers
-- [gateways-9](bug-gateways-9-missing-feed-token.md): The overloaded 503 had no feed token
-- [gateways-10](bug-gateways-10-webhook-secret.md): A webhook's secret reached the log
-- [gateways-11](bug-gateways-11-replay-into-readded-meter.md): A takeover's replay corrupted a re-added meter of another site
-- [gateways-12](bug-gateways-12-unknown-meter-stalls-source.md): One unknown meter stalled a site's own MQTT source during a cut
-- [gateways-13](bug-gateways-13-stale-after-truncation.md): A source that lagged at an unclean election stayed behind
-- [gateways-14](bug-gateways-14-idle-offset-expires.md): The offset of an idle partition expired under a running source
-- [lead](bug-gateways-lead-paused-clients.md): Paused Java clients kept every binary connection
-- [handles-2](bug-handles-2-backfill-refused-in-move.md): Backfill was refused during an ordinary move
-- [handles-3](bug-handles-3-row-taken-for-header.md): A CSV row was taken for a header
-- [handles-4](bug-handles-4-header-with-one-name.md): A later CSV header with one known name was taken for a row
-- [history-8](bug-history-8-rows-during-cut.md): A new reader got no last version during a cut
-- [history-9](bug-history-9-change-during-cut.md): A change during a cut was never archived in the other sites
-- [history-10](bug-history-10-false-outage-after-move.md): Reporting meters were outages after a move
-- [holders-1](bug-holders-1-discarded-history.md): A follower with a discarded history replaced the standby's newer copy (holders-1)
-- [holds-1](bug-holds-1-pipelined-gateway-renamed.md): One pipelining HTTP gateway was renamed as two (holds-1)
-- [holds-2](bug-holds-2-delay-taken-for-clock-error.md): A hold passed on readings older than `max_clock_lag_ms` (holds-2)
-- [holds-3](bug-holds-3-alternating-intervals.md): Alternating request intervals hid a current series (holds-3)
-- [holds-4](bug-holds-4-slow-gateways-share-name.md): HTTP gateways with slow replies shared a name undetected (holds-4)
-- [holds-5](bug-holds-5-upgrade-loses-clock-error.md): An upgrade has no proven clock errors (holds-5)
-- [lead](bug-holds-lead-dark-meters-of-lost-move.md): Dark meters of a lost move block their rule
-- [lead](bug-holds-lead-restarted-gateway-vouches.md): A renamed gateway that restarted vouched for the other's dark meter
-- [identity-1](bug-identity-1-values-not-compared.md): identity-1, known-75, known-76: other values were acknowledged as duplicates
-- [identity-2](bug-identity-2-backlog-after-clock-correction.md): identity-2: a backlog was rejected after a clock correction
-- [identity-3](bug-identity-3-generator-resends-other-values.md): identity-3: the load generator resent readings with other values
-- [identity-4](bug-identity-4-pace-of-a-series.md): The pace of a late series was misjudged
-- [identity-5](bug-identity-5-resends-between-corrections.md): Resends between two corrections were expired
-- [lead](bug-identity-leads-undecidable.md): Three leads that the owner's state cannot decide
-- [known-4](bug-known-4-discarded-readings.md): A reconciliation discarded acknowledged readings without a report
-- [known-7](bug-known-7-isolated-former-nodes.md): What former nodes acknowledged in isolation was lost silently
-- [known-15](bug-known-15-false-rejections.md): known-15, known-16, known-17: rejections that were not true, or not necessary
-- [known-18](bug-known-18-late-silence.md): A meter turned silent late after a move or a failover (known-18)
-- [known-23](bug-known-23-name-in-two-sites.md): One node name could enter two sites
-- [known-24](bug-known-24-overload.md): An overload outlasted its cause, and filled the disk (known-24, known-25)
-- [known-27](bug-known-27-lost-standby-copies.md): The last copies of an unreachable site were lost
-- [known-28](bug-known-28-heap-ceiling.md): Clients that reached several limits at once exhausted the heap (known-28)
-- [known-29](bug-known-29-oversized-frame.md): A frame above 4 MiB stopped its sender
-- [known-31](bug-known-31-rollback-lowers-versions.md): A client stayed stale after a rollback of topology changes (known-31)
-- [known-46](bug-known-46-backfill-stale-regions.md): A long backfill changes owners and makes regions stale (known-46)
-- [known-52](bug-known-52-spike-before-failover.md): An unneeded spike restarted a hold after a change of owner (known-52)
-- [known-55](bug-known-55-slow-subscriber-queue.md): Frames queued at a subscriber that was short of CPU (known-55)
-- [known-74](bug-known-74-constant-delay.md): Old numbered readings at their original pace passed a hold
-- [known-78](bug-known-78-plain-gateway-and-suspended-server.md): Two promises were weaker than the 2 s bound
-- [known-83](bug-known-83-resume-without-history.md): A resume without a history took an equal version for the same row
-- [known-86](bug-known-86-unreachable-site-pauses-source.md): One unreachable site paused a whole source
-- [known-87](bug-known-87-restored-rules.md): A trial restore sent commands to the real webhooks
-- [known-88](bug-known-88-upgrade-changes-earlier-events.md): An upgrade changed the effect of acknowledged events (known-88, partly fixed)
-- [lead](bug-lead-closed-writer-of-shared-feed.md): A writer confirmed the events that another writer of its feed had dropped
-- [ledger-1](bug-ledger-1-csv-title-corrupts-first-row.md): Below a title, a CSV file's first row was read from later input
-- [libraries-1](bug-libraries-1-client-on-unready-node.md): A WebSocket client stayed on a node that answers no reads
-- [libraries-2](bug-libraries-2-appended-field-missing.md): A fresh WebSocket copy lacked an appended field
-- [libraries-3](bug-libraries-3-query-counts-each-path.md): A query counted a shared input twice
-- [libraries-4](bug-libraries-4-pinned-sources-not-listed.md): The list of a pinned source type was empty
-- [libraries-5](bug-libraries-5-refusals-starve-client.md): Refused subscriptions made a client's other copies stale
-- [lifecycle-1](bug-lifecycle-1-rollback-after-new-setting.md): A rollback after a new setting stopped every partition (lifecycle-1)
-- [migration-1](bug-migration-1-upgrade-with-dead-nodes.md): The upgrade steps led a site with two dead nodes into a wait
-- [migration-2](bug-migration-2-removed-nodes-block-election.md): Nodes that a99bac65 had removed blocked every election after the upgrade
-- [migration-3](bug-migration-3-old-disk-refuses-recovery.md): An old disk with a slow clock stopped a recovered site (migration-3)
-- [lead](bug-mqtt-false-sequence-gap.md): The MQTT source warned of missing sequences, although none was lost
-- [lead](bug-open-seeds.md): Five simulation seeds still fail
-- [operations-2](bug-operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
-- [operations-3](bug-operations-3-duplicate-process.md): A second process with a member's name voted and led
-- [operations-4](bug-operations-4-readdressed-site.md): A site whose nodes all had new addresses stayed down
-- [operations-6](bug-operations-6-withdrawn-version.md): A withdrawn application version replaced the true state
-- [operations-7](bug-operations-7-change-that-cannot-finish.md): A topology change that could not finish was committed
-- [operations-9](bug-operations-9-unreported-exception.md): An exception for a remote input was only logged
-- [operations-11](bug-operations-11-interrupted-split.md): An interrupted split blocked all later ones
-- [operations-12](bug-operations-12-interrupted-apply.md): A killed `topology apply` kept blocking other commands
-- [operations-13](bug-operations-13-drain-last-version.md): The last node with the active application version could not be removed
-- [operations-14](bug-operations-14-changes-moves-unlisted-meters.md): `--changes` moved unlisted meters, and accepted look-alike ids
-- [operations-15](bug-operations-15-sigterm-upload.md): SIGTERM dropped an upload
-- [oracles](bug-oracles-too-wide.md): The checkers exempted more than the promises do
-- [overloads-1](bug-overloads-1-failover-marks-sole-feed-shared.md): A failover moved a sole gateway's dark meters behind `NAME~shared`
-- [overloads-2](bug-overloads-2-timeout-reply-expires-history.md): After a stalled node's 503, the retry of a history gets `expired`
-- [peers-1](bug-peers-1-abandoned-recovery.md): One disk of an abandoned recovery erased the other four
-- [peers-2](bug-peers-2-interrupted-recovery.md): A crash during a forced recovery blocked three intact disks
-- [peers-3](bug-peers-3-recovery-of-readdressed-nodes.md): `force-recover` ignored a readdressed node with the longer log
-- [peers-4](bug-peers-4-idle-nodes-keep-addresses.md): Idle nodes never learned their host's new addresses
-- [peers-5](bug-peers-5-dns-cache.md): A host name with a new IP address was unready for 28 s
-- [lead](bug-peers-lead-demoted-voters-after-upgrade.md): Voters that a99bac65 had demoted lacked the protection of storage-2
-- [platform-1](bug-platform-1-stop-timeout.md): SIGTERM dropped an upload after 10 s
-- [platform-2](bug-platform-2-faulty-standby-holder.md): One faulty holder kept every standby copy behind (platform-2, platform-4)
-- [platform-3](bug-platform-3-stale-metric.md): The metric of stale views ignored lost feeds
-- [platform-5](bug-platform-5-corrupt-seed.md): One corrupting disk failed every takeover, move and restore (platform-5)
-- [platform-6](bug-platform-6-healthy-during-split.md): The status was healthy during a split
-- [platform-7](bug-platform-7-undelivered-after-move.md): A move hid an expired command (platform-7)
-- [platform-8](bug-platform-8-console-names-a-cut.md): The console named a cut where there was none
-- [lead](bug-platform-lead-authority-expiry.md): The certificate metric ignored the authority's expiry
-- [readings-1](bug-readings-1-to-8-identity-fixes.md): readings-1 to readings-8: faults in the fixes of event identity
-- [lead](bug-readings-lead-backfill-after-last-gasp.md): Backfill after a reboot left a last gasp a known zero
-- [recheck-1](bug-recheck-1-pending-relink.md): A takeover was never reconciled while a relink was pending (recheck-1)
-- [recheck-2](bug-recheck-2-replay-after-restore.md): After a restore, a re-added meter got its former device's readings
-- [recheck-4](bug-recheck-4-merge-counts-twice.md): Fresh views counted a transformer twice after a merge (recheck-4)
-- [recheck-5](bug-recheck-5-replay-after-reconciled-removal.md): A Kafka replay ignored a removal that had been lost and reconciled
-- [record-1](bug-record-1-stalled-standby-disk.md): One stalled disk stopped all standby copies, and hung a takeover
-- [record-2](bug-record-2-holder-clock.md): A holder's slow clock made its old copy the newest
-- [record-3](bug-record-3-backup-clock.md): A backup was dated by the command's clock alone
-- [record-5](bug-record-5-command-sequence.md): Command sequences fell after a loss of topology changes
-- [record-6](bug-record-6-outdated-last-gasp.md): A rule restored load on last gasps that were known to be outdated
-- [record-7](bug-record-7-delayed-last-gasp.md): record-7: a delayed last gasp blocked a rule
-- [record-8](bug-record-8-late-field.md): A reading without a field hid the newest value of that field
-- [record-11](bug-record-11-move-ends-drain.md): `move-site` ended a drain
-- [record-12](bug-record-12-hosted-round-trips.md): `/v1/sites` gave a hosted site its host's row
-- [record lead](bug-record-lead-last-gasp-after-lost-feed.md): A last gasp confirmed a command after a lost feed
-- [record-lead](bug-record-lead-silent-meter-restarts-hold.md): A silent meter restarted a hold on unreachable meters
-- [recovery-1](bug-recovery-1-outdated-handle.md): A cached handle named another meter
-- [recovery-2](bug-recovery-2-cluster-id-zero.md): A trial restore acknowledged the original cluster's readings
-- [recovery-3](bug-recovery-3-order-of-recoveries.md): An earlier forced recovery displaced a later one
-- [recovery-4](bug-recovery-4-archive-lost.md): Every new epoch deleted the change archive
-- [recovery-5](bug-recovery-5-unverified-partition.md): A restored partition served before it was reconciled
-- [recovery-6](bug-recovery-6-move-without-standby.md): A move left a site without a copy outside its host
-- [recovery-7](bug-recovery-7-unlisted-partition.md): A partition that the map did not list sent commands
-- [recovery-8](bug-recovery-8-lost-split.md): A site that had lost a split never reconciled
-- [recovery-9](bug-recovery-9-revived-meter.md): A takeover revived a meter that was removed and added again
-- [recovery-10](bug-recovery-10-disks-before-move.md): Disks from before a move deleted their own replicas
-- [recovery-11](bug-recovery-11-death-at-commit.md): One node's death at the commit of a move stopped the site
-- [recovery-12](bug-recovery-12-idle-nodes-old-map.md): Idle nodes never learned of a takeover
-- [recovery-13](bug-recovery-13-settings-diverge.md): Settings differed between sites after a takeover
-- [recovery-14](bug-recovery-14-set-on-hosted-site.md): `cluster set` failed while the first site was hosted
-- [recovery-15](bug-recovery-15-repeated-takeover.md): A committed takeover could not be repeated
-- [recovery-16](bug-recovery-16-second-owner-after-move.md): Former replicas elected an owner after a move
-- [lead](bug-replay-omits-new-device.md): A Kafka replay omitted the readings of a re-added meter's new device
-- [retest-1](bug-retest-1-rejections-after-last-gasp.md): retest-1, retest-2: the wrong rejections ended a known zero
-- [retest-4](bug-retest-4-invalid-before-last-gasp.md): An invalid reading before a last gasp held its meter
-- [lead](bug-retest-lead-notice-delays-reply.md): An invalid reading of an unreachable meter delays its feed's reply
-- [second-1](bug-second-1-sparse-gateway-renamed.md): One gateway with few readings was renamed
-- [seed-902](bug-seed-902-spike-masks-old-value.md): A frozen spike masked the need for a delayed value (seed 902)
-- [seed-11313](bug-seed-11313-lost-owner-in-copy.md): A site's return waited for its lost nodes
-- [seed-320263](bug-seed-320263-missing-last-version.md): A restarted holder got no last version of a substation
-- [seed-501244](bug-seed-501244-feed-age-after-rollback.md): A feed was confirmed past a reading on a route that a rollback had outdated
-- [seed-502839](bug-seed-502839-early-silence.md): A last gasp after a clock step made its meter silent too early (seed 502839)
-- [seed-504387](bug-seed-504387-reset-after-late-reading.md): A counter reset directly after a late reading was hidden (seed 504387)
-- [seeds-B](bug-seeds-B-outdated-not-found.md): "Not found" for a meter that exists
-- [seeds-C](bug-seeds-C-owner-time.md): A new owner misjudged the outage
-- [seeds-E](bug-seeds-E-older-reading-shown.md): seeds-E, known-10, known-12: an older reading replaced the shown one
-- [seeds-G](bug-seeds-G-missing-archive.md): A missing or unreachable archive counted as empty
-- [seeds-H](bug-seeds-H-scan-relay-without-map.md): A node without a map crashed on a relayed scan
-- [seeds-I](bug-seeds-I-both-holders-down.md): A site that survived two failures had no last version of a region
-- [seeds-J](bug-seeds-J-held-after-backlog-and-outage.md): A timely meter stays held after a backlog and an outage
-- [seeds-K](bug-seeds-K-cached-damaged-archive.md): A standby's second holder never got a copy after a damaged file
-- [seeds-L](bug-seeds-L-backfill-after-clock-step.md): Backfill just after a clock's step back is not shown
-- [lead](bug-seeds-M-coarse-clock-set-back.md): A coarse clock that was set back stayed held (seeds-M)
-- [sources-1](bug-sources-1-addition-stalls-healthy-feed.md): Adding a reporting meter during a site's outage makes a source's views stale
-- [sources-2](bug-sources-2-split-changes-block-lookup.md): After changes on both sides of a cut, a source's added meter waited for the heal
-- [standby-1](bug-standby-1-ownerless-partition.md): One partition without an owner stopped the standby copies of its whole site (standby-1)
-- [standby-2](bug-standby-2-short-cut.md): A cut of 3.5 s raised the standby's lag to 18 s (standby-2)
-- [standby-3](bug-standby-3-damaged-copies.md): One damaged file made a holder delete its whole copy (standby-3)
-- [standby-4](bug-standby-4-partial-copy-displaced.md): A partial and a full copy displaced each other's newer checkpoints (standby-4)
-- [storage-1](bug-storage-1-stalled-follower-memory.md): A follower with a stalled disk buffered the log without a limit
-- [storage-2](bug-storage-2-second-owner-after-recovery.md): Nodes that returned after a forced recovery elected a second owner
-- [storage-3](bug-storage-3-stalled-snapshot-receiver.md): One stalled disk kept another node from recovering
-- [storage-4](bug-storage-4-healthy-without-commits.md): The status was healthy while nothing committed
-- [storage-5](bug-storage-5-lost-history.md): One disk from before a rollback erased later readings
-- [storage-6](bug-storage-6-denied-loss.md): `force-recover` said that intact disks lose nothing, and lost a reading
-- [storage-7](bug-storage-7-staggered-power-loss.md): Four of five nodes did not resume after a staggered power loss
-- [takeovers-1](bug-takeovers-1-masked-move.md): A later move masked a lost one
-- [takeovers-2](bug-takeovers-2-only-export.md): A takeover from a backup dropped the only archived state of a moved meter
-- [takeovers-3](bug-takeovers-3-waits-without-way-out.md): New waits and refusals lacked a way out
-- [takeovers-6](bug-takeovers-6-revived-without-export.md): A deleted meter was revived if the export of its return was lost
-- [lead](bug-takeovers-lead-move-needs-two-candidates.md): Two dead nodes of a large standby site refused a move
-- [verifier-1](bug-verifier-1-changes-during-cut.md): `verify cluster` waited for a change that needs the heal
-- [verifier-2](bug-verifier-2-expired-resends.md): `verify cluster` got `expired` for two readings of one meter
-- [views-1](bug-views-1-hold-restarts.md): Sources that did not matter restarted a hold
-- [views-2](bug-views-2-old-voltage.md): A day-old voltage shed load
-- [views-3](bug-views-3-outage-start.md): An outage's start jumped to the return of a feed
-- [views-4](bug-views-4-incomplete-lists.md): Lists omitted a partition and claimed to be complete
-- [views-5](bug-views-5-retry-after.md): Retry-After was forgotten at a topology change
-- [views-6](bug-views-6-invented-start.md): A move invented a start time
-- [views-7](bug-views-7-removed-rules-stay-armed.md): Removed rules stayed armed
-- [views-8](bug-views-8-hidden-rule.md): An armed rule was hidden behind another with its name
-- [views-9](bug-views-9-cut-between-owners.md): A cut between two nodes blocked a justified shed
-- [views-10](bug-views-10-coarse-clock-held.md): views-10, known-20, known-81: timely meters were held
-- [views-11](bug-views-11-unknown-parameters.md): Five operations ignored unknown parameters
-- [views-12](bug-views-12-meter-copy-not-shared.md): A site's copy of a meter was not shared during a cut (views-12)
-- [views-13](bug-views-13-rules-with-ca-file.md): A partition refused 1,000 rules with a CA file
-- [views-14](bug-views-14-query-waits-twice.md): Lists waited for two timeouts during a cut
-- [views-15](bug-views-15-early-expiry.md): A pending command expired early after a restart
-- [votes-1](bug-votes-1-rollback-with-required-setting.md): A rollback stopped every partition if the refused setting had no default (votes-1)
-- [votes-2](bug-votes-2-archived-service-loader.md): An archived application version could not use ServiceLoader (votes-2)
-- [votes-3](bug-votes-3-narrowed-range-stops-upgrade.md): A new version stopped at an event that the former one had applied (votes-3)
-- [votes-4](bug-votes-4-manifest-class-path.md): Libraries in a manifest's Class-Path were not archived (votes-4)
-- [lead](bug-votes-lead-topology-after-rollback.md): After a rollback, `topology apply` ignored a refused setting's former value
-- [lead](bug-waiting-readings-of-readded-meter.md): A re-added meter got the waiting readings of its former device
+- [audit-1](bugs/audit-1-second-election-silences-meters.md): Two quick elections made every meter silent (audit-1)
+- [audit-2](bugs/audit-2-archived-meter-loses-feed.md): A meter from the change archive lost its feed
+- [lead](bugs/audit-lead-null-feed-age.md): A stopped feed has no age after a move and a takeover
+- [backups-3](bugs/backups-3-silence-timeout-in-hold.md): Lowering the silence timeout during a hold caused an early shed
+- [backups-4](bugs/backups-4-setting-during-backup.md): A restored partition ignored `cluster set`
+- [backups-5](bugs/backups-5-canary-schemas-stored.md): Commands stored a canary's schemas
+- [backups-6](bugs/backups-6-repeated-restore.md): `cluster restore` reported success and restored nothing
+- [backups-7](bugs/backups-7-split-activates-canary.md): A split activated a canary's version
+- [backups-8](bugs/backups-8-setting-of-newer-version.md): A newer version's setting kept old nodes from starting
+- [backups-9](bugs/backups-9-backup-heap.md): A backup exhausted an owner's heap
+- [backups-10](bugs/backups-10-rack-majority.md): One of three racks held a majority
+- [backups-13](bugs/backups-13-killed-backup.md): A killed backup blocked its repeat
+- [lead](bugs/backups-lead-large-checkpoint-lag.md): The standby of a large partition lagged by over 15 s
+- [lead](bugs/backups-lead-restore-heap.md): A restore refused checkpoints that a takeover accepts
+- [lead](bugs/backups-lead-rules-of-two-files.md): A backup during `rules apply` had rules of both files
+- [brokers-1](bugs/brokers-1-replay-of-rejected-records.md): A Kafka replay wrote records that were read between a meter's removal and its addition
+- [brokers-2](bugs/brokers-2-header-after-empty-file.md): A CSV header directly below another was taken for a row
+- [brokers-3](bugs/brokers-3-retry-of-a-history.md): The retry of a large HTTP history got `expired`
+- [lead](bugs/brokers-lead-message-size-limit.md): A broker's size limit refused the deferred batches
+- [clients-1](bugs/clients-1-blocked-events-fill-buffer.md): Blocked events took the whole buffer
+- [clients-2](bugs/clients-2-second-connection.md): A Python subscription went back to lower versions
+- [clients-3](bugs/clients-3-close-and-listeners.md): Closing or a throwing listener left futures and feeds behind
+- [clients-4](bugs/clients-4-two-results.md): One event got two results, and a flush never ended
+- [clients-6](bugs/clients-6-refused-resume.md): A refused resume discarded the copy for good
+- [clients-8](bugs/clients-8-first-url.md): `connect` failed if the first URL had not joined
+- [clients-9](bugs/clients-9-missing-heartbeat.md): No heartbeat while every subscribed view was missing
+- [clients-12](bugs/clients-12-revoked-token.md): A revoked token kept writing and reading
+- [clients-14](bugs/clients-14-valid-input-refused.md): Small chunks and a large frame were refused
+- [commands-1](bugs/commands-1-invalid-after-last-gasp.md): Invalid readings left a last gasp a known zero
+- [commands-2](bugs/commands-2-handover-renames-feed.md): A replaced source's last messages renamed its successor
+- [commands-4](bugs/commands-4-upgrade-suspends-rules.md): An upgrade suspended the rules of a once-restored cluster
+- [commands-5](bugs/commands-5-old-rejection-ends-last-gasp.md): A rejected reading from before a last gasp blocked a shed
+- [commands-6](bugs/commands-6-voltages-in-turn.md): Meters that reported a sag in turn never passed a hold
+- [commands-7](bugs/commands-7-slow-clock-blocks-rule.md): One slow clock blocked a rule on overloaded transformers
+- [commands-8](bugs/commands-8-upgrade-changes-feed-name.md): The upgrade changes a source's default feed name
+- [lead](bugs/commands-lead-pauses-reset-hold.md): Repeated changes of owner reset a hold
+- [connectors-1](bugs/connectors-1-shared-feed-name.md): Sources on different brokers shared a feed
+- [connectors-2](bugs/connectors-2-stale-without-lag.md): Distant brokers or an emptied partition kept views stale
+- [connectors-3](bugs/connectors-3-mqtt-source-blocked.md): The MQTT source ran out of memory, or was blocked by one message
+- [connectors-5](bugs/connectors-5-second-takeover.md): Replayed Kafka records were not replayed after the next takeover
+- [connectors-6](bugs/connectors-6-deposed-kafka-leader.md): A source that was cut off with a deposed Kafka leader confirmed its feed
+- [connectors-7](bugs/connectors-7-narrowed-partitions.md): A source with fewer `--partitions` confirmed meters that it no longer read
+- [connectors-8](bugs/connectors-8-irregular-history-stalls.md): connectors-8, known-32: an irregular history stalled its partition
+- [connectors-10](bugs/connectors-10-csv-misread.md): CSV values were saved in the wrong field
+- [connectors-13](bugs/connectors-13-message-tail-dropped.md): One `NaN` dropped the rest of a broker message
+- [connectors-14](bugs/connectors-14-kafka-backlog-current.md): A Kafka backlog counted as current
+- [connectors-15](bugs/connectors-15-silent-retention-and-displacement.md): A loss to retention was not logged, and a displaced MQTT source did not exit
+- [connectors-16](bugs/connectors-16-csv-titles.md): A file with a title was refused whole
+- [connectors-18](bugs/connectors-18-homoglyphs.md): Some look-alike ids were accepted
+- [console-1](bugs/console-1-hidden-rows.md): The console hid a new outage
+- [console-2](bugs/console-2-undelivered-command.md): The console showed undelivered commands as done
+- [console-4](bugs/console-4-old-load.md): A transformer's load was older than its power
+- [console-5](bugs/console-5-unknown-shown-as-known.md): The console reported what it did not know
+- [copies-1](bugs/copies-1-posting-timer-hides-series.md): A gateway's own timer hid a current series
+- [copies-2](bugs/copies-2-slow-link-reported-as-cut.md): The status called a slow link with TLS cut
+- [copies-3](bugs/copies-3-restore-exhausts-heap.md): A restore onto a small heap was not refused
+- [copies-4](bugs/copies-4-cut-of-hosted-site.md): The status ignored a cut of a hosted site's own nodes
+- [copies-5](bugs/copies-5-unknown-meters-exhaust-heap.md): Large bodies of unknown meters still exhaust a small heap
+- [copies-6](bugs/copies-6-small-requests-at-ceiling.md): The heap's ceiling refused small requests
+- [documents](bugs/documents-contradictions.md): Pages contradicted each other
+- [endpoints-1](bugs/endpoints-1-kafka-clock-step-back.md): The Kafka source stopped reading after a step back of its wall clock
+- [endpoints-2](bugs/endpoints-2-one-refusal-closes-writer.md): One refusal of a token and a pause closed a Java writer
+- [endpoints-3](bugs/endpoints-3-alerts-need-an-owner.md): Two alerts could not fire in the outage that they describe
+- [endpoints-4](bugs/endpoints-4-false-displacement.md): The only MQTT source exited as displaced
+- [endpoints-5](bugs/endpoints-5-retained-reading-saved-again.md): A restarted MQTT source saved a retained reading in a re-added meter
+- [endpoints-6](bugs/endpoints-6-restart-fires-election-alert.md): One restart of a site fired `TielineFrequentElections`
+- [followups-1](bugs/followups-1-restart-hides-former-owner.md): A restart hid that former replicas had served after a move
+- [followups-2](bugs/followups-2-recovery-with-fast-clock.md): Open: an abandoned recovery with a fast clock erases the other disks
+- [followups-3](bugs/followups-3-apply-returns-early.md): `topology apply` returned before an interrupted change took effect
+- [lead](bugs/followups-lead-clocks-choose-history.md): Wrong clocks chose between two histories
+- [lead](bugs/followups-lead-skipped-witness.md): `skip-verification` also covered other sites and later epochs
+- [followups lead](bugs/followups-lead-suspended-rules-healthy.md): The status was healthy while a restore suspended the rules
+- [gateways-1](bugs/gateways-1-session-without-subscription.md): The MQTT source confirmed its feed without a subscription
+- [gateways-2](bugs/gateways-2-frozen-high-watermark.md): A crashed Kafka follower left frozen views `fresh`
+- [gateways-3](bugs/gateways-3-replay-after-truncation.md): A replay started at an offset of a discarded Kafka log
+- [gateways-4](bugs/gateways-4-replay-before-repeated-change.md): A replay discarded the readings of a meter that the lost site had added
+- [gateways-5](bugs/gateways-5-offset-reset-latest.md): `auto.offset.reset=latest` skipped records
+- [gateways-6](bugs/gateways-6-last-gasp-in-backlog.md): Last gasps in a broker's backlog blocked a rule
+- [gateways-7](bugs/gateways-7-outdated-client-map.md): A client kept polling a node with an outdated map
+- [gateways-8](bugs/gateways-8-split-with-isolated-node.md): A split failed while one node was cut off from its peers
+- [gateways-9](bugs/gateways-9-missing-feed-token.md): The overloaded 503 had no feed token
+- [gateways-10](bugs/gateways-10-webhook-secret.md): A webhook's secret reached the log
+- [gateways-11](bugs/gateways-11-replay-into-readded-meter.md): A takeover's replay corrupted a re-added meter of another site
+- [gateways-12](bugs/gateways-12-unknown-meter-stalls-source.md): One unknown meter stalled a site's own MQTT source during a cut
+- [gateways-13](bugs/gateways-13-stale-after-truncation.md): A source that lagged at an unclean election stayed behind
+- [gateways-14](bugs/gateways-14-idle-offset-expires.md): The offset of an idle partition expired under a running source
+- [lead](bugs/gateways-lead-paused-clients.md): Paused Java clients kept every binary connection
+- [handles-2](bugs/handles-2-backfill-refused-in-move.md): Backfill was refused during an ordinary move
+- [handles-3](bugs/handles-3-row-taken-for-header.md): A CSV row was taken for a header
+- [handles-4](bugs/handles-4-header-with-one-name.md): A later CSV header with one known name was taken for a row
+- [history-8](bugs/history-8-rows-during-cut.md): A new reader got no last version during a cut
+- [history-9](bugs/history-9-change-during-cut.md): A change during a cut was never archived in the other sites
+- [history-10](bugs/history-10-false-outage-after-move.md): Reporting meters were outages after a move
+- [holders-1](bugs/holders-1-discarded-history.md): A follower with a discarded history replaced the standby's newer copy (holders-1)
+- [holds-1](bugs/holds-1-pipelined-gateway-renamed.md): One pipelining HTTP gateway was renamed as two (holds-1)
+- [holds-2](bugs/holds-2-delay-taken-for-clock-error.md): A hold passed on readings older than `max_clock_lag_ms` (holds-2)
+- [holds-3](bugs/holds-3-alternating-intervals.md): Alternating request intervals hid a current series (holds-3)
+- [holds-4](bugs/holds-4-slow-gateways-share-name.md): HTTP gateways with slow replies shared a name undetected (holds-4)
+- [holds-5](bugs/holds-5-upgrade-loses-clock-error.md): An upgrade has no proven clock errors (holds-5)
+- [lead](bugs/holds-lead-dark-meters-of-lost-move.md): Dark meters of a lost move block their rule
+- [lead](bugs/holds-lead-restarted-gateway-vouches.md): A renamed gateway that restarted vouched for the other's dark meter
+- [identity-1](bugs/identity-1-values-not-compared.md): identity-1, known-75, known-76: other values were acknowledged as duplicates
+- [identity-2](bugs/identity-2-backlog-after-clock-correction.md): identity-2: a backlog was rejected after a clock correction
+- [identity-3](bugs/identity-3-generator-resends-other-values.md): identity-3: the load generator resent readings with other values
+- [identity-4](bugs/identity-4-pace-of-a-series.md): The pace of a late series was misjudged
+- [identity-5](bugs/identity-5-resends-between-corrections.md): Resends between two corrections were expired
+- [lead](bugs/identity-leads-undecidable.md): Three leads that the owner's state cannot decide
+- [known-4](bugs/known-4-discarded-readings.md): A reconciliation discarded acknowledged readings without a report
+- [known-7](bugs/known-7-isolated-former-nodes.md): What former nodes acknowledged in isolation was lost silently
+- [known-15](bugs/known-15-false-rejections.md): known-15, known-16, known-17: rejections that were not true, or not necessary
+- [known-18](bugs/known-18-late-silence.md): A meter turned silent late after a move or a failover (known-18)
+- [known-23](bugs/known-23-name-in-two-sites.md): One node name could enter two sites
+- [known-24](bugs/known-24-overload.md): An overload outlasted its cause, and filled the disk (known-24, known-25)
+- [known-27](bugs/known-27-lost-standby-copies.md): The last copies of an unreachable site were lost
+- [known-28](bugs/known-28-heap-ceiling.md): Clients that reached several limits at once exhausted the heap (known-28)
+- [known-29](bugs/known-29-oversized-frame.md): A frame above 4 MiB stopped its sender
+- [known-31](bugs/known-31-rollback-lowers-versions.md): A client stayed stale after a rollback of topology changes (known-31)
+- [known-46](bugs/known-46-backfill-stale-regions.md): A long backfill changes owners and makes regions stale (known-46)
+- [known-52](bugs/known-52-spike-before-failover.md): An unneeded spike restarted a hold after a change of owner (known-52)
+- [known-55](bugs/known-55-slow-subscriber-queue.md): Frames queued at a subscriber that was short of CPU (known-55)
+- [known-74](bugs/known-74-constant-delay.md): Old numbered readings at their original pace passed a hold
+- [known-78](bugs/known-78-plain-gateway-and-suspended-server.md): Two promises were weaker than the 2 s bound
+- [known-83](bugs/known-83-resume-without-history.md): A resume without a history took an equal version for the same row
+- [known-86](bugs/known-86-unreachable-site-pauses-source.md): One unreachable site paused a whole source
+- [known-87](bugs/known-87-restored-rules.md): A trial restore sent commands to the real webhooks
+- [known-88](bugs/known-88-upgrade-changes-earlier-events.md): An upgrade changed the effect of acknowledged events (known-88, partly fixed)
+- [lead](bugs/lead-closed-writer-of-shared-feed.md): A writer confirmed the events that another writer of its feed had dropped
+- [ledger-1](bugs/ledger-1-csv-title-corrupts-first-row.md): Below a title, a CSV file's first row was read from later input
+- [libraries-1](bugs/libraries-1-client-on-unready-node.md): A WebSocket client stayed on a node that answers no reads
+- [libraries-2](bugs/libraries-2-appended-field-missing.md): A fresh WebSocket copy lacked an appended field
+- [libraries-3](bugs/libraries-3-query-counts-each-path.md): A query counted a shared input twice
+- [libraries-4](bugs/libraries-4-pinned-sources-not-listed.md): The list of a pinned source type was empty
+- [libraries-5](bugs/libraries-5-refusals-starve-client.md): Refused subscriptions made a client's other copies stale
+- [lifecycle-1](bugs/lifecycle-1-rollback-after-new-setting.md): A rollback after a new setting stopped every partition (lifecycle-1)
+- [migration-1](bugs/migration-1-upgrade-with-dead-nodes.md): The upgrade steps led a site with two dead nodes into a wait
+- [migration-2](bugs/migration-2-removed-nodes-block-election.md): Nodes that a99bac65 had removed blocked every election after the upgrade
+- [migration-3](bugs/migration-3-old-disk-refuses-recovery.md): An old disk with a slow clock stopped a recovered site (migration-3)
+- [lead](bugs/mqtt-false-sequence-gap.md): The MQTT source warned of missing sequences, although none was lost
+- [lead](bugs/open-seeds.md): Five simulation seeds still fail
+- [operations-2](bugs/operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
+- [operations-3](bugs/operations-3-duplicate-process.md): A second process with a member's name voted and led
+- [operations-4](bugs/operations-4-readdressed-site.md): A site whose nodes all had new addresses stayed down
+- [operations-6](bugs/operations-6-withdrawn-version.md): A withdrawn application version replaced the true state
+- [operations-7](bugs/operations-7-change-that-cannot-finish.md): A topology change that could not finish was committed
+- [operations-9](bugs/operations-9-unreported-exception.md): An exception for a remote input was only logged
+- [operations-11](bugs/operations-11-interrupted-split.md): An interrupted split blocked all later ones
+- [operations-12](bugs/operations-12-interrupted-apply.md): A killed `topology apply` kept blocking other commands
+- [operations-13](bugs/operations-13-drain-last-version.md): The last node with the active application version could not be removed
+- [operations-14](bugs/operations-14-changes-moves-unlisted-meters.md): `--changes` moved unlisted meters, and accepted look-alike ids
+- [operations-15](bugs/operations-15-sigterm-upload.md): SIGTERM dropped an upload
+- [oracles](bugs/oracles-too-wide.md): The checkers exempted more than the promises do
+- [overloads-1](bugs/overloads-1-failover-marks-sole-feed-shared.md): A failover moved a sole gateway's dark meters behind `NAME~shared`
+- [overloads-2](bugs/overloads-2-timeout-reply-expires-history.md): After a stalled node's 503, the retry of a history gets `expired`
+- [peers-1](bugs/peers-1-abandoned-recovery.md): One disk of an abandoned recovery erased the other four
+- [peers-2](bugs/peers-2-interrupted-recovery.md): A crash during a forced recovery blocked three intact disks
+- [peers-3](bugs/peers-3-recovery-of-readdressed-nodes.md): `force-recover` ignored a readdressed node with the longer log
+- [peers-4](bugs/peers-4-idle-nodes-keep-addresses.md): Idle nodes never learned their host's new addresses
+- [peers-5](bugs/peers-5-dns-cache.md): A host name with a new IP address was unready for 28 s
+- [lead](bugs/peers-lead-demoted-voters-after-upgrade.md): Voters that a99bac65 had demoted lacked the protection of storage-2
+- [platform-1](bugs/platform-1-stop-timeout.md): SIGTERM dropped an upload after 10 s
+- [platform-2](bugs/platform-2-faulty-standby-holder.md): One faulty holder kept every standby copy behind (platform-2, platform-4)
+- [platform-3](bugs/platform-3-stale-metric.md): The metric of stale views ignored lost feeds
+- [platform-5](bugs/platform-5-corrupt-seed.md): One corrupting disk failed every takeover, move and restore (platform-5)
+- [platform-6](bugs/platform-6-healthy-during-split.md): The status was healthy during a split
+- [platform-7](bugs/platform-7-undelivered-after-move.md): A move hid an expired command (platform-7)
+- [platform-8](bugs/platform-8-console-names-a-cut.md): The console named a cut where there was none
+- [lead](bugs/platform-lead-authority-expiry.md): The certificate metric ignored the authority's expiry
+- [readings-1](bugs/readings-1-to-8-identity-fixes.md): readings-1 to readings-8: faults in the fixes of event identity
+- [lead](bugs/readings-lead-backfill-after-last-gasp.md): Backfill after a reboot left a last gasp a known zero
+- [recheck-1](bugs/recheck-1-pending-relink.md): A takeover was never reconciled while a relink was pending (recheck-1)
+- [recheck-2](bugs/recheck-2-replay-after-restore.md): After a restore, a re-added meter got its former device's readings
+- [recheck-4](bugs/recheck-4-merge-counts-twice.md): Fresh views counted a transformer twice after a merge (recheck-4)
+- [recheck-5](bugs/recheck-5-replay-after-reconciled-removal.md): A Kafka replay ignored a removal that had been lost and reconciled
+- [record-1](bugs/record-1-stalled-standby-disk.md): One stalled disk stopped all standby copies, and hung a takeover
+- [record-2](bugs/record-2-holder-clock.md): A holder's slow clock made its old copy the newest
+- [record-3](bugs/record-3-backup-clock.md): A backup was dated by the command's clock alone
+- [record-5](bugs/record-5-command-sequence.md): Command sequences fell after a loss of topology changes
+- [record-6](bugs/record-6-outdated-last-gasp.md): A rule restored load on last gasps that were known to be outdated
+- [record-7](bugs/record-7-delayed-last-gasp.md): record-7: a delayed last gasp blocked a rule
+- [record-8](bugs/record-8-late-field.md): A reading without a field hid the newest value of that field
+- [record-11](bugs/record-11-move-ends-drain.md): `move-site` ended a drain
+- [record-12](bugs/record-12-hosted-round-trips.md): `/v1/sites` gave a hosted site its host's row
+- [record lead](bugs/record-lead-last-gasp-after-lost-feed.md): A last gasp confirmed a command after a lost feed
+- [record-lead](bugs/record-lead-silent-meter-restarts-hold.md): A silent meter restarted a hold on unreachable meters
+- [recovery-1](bugs/recovery-1-outdated-handle.md): A cached handle named another meter
+- [recovery-2](bugs/recovery-2-cluster-id-zero.md): A trial restore acknowledged the original cluster's readings
+- [recovery-3](bugs/recovery-3-order-of-recoveries.md): An earlier forced recovery displaced a later one
+- [recovery-4](bugs/recovery-4-archive-lost.md): Every new epoch deleted the change archive
+- [recovery-5](bugs/recovery-5-unverified-partition.md): A restored partition served before it was reconciled
+- [recovery-6](bugs/recovery-6-move-without-standby.md): A move left a site without a copy outside its host
+- [recovery-7](bugs/recovery-7-unlisted-partition.md): A partition that the map did not list sent commands
+- [recovery-8](bugs/recovery-8-lost-split.md): A site that had lost a split never reconciled
+- [recovery-9](bugs/recovery-9-revived-meter.md): A takeover revived a meter that was removed and added again
+- [recovery-10](bugs/recovery-10-disks-before-move.md): Disks from before a move deleted their own replicas
+- [recovery-11](bugs/recovery-11-death-at-commit.md): One node's death at the commit of a move stopped the site
+- [recovery-12](bugs/recovery-12-idle-nodes-old-map.md): Idle nodes never learned of a takeover
+- [recovery-13](bugs/recovery-13-settings-diverge.md): Settings differed between sites after a takeover
+- [recovery-14](bugs/recovery-14-set-on-hosted-site.md): `cluster set` failed while the first site was hosted
+- [recovery-15](bugs/recovery-15-repeated-takeover.md): A committed takeover could not be repeated
+- [recovery-16](bugs/recovery-16-second-owner-after-move.md): Former replicas elected an owner after a move
+- [lead](bugs/replay-omits-new-device.md): A Kafka replay omitted the readings of a re-added meter's new device
+- [retest-1](bugs/retest-1-rejections-after-last-gasp.md): retest-1, retest-2: the wrong rejections ended a known zero
+- [retest-4](bugs/retest-4-invalid-before-last-gasp.md): An invalid reading before a last gasp held its meter
+- [lead](bugs/retest-lead-notice-delays-reply.md): An invalid reading of an unreachable meter delays its feed's reply
+- [second-1](bugs/second-1-sparse-gateway-renamed.md): One gateway with few readings was renamed
+- [seed-902](bugs/seed-902-spike-masks-old-value.md): A frozen spike masked the need for a delayed value (seed 902)
+- [seed-11313](bugs/seed-11313-lost-owner-in-copy.md): A site's return waited for its lost nodes
+- [seed-320263](bugs/seed-320263-missing-last-version.md): A restarted holder got no last version of a substation
+- [seed-501244](bugs/seed-501244-feed-age-after-rollback.md): A feed was confirmed past a reading on a route that a rollback had outdated
+- [seed-502839](bugs/seed-502839-early-silence.md): A last gasp after a clock step made its meter silent too early (seed 502839)
+- [seed-504387](bugs/seed-504387-reset-after-late-reading.md): A counter reset directly after a late reading was hidden (seed 504387)
+- [seeds-B](bugs/seeds-B-outdated-not-found.md): "Not found" for a meter that exists
+- [seeds-C](bugs/seeds-C-owner-time.md): A new owner misjudged the outage
+- [seeds-E](bugs/seeds-E-older-reading-shown.md): seeds-E, known-10, known-12: an older reading replaced the shown one
+- [seeds-G](bugs/seeds-G-missing-archive.md): A missing or unreachable archive counted as empty
+- [seeds-H](bugs/seeds-H-scan-relay-without-map.md): A node without a map crashed on a relayed scan
+- [seeds-I](bugs/seeds-I-both-holders-down.md): A site that survived two failures had no last version of a region
+- [seeds-J](bugs/seeds-J-held-after-backlog-and-outage.md): A timely meter stays held after a backlog and an outage
+- [seeds-K](bugs/seeds-K-cached-damaged-archive.md): A standby's second holder never got a copy after a damaged file
+- [seeds-L](bugs/seeds-L-backfill-after-clock-step.md): Backfill just after a clock's step back is not shown
+- [lead](bugs/seeds-M-coarse-clock-set-back.md): A coarse clock that was set back stayed held (seeds-M)
+- [sources-1](bugs/sources-1-addition-stalls-healthy-feed.md): Adding a reporting meter during a site's outage makes a source's views stale
+- [sources-2](bugs/sources-2-split-changes-block-lookup.md): After changes on both sides of a cut, a source's added meter waited for the heal
+- [standby-1](bugs/standby-1-ownerless-partition.md): One partition without an owner stopped the standby copies of its whole site (standby-1)
+- [standby-2](bugs/standby-2-short-cut.md): A cut of 3.5 s raised the standby's lag to 18 s (standby-2)
+- [standby-3](bugs/standby-3-damaged-copies.md): One damaged file made a holder delete its whole copy (standby-3)
+- [standby-4](bugs/standby-4-partial-copy-displaced.md): A partial and a full copy displaced each other's newer checkpoints (standby-4)
+- [storage-1](bugs/storage-1-stalled-follower-memory.md): A follower with a stalled disk buffered the log without a limit
+- [storage-2](bugs/storage-2-second-owner-after-recovery.md): Nodes that returned after a forced recovery elected a second owner
+- [storage-3](bugs/storage-3-stalled-snapshot-receiver.md): One stalled disk kept another node from recovering
+- [storage-4](bugs/storage-4-healthy-without-commits.md): The status was healthy while nothing committed
+- [storage-5](bugs/storage-5-lost-history.md): One disk from before a rollback erased later readings
+- [storage-6](bugs/storage-6-denied-loss.md): `force-recover` said that intact disks lose nothing, and lost a reading
+- [storage-7](bugs/storage-7-staggered-power-loss.md): Four of five nodes did not resume after a staggered power loss
+- [takeovers-1](bugs/takeovers-1-masked-move.md): A later move masked a lost one
+- [takeovers-2](bugs/takeovers-2-only-export.md): A takeover from a backup dropped the only archived state of a moved meter
+- [takeovers-3](bugs/takeovers-3-waits-without-way-out.md): New waits and refusals lacked a way out
+- [takeovers-6](bugs/takeovers-6-revived-without-export.md): A deleted meter was revived if the export of its return was lost
+- [lead](bugs/takeovers-lead-move-needs-two-candidates.md): Two dead nodes of a large standby site refused a move
+- [verifier-1](bugs/verifier-1-changes-during-cut.md): `verify cluster` waited for a change that needs the heal
+- [verifier-2](bugs/verifier-2-expired-resends.md): `verify cluster` got `expired` for two readings of one meter
+- [views-1](bugs/views-1-hold-restarts.md): Sources that did not matter restarted a hold
+- [views-2](bugs/views-2-old-voltage.md): A day-old voltage shed load
+- [views-3](bugs/views-3-outage-start.md): An outage's start jumped to the return of a feed
+- [views-4](bugs/views-4-incomplete-lists.md): Lists omitted a partition and claimed to be complete
+- [views-5](bugs/views-5-retry-after.md): Retry-After was forgotten at a topology change
+- [views-6](bugs/views-6-invented-start.md): A move invented a start time
+- [views-7](bugs/views-7-removed-rules-stay-armed.md): Removed rules stayed armed
+- [views-8](bugs/views-8-hidden-rule.md): An armed rule was hidden behind another with its name
+- [views-9](bugs/views-9-cut-between-owners.md): A cut between two nodes blocked a justified shed
+- [views-10](bugs/views-10-coarse-clock-held.md): views-10, known-20, known-81: timely meters were held
+- [views-11](bugs/views-11-unknown-parameters.md): Five operations ignored unknown parameters
+- [views-12](bugs/views-12-meter-copy-not-shared.md): A site's copy of a meter was not shared during a cut (views-12)
+- [views-13](bugs/views-13-rules-with-ca-file.md): A partition refused 1,000 rules with a CA file
+- [views-14](bugs/views-14-query-waits-twice.md): Lists waited for two timeouts during a cut
+- [views-15](bugs/views-15-early-expiry.md): A pending command expired early after a restart
+- [votes-1](bugs/votes-1-rollback-with-required-setting.md): A rollback stopped every partition if the refused setting had no default (votes-1)
+- [votes-2](bugs/votes-2-archived-service-loader.md): An archived application version could not use ServiceLoader (votes-2)
+- [votes-3](bugs/votes-3-narrowed-range-stops-upgrade.md): A new version stopped at an event that the former one had applied (votes-3)
+- [votes-4](bugs/votes-4-manifest-class-path.md): Libraries in a manifest's Class-Path were not archived (votes-4)
+- [lead](bugs/votes-lead-topology-after-rollback.md): After a rollback, `topology apply` ignored a refused setting's former value
+- [lead](bugs/waiting-readings-of-readded-meter.md): A re-added meter got the waiting readings of its former device

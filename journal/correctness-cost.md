@@ -59,10 +59,10 @@ the range in parentheses. Every run passed its correctness check.
 | Restore, s | 4.9 | 5.0 |
 | Readings refused as `overloaded`, and resent | 0 | About 2.0M |
 
-The probable cause of the larger state is the digests of [identity-1](bug-identity-1-values-not-compared.md); no run isolated them.
+The probable cause of the larger state is the digests of [identity-1](bugs/identity-1-values-not-compared.md); no run isolated them.
 
 On 2935511f, `bench site-loss` failed its correctness check in three of three runs:
-[the load generator resent other values](bug-identity-3-generator-resends-other-values.md).
+[the load generator resent other values](bugs/identity-3-generator-resends-other-values.md).
 
 The later fixes, with the same `bench steady`:
 

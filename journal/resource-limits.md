@@ -16,7 +16,7 @@ file limit. Single runs on loopback, three nodes, on a busy machine:
 Each kind of client-driven state gets a share of the maximum heap (`HeapShare`), and is charged before it is allocated. The
 alternative, refusing work when the collector reports a full heap, was not built: it reacts after the allocation, cannot tell
 which client to refuse, and cannot be simulated. The shares add up to more than the heap. A sum below 100% would refuse ordinary
-load on small nodes, so they have a [common ceiling](bug-known-28-heap-ceiling.md) instead.
+load on small nodes, so they have a [common ceiling](bugs/known-28-heap-ceiling.md) instead.
 
 A body's bytes are the smaller part of its cost: a parsed reading takes 64 B, and an id that is being located over 200 B.
 The event buffer therefore reports each growth, and the router's buffer and caches have shares too.

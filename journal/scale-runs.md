@@ -45,7 +45,7 @@ They stayed because no constant suits both kinds of machine: the budgets that on
 
 With two cores the same build has a p99 of 185 and 193 ms. The old budgets were not run there.
 
-A subscriber that was short of CPU lagged by seconds; see [known-55](bug-known-55-slow-subscriber-queue.md).
+A subscriber that was short of CPU lagged by seconds; see [known-55](bugs/known-55-slow-subscriber-queue.md).
 
 ## Probes during a cut
 

@@ -13,7 +13,7 @@ Replicas take snapshots at different indexes. After a change of code each theref
 |---|---|
 | Jump versions once, at the activation | Rejected. Replicas still differ, so the next failover gives one version two values |
 | Jump whenever the new owner's mix differs | Rejected. Versions are right, but the value changes back and forth with each failover |
-| Keep the old jar, and replay with it | Rejected at first: it needs class loaders, and old code may throw. [Added later](bug-known-88-upgrade-changes-earlier-events.md) |
+| Keep the old jar, and replay with it | Rejected at first: it needs class loaders, and old code may throw. [Added later](bugs/known-88-upgrade-changes-earlier-events.md) |
 | Make followers install a Raft snapshot | Needs a new state in replication, with a follower that cannot lead until then |
 | **Log the leader's state as a checkpoint** | Chosen. Ordinary entries, which also repair a stopped replica |
 

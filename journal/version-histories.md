@@ -14,7 +14,7 @@ cluster's highest version, so an edit every 8 s would have passed 2^53 within 20
 | Who logs a restart's discontinuity | Replication, before the term's first configuration | The owner's first entry: a leader can die after the voters joined and before it, and the next election looks ordinary |
 | Where the history id travels | In `SUBSCRIBE` and `JOIN`, one byte each while it repeats. The publisher joins a link to proofs only if the histories match | In each proof: 8 bytes per renewal, and WebSocket clients that ignore it would stay frozen and fresh |
 | A logged input with a higher version | It has no proof until the table has one from after the owner's start; then the table's row replaces it | A history id per input in the log: a new stored column, and a report path for one more holder |
-| Margin of a move | 2^26, [deferred](bug-known-31-rollback-lowers-versions.md) where it would pass the clock bound | 2^32, which is 68 minutes of the clock per move and leaves 2M changes |
+| Margin of a move | 2^26, [deferred](bugs/known-31-rollback-lowers-versions.md) where it would pass the clock bound | 2^32, which is 68 minutes of the clock per move and leaves 2M changes |
 | End of a loss report | An operator acknowledges it | Expiry: either it is missed, or it blocks scripts that wait for `--check` |
 | Estimating a peer's clock | Its offset from the monotonic clock, the highest of the last 1 to 2 s | The latest sample: frames that waited during a pause make both peers look slow |
 | Two clocks only | The later one | The earlier one rejects correct readings; the later one at worst holds them |

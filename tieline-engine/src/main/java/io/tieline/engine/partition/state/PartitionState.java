@@ -35,7 +35,7 @@ public final class PartitionState {
   public static final String REFUSAL_PREFIX = "command refused: ";
 
   /** The format version that is written. Version 1, of release 0.1.0, is also read. */
-  static final int SNAPSHOT_VERSION = 3;
+  static final int SNAPSHOT_VERSION = 4;
 
   /**
    * The application version of the leader that logged the definition. It is not part of a snapshot.
