@@ -126,6 +126,9 @@ final class Follower {
       announcedIndex = append.commitIndex();
       announcementNs = lastAppendNs;
     }
+    if (append.gaps() != null) {
+      group.deposition.setAsideIfSkipped(append.gaps());
+    }
     LogPosition previous = append.previous();
     if (group.snapshots.isInstalling()
         || group.snapshots.isLogFull()
@@ -152,6 +155,7 @@ final class Follower {
 
   void onSnapshotChunk(PeerChannel peer, Header header, Message.SnapshotChunk chunk) {
     recordLeader(peer, header);
+    group.deposition.setAsideIfSkipped(chunk.gaps());
     snapshotReceiver.onChunk(peer, header, chunk);
   }
 

@@ -3,6 +3,7 @@ package io.tieline.raft;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +26,28 @@ record LogGaps(List<Gap> gaps) {
   }
 
   boolean containsPosition(LogPosition position) {
+    return findGap(position).isPresent();
+  }
+
+  private Optional<Gap> findGap(LogPosition position) {
     return gaps.stream()
-        .anyMatch(gap -> position.isAfter(gap.lastEntry()) && position.term() < gap.nextTerm());
+        .filter(gap -> position.isAfter(gap.lastEntry()) && position.term() < gap.nextTerm())
+        .findFirst();
+  }
+
+  /**
+   * Compares this log with one that has {@code otherGaps} before {@code position}. Returns nothing
+   * if only elections separate them, which keep every committed entry. Otherwise returns the entry
+   * after which this log restarted, or {@link LogPosition#START} if that is unknown.
+   */
+  Optional<LogPosition> findFork(LogPosition position, LogGaps otherGaps) {
+    boolean isComparable =
+        otherGaps.gaps.isEmpty()
+            ? gaps.size() < MAX_GAP_COUNT
+            : gaps.contains(otherGaps.gaps.getFirst());
+    return findGap(position)
+        .map(Gap::lastEntry)
+        .or(() -> isComparable ? Optional.empty() : Optional.of(LogPosition.START));
   }
 
   void write(WireWriter output) {

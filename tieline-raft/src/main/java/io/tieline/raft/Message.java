@@ -2,6 +2,7 @@ package io.tieline.raft;
 
 import io.tieline.raft.storage.LogEntry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between replicas. Any of them may be lost, delayed or reordered. */
 sealed interface Message {
@@ -51,6 +52,7 @@ sealed interface Message {
    * @param sendTimeNs the leader's clock; its echo confirms the leadership at that time
    * @param attempt changes when the leader rewinds, so that it can ignore older rejections
    * @param replicatedIndex every member has the log up to this index, so none needs to retain it
+   * @param gaps those of the leader's log; null once the member has an entry of this term
    */
   record Append(
       long sendTimeNs,
@@ -58,6 +60,7 @@ sealed interface Message {
       LogPosition previous,
       long commitIndex,
       long replicatedIndex,
+      @Nullable LogGaps gaps,
       List<LogEntry> entries)
       implements Message {}
 
@@ -78,7 +81,8 @@ sealed interface Message {
       int totalBytes,
       int offset,
       byte[] bytes,
-      long commandAgeNs)
+      long commandAgeNs,
+      LogGaps gaps)
       implements Message {}
 
   record SnapshotProgress(long requesterIncarnation, long attempt, int receivedBytes)

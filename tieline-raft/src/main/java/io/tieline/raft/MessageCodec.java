@@ -78,6 +78,7 @@ final class MessageCodec {
         chunk.position().write(output.writeByte(SNAPSHOT_CHUNK).writeVarLong(chunk.attempt()));
         output.writeVarLong(chunk.totalBytes()).writeVarLong(chunk.offset());
         output.writeBytes(chunk.bytes()).writeSignedVarLong(chunk.commandAgeNs());
+        chunk.gaps().write(output);
       }
       case SnapshotProgress response ->
           startResponse(output, SNAPSHOT_PROGRESS, response)
@@ -168,13 +169,17 @@ final class MessageCodec {
     output
         .writeVarLong(append.commitIndex())
         .writeVarLong(append.replicatedIndex())
-        .writeList(
-            append.entries(),
-            (writer, entry) ->
-                writer
-                    .writeVarLong(entry.term())
-                    .writeByte(entry.kind())
-                    .writeVarLong(entry.getPayload().limit()));
+        .writeBoolean(append.gaps() != null);
+    if (append.gaps() != null) {
+      append.gaps().write(output);
+    }
+    output.writeList(
+        append.entries(),
+        (writer, entry) ->
+            writer
+                .writeVarLong(entry.term())
+                .writeByte(entry.kind())
+                .writeVarLong(entry.getPayload().limit()));
   }
 
   private static Append readAppend(WireReader input, WireReader payloads) {
@@ -183,6 +188,7 @@ final class MessageCodec {
     LogPosition previous = LogPosition.read(input);
     long commitIndex = input.readVarLong();
     long replicatedIndex = input.readVarLong();
+    LogGaps gaps = input.readBoolean() ? LogGaps.read(input) : null;
     int entryCount = input.readCount();
     List<LogEntry> entries = new ArrayList<>();
     for (int number = 1; number <= entryCount; number++) {
@@ -193,7 +199,7 @@ final class MessageCodec {
               input.readIndex(GroupLog.KIND_COUNT),
               payloads.readBuffer(input.readVarInt())));
     }
-    return new Append(sendTimeNs, attempt, previous, commitIndex, replicatedIndex, entries);
+    return new Append(sendTimeNs, attempt, previous, commitIndex, replicatedIndex, gaps, entries);
   }
 
   private static SnapshotChunk readSnapshotChunk(WireReader input) {
@@ -204,7 +210,8 @@ final class MessageCodec {
             input.readVarInt(),
             input.readVarInt(),
             input.readBytes(),
-            input.readSignedVarLong());
+            input.readSignedVarLong(),
+            LogGaps.read(input));
     if (chunk.bytes().length > chunk.totalBytes() - chunk.offset()) {
       throw new MalformedDataException(
           "snapshot chunk at offset "

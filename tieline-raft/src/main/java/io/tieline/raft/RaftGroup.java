@@ -38,6 +38,7 @@ final class RaftGroup implements Replica {
   final Follower follower;
   final LatencyMonitor latency;
   final RecoveryConflicts conflicts;
+  final Deposition deposition;
   final TakeoverPreparation takeover = new TakeoverPreparation(this);
   final QuorumRound round = new QuorumRound();
 
@@ -82,6 +83,7 @@ final class RaftGroup implements Replica {
         log.getConfiguration().isEmpty() ? JoinBarrier.State.EMPTY : JoinBarrier.State.STARTED;
     election = new Election(this, recovered != null);
     follower = new Follower(this);
+    deposition = new Deposition(this);
     latency = new LatencyMonitor(this);
     conflicts = new RecoveryConflicts(context.clock);
     lastMessageNs = context.clock.getTimeNs();

@@ -189,10 +189,11 @@ public final class ReplicationHost {
         && findMetadata(groupId, null).term() == GroupEpoch.getFirstTerm(epoch);
   }
 
-  /** Deletes this node's replica of a group that continues in a later {@link GroupEpoch}. */
+  /** Deposes this node's replica of a group that continues in a later {@link GroupEpoch}. */
   public void discardReplica(int groupId) {
     RaftGroup group = groupsById.get(groupId);
     if (group != null) {
+      group.deposition.setAsideUnlessHandedOver();
       removeGroup(group, group.getMetadata());
     }
   }
@@ -266,6 +267,7 @@ public final class ReplicationHost {
     return group;
   }
 
+  /** The caller has consulted the replica's {@link Deposition}, unless the log is empty. */
   private void removeGroup(RaftGroup group, GroupMetadata metadata) {
     int groupId = group.getGroupId();
     groupsById.remove(groupId);
@@ -492,6 +494,10 @@ public final class ReplicationHost {
                   + ", because "
                   + peer.getName()
                   + " continues the group after a rollback or forced recovery");
+      long recoveryId = group.getMetadata().recoveryId();
+      group.deposition.setAsideUnlessContinued(
+          header.lineage().findLastEntry(recoveryId).orElse(LogPosition.START),
+          header.recoveryId() == recoveryId ? "a rollback" : "a forced recovery");
       GroupMetadata metadata =
           group.getMetadata().withInitial(Configuration.NONE).followRecovery(header);
       removeGroup(group, metadata.withLostCommits(lostCommits || metadata.lostCommits()));
@@ -508,6 +514,7 @@ public final class ReplicationHost {
         group.election.setSuccessor(committed);
       } else {
         group.logInfo("replica removed; the voters are now " + committed.getVoters());
+        group.deposition.setAsideIfSkipped(committed.gaps());
         removeGroup(group, group.getMetadata().withTombstone(committed));
       }
     }

@@ -209,6 +209,7 @@ final class Replicator extends MemberProgress {
             log.getPosition(sentIndex),
             log.getCommitIndex(),
             replicatedIndex,
+            log.findTerm(matchIndex) == group.getTerm() ? null : log.getConfiguration().gaps(),
             entries));
     sentIndex += entries.size();
   }

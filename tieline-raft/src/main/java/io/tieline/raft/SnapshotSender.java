@@ -81,7 +81,13 @@ final class SnapshotSender {
       group.send(
           peer,
           new Message.SnapshotChunk(
-              attempt, position, snapshot.length(), sentBytes, bytes, commandAgeNs));
+              attempt,
+              position,
+              snapshot.length(),
+              sentBytes,
+              bytes,
+              commandAgeNs,
+              group.log.getConfiguration().gaps()));
       sentBytes = endOffset;
     }
   }

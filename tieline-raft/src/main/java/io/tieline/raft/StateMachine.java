@@ -2,6 +2,8 @@ package io.tieline.raft;
 
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one group. Calls never happen inside a {@link Replica} method.
@@ -88,6 +90,23 @@ public interface StateMachine {
    * at {@code offset}. That checkpoint is restored next.
    */
   default void onDivergence(long index, int offset, int length) {}
+
+  /**
+   * Returns the immutable files, besides the log and the snapshot, that hold data of the entries
+   * after {@code afterIndex}. Returns null if a deposed history of this group has nothing to
+   * salvage.
+   */
+  default @Nullable List<String> listDataFiles(long afterIndex) {
+    return null;
+  }
+
+  /**
+   * Returns whether the present {@link GroupEpoch} has started from the state after this replica's
+   * last command. That is {@code unappliedCommand}, or null if it is applied.
+   */
+  default boolean isHandedOver(@Nullable WireReader unappliedCommand) {
+    return false;
+  }
 
   /** {@link Replica#isLeader} became true. */
   void onLeadershipGained();

@@ -11,6 +11,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.Discontinuity;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.wire.WireReader;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -57,6 +58,19 @@ final class EpochGate {
   /** Returns the last result of {@link #prepareServing}. */
   boolean isOpen() {
     return open;
+  }
+
+  /** Returns whether the log ends with the suspension for the move that began the site's epoch. */
+  boolean isHandedOver(@Nullable WireReader unappliedCommand) {
+    ClusterMap map = host.getMap();
+    EpochState last =
+        unappliedCommand == null
+            ? state.getChange().getEpoch()
+            : ChangeCommands.decodeEpoch(unappliedCommand);
+    return map != null
+        && last != null
+        && last.pendingSeedId() != 0
+        && last.pendingSeedId() == map.getHomeSite(replica.getGroupId()).epoch().seedId();
   }
 
   void onLeadershipLost() {

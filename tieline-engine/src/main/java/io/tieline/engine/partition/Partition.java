@@ -16,6 +16,7 @@ import io.tieline.raft.StateMachine;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -333,6 +334,16 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
             target.getChange().requestVerification(Verification.RESTORED);
           });
     }
+  }
+
+  @Override
+  public List<String> listDataFiles(long afterIndex) {
+    return List.of();
+  }
+
+  @Override
+  public boolean isHandedOver(@Nullable WireReader unappliedCommand) {
+    return epochGate.isHandedOver(unappliedCommand);
   }
 
   @Override

@@ -22,6 +22,10 @@ final class GroupIndex {
   private long snapshotTerm;
   private long lastIndex;
 
+  long getLastIndex() {
+    return lastIndex;
+  }
+
   long getSnapshotIndex() {
     return snapshotIndex;
   }

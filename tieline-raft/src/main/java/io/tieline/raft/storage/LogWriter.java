@@ -98,6 +98,11 @@ final class LogWriter {
     return sequence;
   }
 
+  /** Returns the length of that segment without the records that wait for a commit. */
+  long getSubmittedBytes() {
+    return position;
+  }
+
   /** Adds a record that has no payload. */
   void addRecord(WireWriter record) {
     startRecord(record, 0);

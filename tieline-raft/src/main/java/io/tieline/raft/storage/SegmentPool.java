@@ -21,7 +21,7 @@ final class SegmentPool {
 
   private final Disk disk;
 
-  /** By sequence number: whether the file has the full size, so that it is worth recycling. */
+  /** By sequence number: whether the file may be recycled, which needs the full size. */
   private final TreeMap<Long, Boolean> usedSegments = new TreeMap<>();
 
   private final ArrayDeque<Long> releasedSequences = new ArrayDeque<>();
@@ -41,6 +41,12 @@ final class SegmentPool {
     spareSequence = usedSegments.isEmpty() ? 1 : usedSegments.lastKey() + 1;
     usedSegments.put(spareSequence, false);
     return spareSequence;
+  }
+
+  /** Keeps the segments among {@code fileNames}, which have hard links, from being overwritten. */
+  void excludeFromRecycling(List<String> fileNames) {
+    usedSegments.replaceAll((sequence, recyclable) ->
+        recyclable && !fileNames.contains(SegmentFormat.getName(sequence)));
   }
 
   int getUsedCount() {

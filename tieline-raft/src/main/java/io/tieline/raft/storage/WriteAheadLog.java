@@ -5,10 +5,12 @@ import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.Disk.JobQueue;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class WriteAheadLog implements LogStore {
   private final Disk disk;
   private final SegmentPool pool;
   private final LogWriter writer;
+  private final DeposedHistories deposedHistories;
   private final Map<Integer, GroupIndex> groups = new Int2ObjectHashMap<>();
   private final WireWriter record = new WireWriter();
   private long totalSnapshotBytes;
@@ -36,6 +39,7 @@ public final class WriteAheadLog implements LogStore {
     this.loop = loop;
     this.disk = disk;
     pool = new SegmentPool(disk);
+    deposedHistories = new DeposedHistories(disk);
     writer = new LogWriter(loop, disk, pool, this::writeCheckpoint);
   }
 
@@ -44,6 +48,10 @@ public final class WriteAheadLog implements LogStore {
     List<RecoveredGroup> recoveredGroups =
         new LogRecovery(disk.getBlockingOperations(), loop.getLog(), pool, compactor)
             .recoverGroups(groups);
+    deposedHistories.recover(loop.getLog());
+    deposedHistories
+        .listHistories()
+        .forEach(history -> pool.excludeFromRecycling(history.fileNames()));
     writer.start();
     groups.forEach(this::deleteObsoleteSnapshot);
     updateSnapshotBytes();
@@ -120,9 +128,7 @@ public final class WriteAheadLog implements LogStore {
     SnapshotFile file = new SnapshotFile(groupId, state, snapshot);
     group.snapshotFileGeneration = group.state.generation();
     unfinishedSnapshotCount++;
-    disk.submit(
-        JobQueue.BACKGROUND,
-        file::write,
+    Runnable completion =
         () -> {
           unfinishedSnapshotCount--;
           if (file.state().generation() == group.state.generation()) {
@@ -131,7 +137,39 @@ public final class WriteAheadLog implements LogStore {
             releaseSegmentsAfterSync();
           }
           callback.run();
-        });
+        };
+    deposedHistories.runAfterLinking(
+        groupId, () -> disk.submit(JobQueue.BACKGROUND, file::write, completion));
+  }
+
+  @Override
+  public void setAside(int groupId, long sharedIndex, List<String> dataFileNames, String reason) {
+    GroupIndex group = getGroup(groupId);
+    Set<Long> sequences = new TreeSet<>();
+    group.collectSegmentSequences(sequences);
+    List<String> fileNames = new ArrayList<>(dataFileNames);
+    fileNames.add(SnapshotFile.getName(groupId));
+    sequences.forEach(sequence -> fileNames.add(SegmentFormat.getName(sequence)));
+    pool.excludeFromRecycling(fileNames);
+    long generation = group.state.generation();
+    long lastIndex = group.getLastIndex();
+    deposedHistories.addHistory(
+        new DeposedHistory(
+            DeposedHistories.createId(groupId, generation, group.getTerm(lastIndex), lastIndex),
+            groupId,
+            sharedIndex,
+            loop.getWallClockMs(),
+            reason,
+            new DeposedHistory.LogEnd(
+                generation, writer.getSegmentSequence(), writer.getSubmittedBytes()),
+            List.copyOf(fileNames)));
+    // This record makes the next sync wait for the links.
+    saveState(groupId, generation, group.state.metadata());
+  }
+
+  @Override
+  public DeposedHistories getDeposedHistories() {
+    return deposedHistories;
   }
 
   @Override

@@ -34,6 +34,12 @@ public interface FileOperations {
   /** Renames atomically, replacing any file named {@code newName}. */
   void renameFile(String oldName, String newName);
 
+  /**
+   * Gives the file {@code name}, if it exists, the unused second name {@code linkName}. A file
+   * system without hard links gets a durable copy instead.
+   */
+  void linkFile(String name, String linkName);
+
   /** Deletes the file if it exists. */
   void deleteFile(String name);
 

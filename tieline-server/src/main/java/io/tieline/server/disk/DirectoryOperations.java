@@ -134,6 +134,26 @@ final class DirectoryOperations implements FileOperations {
   }
 
   @Override
+  public void linkFile(String name, String linkName) {
+    try {
+      Files.createLink(directory.resolve(linkName), directory.resolve(name));
+    } catch (IOException | UnsupportedOperationException exception) {
+      copyExistingFile(name, linkName);
+    }
+  }
+
+  private void copyExistingFile(String name, String copyName) {
+    try {
+      Files.copy(directory.resolve(name), directory.resolve(copyName));
+    } catch (NoSuchFileException exception) {
+      return;
+    } catch (IOException exception) {
+      throw createFailure("copy", name, exception);
+    }
+    syncFile(copyName);
+  }
+
+  @Override
   public void deleteFile(String name) {
     try {
       closeFile();

@@ -72,6 +72,14 @@ final class SimulatedDirectory implements FileOperations {
   }
 
   @Override
+  public void linkFile(String name, String linkName) {
+    SimulatedFile file = files.get(name);
+    if (file != null) {
+      changeEntries(entries -> entries.put(linkName, file));
+    }
+  }
+
+  @Override
   public void deleteFile(String name) {
     if (files.containsKey(name)) {
       changeEntries(entries -> entries.remove(name));

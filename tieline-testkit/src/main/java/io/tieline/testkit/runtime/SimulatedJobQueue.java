@@ -97,6 +97,11 @@ final class SimulatedJobQueue implements FileOperations {
   }
 
   @Override
+  public void linkFile(String name, String linkName) {
+    steps.add(new Step(false, () -> directory.linkFile(name, linkName)));
+  }
+
+  @Override
   public void deleteFile(String name) {
     steps.add(new Step(false, () -> directory.deleteFile(name)));
   }

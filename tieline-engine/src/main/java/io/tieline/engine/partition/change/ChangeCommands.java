@@ -3,6 +3,7 @@ package io.tieline.engine.partition.change;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.raft.Discontinuity;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,16 @@ public final class ChangeCommands {
   public static byte[] encodeEpoch(EpochState epoch, @Nullable Discontinuity loss) {
     WireWriter output = epoch.write(startCommand(Operation.SET_EPOCH, ChangeStatus.INITIAL));
     return (loss == null ? output : loss.write(output)).toByteArray();
+  }
+
+  /** Returns the state that {@code command} sets; null unless {@link #encodeEpoch} wrote it. */
+  public static @Nullable EpochState decodeEpoch(WireReader command) {
+    if (EntryType.read(command) != EntryType.CHANGE_STEP
+        || command.readVarLong() != Operation.SET_EPOCH.ordinal()) {
+      return null;
+    }
+    ChangeStatus.read(command);
+    return EpochState.read(command);
   }
 
   /** Returns the commands that stage {@code edit} in a locked partition and then validate it. */
