@@ -8,6 +8,14 @@ public interface Input extends Row {
   /** Returns whether this is a source without a current event during the silence timeout. */
   boolean isSilent();
 
+  /**
+   * Returns false for a source that has sent no new event, other than backfill, during the silence
+   * timeout. A source whose new events are not current is silent, but still reporting.
+   */
+  default boolean isReporting() {
+    return !isSilent();
+  }
+
   /** Returns whether this is a source whose feed is lost, silent or not. */
   boolean isUnreachable();
 

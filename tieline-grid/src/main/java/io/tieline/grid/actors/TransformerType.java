@@ -43,7 +43,7 @@ final class TransformerType extends GridViewType {
     accumulator.addToSum(ENERGY_WH, meter.get(MeterType.ENERGY_WH));
     if (voltageMv == MeterType.LAST_GASP_VOLTAGE_MV) {
       accumulator.addToSum(DEENERGIZED_METER_COUNT, 1);
-      accumulator.addToSum(DARK_METER_COUNT, 1);
+      accumulator.addToSum(DARK_METER_COUNT, meter.isHeld() ? 0 : 1);
     } else if (!meter.isHeld() && MeterType.VOLTAGE.isCurrent(meter)) {
       accumulator.addToMinimum(MIN_VOLTAGE_MV, voltageMv);
       accumulator.addToMaximum(MAX_VOLTAGE_MV, voltageMv);
@@ -67,7 +67,10 @@ final class TransformerType extends GridViewType {
       accumulator.addToSum(STALE_INPUT_COUNT, 1);
       accumulator.addToSum(STALE_POWER_W, powerW);
     }
-    if (meter.isSilent() && meter.get(MeterType.VOLTAGE_MV) != MeterType.LAST_GASP_VOLTAGE_MV) {
+    if (meter.get(MeterType.VOLTAGE_MV) == MeterType.LAST_GASP_VOLTAGE_MV) {
+      // Without a lost feed, a reporting meter is held because of readings that may follow its 0 V.
+      accumulator.addToSum(DARK_METER_COUNT, meter.isReporting() && !meter.isUnreachable() ? 0 : 1);
+    } else if (!meter.isReporting()) {
       accumulator.addToSum(meter.isUnreachable() ? POSSIBLY_DARK_METER_COUNT : DARK_METER_COUNT, 1);
     }
   }
@@ -91,7 +94,7 @@ final class TransformerType extends GridViewType {
     }
   }
 
-  /** A meter is dark if it has reported 0 V, or is silent while its feed is not lost. */
+  /** A meter is dark if it has reported 0 V, or is not reporting while its feed is not lost. */
   static boolean isOut(Row transformer) {
     return transformer.get(DARK_METER_COUNT) == transformer.get(METER_COUNT);
   }

@@ -182,7 +182,7 @@ public final class ActorGraph {
     return wallClockMs;
   }
 
-  /** Returns whether some source is not silent, so that time alone can change a view. */
+  /** Returns whether some source is reporting, so that time alone can change a view. */
   public boolean hasActiveSources() {
     return statuses.getActiveCount() > 0;
   }
@@ -329,8 +329,9 @@ public final class ActorGraph {
 
   private void setClocks(long newTimeMs, long newWallClockMs) {
     long stepMs = Math.max(0, newTimeMs - timeMs);
-    statuses.onTimeAdvanced(stepMs, newWallClockMs - wallClockMs);
     timeMs += stepMs;
+    sources.onTimeAdvanced(timeMs, stepMs, newWallClockMs - wallClockMs, getMinUnknownOutageMs());
+    sources.wallClockOffsetMs = newWallClockMs - timeMs;
     wallClockMs = newWallClockMs;
   }
 

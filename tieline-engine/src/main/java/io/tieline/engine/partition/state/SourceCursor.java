@@ -51,6 +51,11 @@ final class SourceCursor implements Input, MutableRow {
   }
 
   @Override
+  public boolean isReporting() {
+    return SourceTable.hasReportingStatus(getMetadata());
+  }
+
+  @Override
   public boolean isUnreachable() {
     return (getMetadata() & FEED_LOST) != 0;
   }

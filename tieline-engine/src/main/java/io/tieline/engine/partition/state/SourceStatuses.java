@@ -2,6 +2,7 @@ package io.tieline.engine.partition.state;
 
 import static io.tieline.engine.partition.state.SourceTable.FEED_LOST;
 import static io.tieline.engine.partition.state.SourceTable.FEED_MASK;
+import static io.tieline.engine.partition.state.SourceTable.REPORTING;
 import static io.tieline.engine.partition.state.SourceTable.SILENT;
 import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
 
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class SourceStatuses {
   /** Reading this many rows in order costs less than following and sorting one link of a list. */
   private static final int MAX_SCANNED_ROWS_PER_MEMBER = 16;
-
-  /** A step of the owner time that exceeds that of the wall clock by more is artificial. */
-  private static final long MAX_TIME_ERROR_MS = 250;
 
   private final ActorGraph graph;
   private final SourceTable sources;
@@ -50,7 +48,7 @@ final class SourceStatuses {
         : (long) feed.getId() << SourceTable.FEED_SHIFT | (feed.isLost() ? FEED_LOST : 0);
   }
 
-  /** Returns the number of sources that are not silent. */
+  /** Returns the number of sources that are reporting. */
   int getActiveCount() {
     return activeCount;
   }
@@ -60,7 +58,7 @@ final class SourceStatuses {
     activeCount = 0;
     graph.getFeeds().members.clear(sources.getCount());
     for (int handle = 0; handle < sources.getCount(); handle++) {
-      activeCount += sources.isSilent(handle) ? 0 : 1;
+      activeCount += sources.isReporting(handle) ? 1 : 0;
       if (sources.getFeedId(handle) != FeedTable.NO_FEED) {
         graph.getFeeds().members.addSource(sources.getFeedId(handle), handle);
       }
@@ -74,12 +72,13 @@ final class SourceStatuses {
     long metadata = oldMetadata & ~STATUS_MASK | status;
     int view = SourceTable.extractView(metadata);
     sources.rows[offset + SourceTable.METADATA] = metadata;
-    if ((metadata & ~oldMetadata & SILENT) != 0) {
-      activeCount--;
-    } else if ((oldMetadata & ~metadata & SILENT) != 0) {
+    activeCount -= SourceTable.hasReportingStatus(oldMetadata) ? 1 : 0;
+    if (SourceTable.hasReportingStatus(metadata)) {
       activeCount++;
-      long deadlineMs = sources.getActivityMs(handle) + silentAfterMs;
-      views.silenceDeadlinesMs[view] = Math.min(views.silenceDeadlinesMs[view], deadlineMs);
+      if (((metadata ^ oldMetadata) & (SILENT | REPORTING)) != 0) {
+        views.silenceDeadlinesMs[view] =
+            Math.min(views.silenceDeadlinesMs[view], getDeadlineMs(handle));
+      }
     }
     int oldFeedId = SourceTable.extractFeedId(oldMetadata);
     int feedId = SourceTable.extractFeedId(metadata);
@@ -105,32 +104,23 @@ final class SourceStatuses {
     long nextDeadlineMs = Long.MAX_VALUE;
     for (int index = 0; index < handles.size(); index++) {
       int handle = handles.getInt(index);
-      if (sources.isSilent(handle)) {
-        continue;
+      if (getDeadlineMs(handle) <= timeMs) {
+        boolean reporting = sources.getReportMs(handle) + silentAfterMs > timeMs;
+        changeStatus(handle, REPORTING, SILENT | (reporting ? REPORTING : 0), version);
       }
-      long deadlineMs = sources.getActivityMs(handle) + silentAfterMs;
-      if (deadlineMs <= timeMs) {
-        changeStatus(handle, 0, SILENT, version);
-      } else {
-        nextDeadlineMs = Math.min(nextDeadlineMs, deadlineMs);
-      }
+      nextDeadlineMs = Math.min(nextDeadlineMs, getDeadlineMs(handle));
     }
     return nextDeadlineMs;
   }
 
-  /** Keeps a jump of the owner time after an outage from looking like a delay of every source. */
-  void onTimeAdvanced(long stepMs, long wallClockStepMs) {
-    long excessMs = stepMs - wallClockStepMs;
-    long jumpMs = graph.getMinUnknownOutageMs();
-    if (stepMs >= jumpMs) {
-      sources.clocks.recordOutage(Math.min(stepMs, wallClockStepMs), graph.getTimeMs() + stepMs);
-    } else if (Math.abs(excessMs) > SourceClock.RECOVERED_LAG_MS) {
-      sources.clocks.correctOutage(source, excessMs, graph.getTimeMs() + stepMs);
+  /** Returns when a source becomes silent, or else stops reporting, without a further event. */
+  private long getDeadlineMs(int handle) {
+    if (!sources.isSilent(handle)) {
+      return sources.getActivityMs(handle) + silentAfterMs;
     }
-    if (stepMs >= jumpMs && excessMs > MAX_TIME_ERROR_MS && excessMs <= jumpMs) {
-      sources.clocks.shiftBaselines(source, excessMs);
-      sources.lastOutageEndMs = graph.getTimeMs() + stepMs;
-    }
+    return sources.isReporting(handle)
+        ? sources.getReportMs(handle) + silentAfterMs
+        : Long.MAX_VALUE;
   }
 
   /** Applies the records of a {@link EntryType#TICK} entry. */
@@ -168,7 +158,7 @@ final class SourceStatuses {
           .types
           .getSourceType(sources.getTypeIndex(handle))
           .isKnownZero(source.moveTo(handle))) {
-        sources.clocks.recordAmbiguousEvent(handle, source, graph.getTimeMs());
+        sources.recordAmbiguousEvent(handle, graph.getTimeMs());
       }
     }
   }

@@ -51,6 +51,9 @@ public final class SourceTable {
   /** The timestamp of the newest event, apart from backfill, showed that it was not current. */
   static final long DELAYED = 1L << 46;
 
+  /** The source is {@link #SILENT}, but has had a new event during the silence timeout. */
+  static final long REPORTING = 1L << 47;
+
   static final int FEED_SHIFT = 48;
   static final long FEED_MASK = -1L << FEED_SHIFT;
 
@@ -61,6 +64,9 @@ public final class SourceTable {
 
   static final int TYPE_SHIFT = 32;
   static final long TYPE_MASK = 0xFFL << TYPE_SHIFT;
+
+  /** A step of the owner time that exceeds that of the wall clock by more is artificial. */
+  private static final long MAX_TIME_ERROR_MS = 250;
 
   final SequenceTracker sequences = new SequenceTracker();
   final SourceClocks clocks = new SourceClocks(this);
@@ -77,7 +83,10 @@ public final class SourceTable {
   /** While it is 0, a look-up need not read the row. */
   int tombstoneCount;
 
-  long lastOutageEndMs = -1;
+  private long lastOutageEndMs = -1;
+
+  /** The wall-clock time minus the owner time. */
+  long wallClockOffsetMs;
 
   SourceTable(ActorTypes types) {
     this.types = types;
@@ -198,6 +207,49 @@ public final class SourceTable {
    */
   public long getAmbiguousEventMs(int handle) {
     return clocks.getAmbiguousEventMs(handle);
+  }
+
+  void recordAmbiguousEvent(int handle, long timeMs) {
+    clocks.recordAmbiguousEvent(handle, cursor.moveTo(handle), timeMs);
+  }
+
+  /**
+   * Returns the distance between the cluster time at which the shown event arrived and its {@code
+   * measured_ms}, or else its timestamp; {@link Long#MAX_VALUE} if that proves nothing.
+   */
+  public long getClockLagMs(int handle) {
+    return getActivityMs(handle) == 0 || isNotCurrent(handle)
+        ? Long.MAX_VALUE
+        : Math.abs(
+            getActivityMs(handle) + wallClockOffsetMs - cursor.moveTo(handle).getHeadTimestampMs());
+  }
+
+  /** Returns the owner time of the last event that made the source {@link #isReporting}. */
+  long getReportMs(int handle) {
+    return getActivityMs(handle);
+  }
+
+  /** See {@link io.tieline.api.Input#isReporting}. */
+  public boolean isReporting(int handle) {
+    return hasReportingStatus(getMetadata(handle));
+  }
+
+  static boolean hasReportingStatus(long metadata) {
+    return (metadata & (SILENT | REPORTING)) != SILENT;
+  }
+
+  /** Keeps a jump of the owner time after an outage from looking like a delay of every source. */
+  void onTimeAdvanced(long timeMs, long stepMs, long wallClockStepMs, long jumpMs) {
+    long excessMs = stepMs - wallClockStepMs;
+    if (stepMs >= jumpMs) {
+      clocks.recordOutage(Math.min(stepMs, wallClockStepMs), timeMs);
+    } else if (Math.abs(excessMs) > SourceClock.RECOVERED_LAG_MS) {
+      clocks.correctOutage(cursor, excessMs, timeMs);
+    }
+    if (stepMs >= jumpMs && excessMs > MAX_TIME_ERROR_MS && excessMs <= jumpMs) {
+      clocks.shiftBaselines(cursor, excessMs);
+      lastOutageEndMs = timeMs;
+    }
   }
 
   public boolean isSilent(int handle) {
