@@ -56,6 +56,7 @@ public final class EventWriter implements AutoCloseable {
   private final StagingBuffer staging;
   private final Map<Long, CompletableFuture<EventResult>> futures = new ConcurrentHashMap<>();
   private final AtomicLong nextFutureTag = new AtomicLong(Long.MIN_VALUE);
+  private final AtomicLong notShownCount = new AtomicLong();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Set<EventResult> loggedResults = EnumSet.noneOf(EventResult.class);
   private final Runnable stopTask = this::abortWrites;
@@ -124,16 +125,47 @@ public final class EventWriter implements AutoCloseable {
   public void write(
       int source, long generation, long sequence, long timestampMs, long[] fields, long tag)
       throws InterruptedException {
+    write(source, generation, sequence, timestampMs, ActorSchema.NULL, fields, tag);
+  }
+
+  /**
+   * Like {@link #write(int, long, long, long, long[], long)}, with {@link Event#measuredMs}, which
+   * may be {@link ActorSchema#NULL}.
+   */
+  public void write(
+      int source,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      long[] fields,
+      long tag)
+      throws InterruptedException {
     checkArguments(fields, tag);
-    staging.addEvent(source, generation, sequence, timestampMs, fields, tag);
+    staging.addEvent(source, generation, sequence, timestampMs, measuredMs, fields, tag);
   }
 
   /** Like {@link #write(int, long, long, long, long[], long)}, for a source given by its id. */
   public void write(
       String id, long generation, long sequence, long timestampMs, long[] fields, long tag)
       throws InterruptedException {
+    write(id, generation, sequence, timestampMs, ActorSchema.NULL, fields, tag);
+  }
+
+  /**
+   * Like {@link #write(int, long, long, long, long, long[], long)}, for a source given by its id.
+   */
+  public void write(
+      String id,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      long[] fields,
+      long tag)
+      throws InterruptedException {
     checkArguments(fields, tag);
-    staging.addEvent(id, generation, sequence, timestampMs, fields, tag);
+    staging.addEvent(id, generation, sequence, timestampMs, measuredMs, fields, tag);
   }
 
   /** Writes an event. Its future completes on the client's thread; the listener is not called. */
@@ -146,12 +178,26 @@ public final class EventWriter implements AutoCloseable {
     futures.put(tag, future);
     try {
       staging.addEvent(
-          event.sourceId(), event.generation(), event.sequence(), event.timestampMs(), fields, tag);
+          event.sourceId(),
+          event.generation(),
+          event.sequence(),
+          event.timestampMs(),
+          event.measuredMs(),
+          fields,
+          tag);
     } catch (InterruptedException | RuntimeException exception) {
       futures.remove(tag);
       throw exception;
     }
     return future;
+  }
+
+  /**
+   * Returns how many of this writer's saved events were not backfill, and did not become the newest
+   * of their source. {@link ResultListener#onNotShown} names them.
+   */
+  public long getNotShownCount() {
+    return notShownCount.get();
   }
 
   /** Waits until every event written before the call has its result; returns false on timeout. */
@@ -261,6 +307,19 @@ public final class EventWriter implements AutoCloseable {
     @Override
     public void onResult(long tag, EventResult result, int partitionId) {
       reportResult(tag, result, partitionId);
+    }
+
+    @Override
+    public void onNotShown(long tag) {
+      notShownCount.incrementAndGet();
+      ResultListener listener = options.listener();
+      if (tag >= 0 && listener != null) {
+        try {
+          listener.onNotShown(tag);
+        } catch (Throwable exception) {
+          LOGGER.error("the result listener failed in onNotShown for tag {}", tag, exception);
+        }
+      }
     }
   }
 

@@ -56,10 +56,16 @@ final class StagingBuffer {
   }
 
   synchronized void addEvent(
-      int source, long generation, long sequence, long timestampMs, long[] fields, long tag)
+      int source,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      long[] fields,
+      long tag)
       throws InterruptedException {
     waitForSpace();
-    filling.addEvent(source, generation, sequence, timestampMs, fields, tag);
+    filling.addEvent(source, generation, sequence, timestampMs, measuredMs, fields, tag);
     requestTransfer();
   }
 
@@ -68,6 +74,7 @@ final class StagingBuffer {
       long generation,
       long sequence,
       long timestampMs,
+      long measuredMs,
       long[] fields,
       long tag)
       throws InterruptedException {
@@ -75,7 +82,7 @@ final class StagingBuffer {
       throw new IllegalArgumentException("the event's source id must not be null");
     }
     waitForSpace();
-    filling.addEvent(id, generation, sequence, timestampMs, fields, tag);
+    filling.addEvent(id, generation, sequence, timestampMs, measuredMs, fields, tag);
     requestTransfer();
   }
 

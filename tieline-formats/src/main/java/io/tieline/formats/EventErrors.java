@@ -24,7 +24,7 @@ public final class EventErrors {
   public static String describeResult(EventResult result, ActorSchema source, String id) {
     String subject = source.name() + " " + CsvException.quoteText(id);
     return switch (result) {
-      case SAVED, DUPLICATE -> "the event of " + subject + " is saved";
+      case SAVED, SAVED_NOT_SHOWN, DUPLICATE -> "the event of " + subject + " is saved";
       case OWNER_UNREACHABLE, MOVED, DEPARTED ->
           "the owner of " + subject + " did not confirm the event in time";
       case OVERLOADED -> "the queue to the owner of " + subject + " is full";

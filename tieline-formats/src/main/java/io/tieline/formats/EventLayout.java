@@ -32,7 +32,7 @@ public final class EventLayout {
     validator = new EventValidator(schema);
     valueNames =
         Stream.concat(
-                Stream.of("generation", "sequence", "timestamp_ms"),
+                Stream.of("generation", "sequence", "timestamp_ms", schema.getMeasuredTimeName()),
                 schema.fields().stream().map(EventField::name))
             .toList();
     valueNames.forEach(name -> keyIndexes.put(name, keyIndexes.size()));

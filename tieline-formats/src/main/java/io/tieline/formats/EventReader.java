@@ -16,14 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the events of one input. An invalid event has an error and never affects the
- * others. An event's values are its generation, sequence and timestamp, then the schema's fields;
- * an absent one is {@link ActorSchema#NULL}.
+ * others. An event's values are its generation, sequence, timestamp and {@code measured_ms}, then
+ * the schema's fields; an absent one is {@link ActorSchema#NULL}.
  */
 public abstract class EventReader {
   private static final int GENERATION = 0;
   private static final int SEQUENCE = 1;
   static final int TIMESTAMP = 2;
-  static final int FIRST_FIELD = 3;
+  private static final int MEASURED_TIME = 3;
+  static final int FIRST_FIELD = 4;
   public static final int MAX_IGNORED_NAME_COUNT = 1_000;
 
   final EventSchema schema;
@@ -65,7 +66,12 @@ public abstract class EventReader {
     if (error == null) {
       error =
           validator.findViolation(
-              values[GENERATION], values[SEQUENCE], values[TIMESTAMP], values, FIRST_FIELD);
+              values[GENERATION],
+              values[SEQUENCE],
+              values[TIMESTAMP],
+              values[MEASURED_TIME],
+              values,
+              FIRST_FIELD);
     }
     return true;
   }
@@ -170,6 +176,10 @@ public abstract class EventReader {
 
   public final long getTimestampMs() {
     return values[TIMESTAMP];
+  }
+
+  public final long getMeasuredMs() {
+    return values[MEASURED_TIME];
   }
 
   /** Returns the schema's fields, in an array that the next event overwrites. */

@@ -36,7 +36,7 @@ final class RejectionNoticeTest {
         .containsExactly(1, 4, 5);
     assertThat(
             new EventValidator(schema)
-                .findViolation(RejectionNotice.GENERATION, 0, 5, new long[1], 0))
+                .findViolation(RejectionNotice.GENERATION, 0, 5, 5, new long[1], 0))
         .contains("generation");
   }
 }

@@ -13,7 +13,7 @@ final class BatchBuilder {
     /** The limit on the sum of the free builders' capacities, in events. */
     private static final int MAX_FREE_CAPACITY = 1 << 20;
 
-    private static final int EVENT_BYTES = 64;
+    private static final int EVENT_BYTES = 72;
 
     private final ArrayDeque<BatchBuilder> freeBuilders = new ArrayDeque<>();
     private final WireWriter encoded = new WireWriter();
@@ -70,6 +70,7 @@ final class BatchBuilder {
         rows[offset + EventBuffer.GENERATION],
         rows[offset + EventBuffer.SEQUENCE],
         rows[offset + EventBuffer.TIMESTAMP],
+        rows[offset + EventBuffer.MEASURED_TIME],
         rows,
         offset + EventBuffer.FIRST_FIELD);
     return index + 1;

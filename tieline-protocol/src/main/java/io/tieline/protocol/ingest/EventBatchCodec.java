@@ -30,7 +30,7 @@ public final class EventBatchCodec {
   /** The limit on the length of a batch. */
   public static final int MAX_BYTES = 1_720_000;
 
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** In the first byte; see {@link #markIncomplete}. */
   static final int INCOMPLETE = 0x80;

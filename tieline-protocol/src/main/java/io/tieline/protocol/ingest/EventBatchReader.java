@@ -25,6 +25,9 @@ public final class EventBatchReader {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int VERSION_1_HAS_ABSENT = 0x10;
 
+  /** The first format version with the column {@code measured_ms}. */
+  private static final int MEASURED_TIME_VERSION = 3;
+
   /** Columns are loaded and sorted in parts of this many values. */
   private static final int PART_VALUE_COUNT = 4096;
 
@@ -82,8 +85,9 @@ public final class EventBatchReader {
       firstPlanes = new int[columnCount + 1];
     }
     for (int column = 0; column < columnCount; column++) {
-      headers[column] = parseHeader(input.readByte(), version);
-      minimums[column] = input.readSignedVarLong();
+      boolean isEncoded = column != EventColumns.MEASURED_TIME || version >= MEASURED_TIME_VERSION;
+      headers[column] = isEncoded ? parseHeader(input.readByte(), version) : HAS_ABSENT;
+      minimums[column] = isEncoded ? input.readSignedVarLong() : 0;
       valueOffsets[column] = input.skipBytes(getColumnLength(count, getWidth(column)));
       firstPlanes[column + 1] =
           firstPlanes[column] + (getWidth(column) + Integer.SIZE - 1) / Integer.SIZE;
@@ -118,7 +122,12 @@ public final class EventBatchReader {
     return count;
   }
 
-  int getFieldCount() {
+  /** Returns whether any event may have a {@code measured_ms}. */
+  public boolean hasMeasuredTimes() {
+    return headers[EventColumns.MEASURED_TIME] != HAS_ABSENT;
+  }
+
+  public int getFieldCount() {
     return columnCount - EventColumns.FIRST_FIELD;
   }
 

@@ -1,6 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -8,8 +9,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Events of one source type on their way to an {@link IngestStream}, in flat arrays. An absent
- * value is {@link io.tieline.api.ActorSchema#NULL}. Not thread-safe, but it may be filled on any
- * thread.
+ * value is {@link ActorSchema#NULL}. Not thread-safe, but it may be filled on any thread.
  */
 public final class EventBuffer {
   /** A source number, or the complement of {@code idOffset << 32 | idLength}. */
@@ -19,7 +19,8 @@ public final class EventBuffer {
   static final int GENERATION = 2;
   static final int SEQUENCE = 3;
   static final int TIMESTAMP = 4;
-  static final int FIRST_FIELD = 5;
+  static final int MEASURED_TIME = 5;
+  static final int FIRST_FIELD = 6;
 
   private final int rowLength;
   private final WireWriter ids = new WireWriter(0);
@@ -33,17 +34,35 @@ public final class EventBuffer {
 
   /** Adds an event of a source from {@link IngestStream#registerSources}. */
   public void addEvent(
-      int source, long generation, long sequence, long timestampMs, long[] fields, long tag) {
+      int source,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      long[] fields,
+      long tag) {
     if (source < 0) {
       throw new IllegalArgumentException("source must not be negative, got " + source);
     }
-    addRow(source, generation, sequence, timestampMs, fields, tag);
+    addRow(source, generation, sequence, timestampMs, measuredMs, fields, tag);
+  }
+
+  /** Adds an event without {@code measured_ms}. */
+  public void addEvent(
+      String id, long generation, long sequence, long timestampMs, long[] fields, long tag) {
+    addEvent(id, generation, sequence, timestampMs, ActorSchema.NULL, fields, tag);
   }
 
   public void addEvent(
-      String id, long generation, long sequence, long timestampMs, long[] fields, long tag) {
+      String id,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      long[] fields,
+      long tag) {
     byte[] bytes = normalizeId(id).getBytes(StandardCharsets.UTF_8);
-    addRow(addId(bytes, bytes.length), generation, sequence, timestampMs, fields, tag);
+    addRow(addId(bytes, bytes.length), generation, sequence, timestampMs, measuredMs, fields, tag);
   }
 
   /**
@@ -67,7 +86,7 @@ public final class EventBuffer {
   /**
    * Adds an event whose source id is the first {@code idLength} bytes of {@code id}, in UTF-8.
    *
-   * @param values the generation, the sequence, the timestamp and the fields
+   * @param values the generation, the sequence, the timestamp, {@code measured_ms} and the fields
    */
   public void addEvent(byte[] id, int idLength, long[] values, long tag) {
     int offset = startRow(addId(id, idLength), tag);
@@ -97,11 +116,18 @@ public final class EventBuffer {
   }
 
   private void addRow(
-      long source, long generation, long sequence, long timestampMs, long[] fields, long tag) {
+      long source,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      long[] fields,
+      long tag) {
     int offset = startRow(source, tag);
     rows[offset + GENERATION] = generation;
     rows[offset + SEQUENCE] = sequence;
     rows[offset + TIMESTAMP] = timestampMs;
+    rows[offset + MEASURED_TIME] = measuredMs;
     for (int index = FIRST_FIELD; index < rowLength; index++) {
       rows[offset + index] = fields[index - FIRST_FIELD];
     }

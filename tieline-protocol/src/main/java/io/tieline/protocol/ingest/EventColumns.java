@@ -1,18 +1,20 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.api.ActorSchema;
 import java.util.Arrays;
 
 /**
  * Events of one source type, in reusable primitive columns. An absent value is {@link
- * io.tieline.api.ActorSchema#NULL}. The arrays are valid up to {@link #getCount}, until the next
- * {@link #reset} or {@link #addEvent}.
+ * ActorSchema#NULL}. The arrays are valid up to {@link #getCount}, until the next {@link #reset} or
+ * {@link #addEvent}.
  */
 public final class EventColumns {
   static final int HANDLE = 0;
   static final int GENERATION = 1;
   static final int SEQUENCE = 2;
   static final int TIMESTAMP = 3;
-  static final int FIRST_FIELD = 4;
+  static final int MEASURED_TIME = 4;
+  static final int FIRST_FIELD = 5;
 
   private long[][] columns = new long[0][];
   private int capacity = 16;
@@ -32,12 +34,24 @@ public final class EventColumns {
     return this;
   }
 
+  /** Appends an event without {@code measured_ms}. */
+  public void addEvent(
+      int handle,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long[] fields,
+      int fieldOffset) {
+    addEvent(handle, generation, sequence, timestampMs, ActorSchema.NULL, fields, fieldOffset);
+  }
+
   /** Appends an event whose application fields start at {@code fields[fieldOffset]}. */
   public void addEvent(
       int handle,
       long generation,
       long sequence,
       long timestampMs,
+      long measuredMs,
       long[] fields,
       int fieldOffset) {
     if (count == capacity) {
@@ -50,6 +64,7 @@ public final class EventColumns {
     columns[GENERATION][count] = generation;
     columns[SEQUENCE][count] = sequence;
     columns[TIMESTAMP][count] = timestampMs;
+    columns[MEASURED_TIME][count] = measuredMs;
     for (int field = 0; field < fieldCount; field++) {
       columns[FIRST_FIELD + field][count] = fields[fieldOffset + field];
     }
@@ -84,6 +99,11 @@ public final class EventColumns {
 
   public long[] getTimestampsMs() {
     return columns[TIMESTAMP];
+  }
+
+  /** Returns each event's {@code measured_ms}, which may be absent. */
+  public long[] getMeasuredTimesMs() {
+    return columns[MEASURED_TIME];
   }
 
   public long[] getField(int fieldIndex) {

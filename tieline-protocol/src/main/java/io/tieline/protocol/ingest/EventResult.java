@@ -18,10 +18,20 @@ public enum EventResult {
   /** A field is within its range, but the source's type rejects it as no measurement. */
   IMPLAUSIBLE_VALUE,
   /** Retry after locating the source again: it is not in the partition. Only routers get this. */
-  DEPARTED;
+  DEPARTED,
+  /**
+   * Saved, not backfill, and not the newest event of its source. Only routers get this; they report
+   * {@link ResultListener#onNotShown} and {@link #SAVED}.
+   */
+  SAVED_NOT_SHOWN;
+
+  /** Returns whether the event was new, and is now saved. */
+  public boolean isSaved() {
+    return this == SAVED || this == SAVED_NOT_SHOWN;
+  }
 
   public boolean isAcknowledged() {
-    return this == SAVED || this == DUPLICATE;
+    return isSaved() || this == DUPLICATE;
   }
 
   public boolean isRetryable() {

@@ -15,6 +15,7 @@ public final class EventStage {
   public static final int GENERATIONS = EventColumns.GENERATION * CAPACITY;
   public static final int SEQUENCES = EventColumns.SEQUENCE * CAPACITY;
   public static final int TIMESTAMPS = EventColumns.TIMESTAMP * CAPACITY;
+  public static final int MEASURED_TIMES = EventColumns.MEASURED_TIME * CAPACITY;
   public static final int FIELDS = EventColumns.FIRST_FIELD * CAPACITY;
 
   /** Valid for the decoded columns. A handle can be any value, negative ones included. */

@@ -19,6 +19,8 @@ public final class EventValidator {
       new EventField("generation", false, 0, Long.MAX_VALUE);
   private static final EventField SEQUENCE = new EventField("sequence", false, 0, MAX_SEQUENCE);
   private static final EventField TIMESTAMP = new EventField("timestamp_ms", true, 0, MAX_SEQUENCE);
+  private static final EventField MEASURED_TIME =
+      new EventField("measured_ms", false, 0, MAX_SEQUENCE);
 
   /** A field that a later schema appends. Its range is empty, so it must be absent. */
   private static final EventField UNKNOWN_FIELD = new EventField("", false, 1, 0);
@@ -42,7 +44,7 @@ public final class EventValidator {
     for (int column = EventColumns.GENERATION;
         column < EventColumns.FIRST_FIELD + batch.getFieldCount();
         column++) {
-      boolean needsDefault = column < EventColumns.FIRST_FIELD && batch.hasAbsent(column);
+      boolean needsDefault = column <= EventColumns.SEQUENCE && batch.hasAbsent(column);
       mask |= needsDefault || !batch.isWithinRange(column, getField(column)) ? 1L << column : 0;
     }
     return mask;
@@ -78,7 +80,7 @@ public final class EventValidator {
   }
 
   private static boolean validateTimes(EventStage stage, long maxTimestampMs, byte[] results) {
-    stage.decodeColumns(EventStage.SEQUENCES, EventStage.FIELDS);
+    stage.decodeColumns(EventStage.SEQUENCES, EventStage.MEASURED_TIMES);
     boolean valid = true;
     for (int index = 0; index < stage.getCount(); index++) {
       if (stage.values[EventStage.TIMESTAMPS + index] > maxTimestampMs
@@ -96,13 +98,19 @@ public final class EventValidator {
       case EventColumns.GENERATION -> GENERATION;
       case EventColumns.SEQUENCE -> SEQUENCE;
       case EventColumns.TIMESTAMP -> TIMESTAMP;
+      case EventColumns.MEASURED_TIME -> MEASURED_TIME;
       default -> field < fields.size() ? fields.get(field) : UNKNOWN_FIELD;
     };
   }
 
   /** Returns why an owner would answer {@link EventResult#INVALID_FIELD}, or null. */
   public @Nullable String findViolation(
-      long generation, long sequence, long timestampMs, long[] values, int valueOffset) {
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      long[] values,
+      int valueOffset) {
     if (!isValid(TIMESTAMP, timestampMs)) {
       return describeViolation(TIMESTAMP, timestampMs);
     }
@@ -111,6 +119,9 @@ public final class EventValidator {
     }
     if (!isValid(GENERATION, generation)) {
       return describeViolation(GENERATION, generation);
+    }
+    if (!isValid(MEASURED_TIME, measuredMs)) {
+      return describeViolation(MEASURED_TIME, measuredMs);
     }
     for (int field = 0; field < fields.size(); field++) {
       if (!isValid(fields.get(field), values[valueOffset + field])) {

@@ -69,9 +69,9 @@ public final class IngestStream {
   }
 
   /**
-   * Returns a number for each id, for {@link EventBuffer#addEvent(int, long, long, long, long[],
-   * long)}, and starts to locate the sources. The numbers hold for every stream of the type that
-   * the router opens.
+   * Returns a number for each id, for {@link EventBuffer#addEvent(int, long, long, long, long,
+   * long[], long)}, and starts to locate the sources. The numbers hold for every stream of the type
+   * that the router opens.
    */
   public int[] registerSources(List<String> ids) {
 
@@ -330,6 +330,9 @@ public final class IngestStream {
 
   void reportResult(long tag, EventResult result, int partitionId) {
     pendingCount--;
-    listener.onResult(tag, result, partitionId);
+    if (result == EventResult.SAVED_NOT_SHOWN) {
+      listener.onNotShown(tag);
+    }
+    listener.onResult(tag, result.isSaved() ? EventResult.SAVED : result, partitionId);
   }
 }

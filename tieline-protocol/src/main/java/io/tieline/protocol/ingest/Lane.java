@@ -286,6 +286,7 @@ final class Lane {
     row[EventBuffer.GENERATION] = decoded.getGenerations()[index];
     row[EventBuffer.SEQUENCE] = decoded.getSequences()[index];
     row[EventBuffer.TIMESTAMP] = decoded.getTimestampsMs()[index];
+    row[EventBuffer.MEASURED_TIME] = decoded.getMeasuredTimesMs()[index];
     for (int field = 0; field < stream.fieldCount; field++) {
       row[EventBuffer.FIRST_FIELD + field] = decoded.getField(field)[index];
     }

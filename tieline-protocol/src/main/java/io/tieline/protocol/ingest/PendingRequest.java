@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link IngestRequest} on a stream of its own, which it closes at the deadline. */
-final class PendingRequest {
+final class PendingRequest implements ResultListener {
   /** Bounds the work of one callback, so that a large request does not delay heartbeats. */
   private static final int MAX_EVENTS_PER_STEP = 8192;
 
@@ -43,6 +43,7 @@ final class PendingRequest {
   private byte[] results;
   private long feedDeadlineNs = Long.MAX_VALUE;
   private int acknowledgedCount;
+  private int notShownCount;
   private int offeredCount;
   private int resultCount;
   private int movingCount;
@@ -60,8 +61,7 @@ final class PendingRequest {
     results = new byte[events.getCount()];
     Arrays.fill(results, (byte) EventResult.OWNER_UNREACHABLE.ordinal());
     stream =
-        new IngestStream(
-            router, request.typeIndex(), request.feed(), request.backfill(), this::onResult);
+        new IngestStream(router, request.typeIndex(), request.feed(), request.backfill(), this);
     stream.locator.enableUnknownCache();
     feed =
         request.feed().isEmpty() || request.backfill()
@@ -84,7 +84,13 @@ final class PendingRequest {
     }
   }
 
-  private void onResult(long index, EventResult result) {
+  @Override
+  public void onNotShown(long index) {
+    notShownCount++;
+  }
+
+  @Override
+  public void onResult(long index, EventResult result) {
     if (stream.isClosed()) {
       return;
     }
@@ -154,7 +160,7 @@ final class PendingRequest {
             .findFirst()
             .orElse("");
     stream.close();
-    callback.accept(new IngestReply(results, token, stopMessage));
+    callback.accept(new IngestReply(results, notShownCount, token, stopMessage));
     releaseMemory();
   }
 

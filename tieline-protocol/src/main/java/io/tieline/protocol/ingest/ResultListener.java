@@ -12,4 +12,10 @@ public interface ResultListener {
   default void onResult(long tag, EventResult result, int partitionId) {
     onResult(tag, result);
   }
+
+  /**
+   * Precedes the result {@link EventResult#SAVED} of an event that is not backfill, and did not
+   * become the newest of its source.
+   */
+  default void onNotShown(long tag) {}
 }

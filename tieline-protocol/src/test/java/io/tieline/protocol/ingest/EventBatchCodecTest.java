@@ -61,6 +61,24 @@ class EventBatchCodecTest {
   }
 
   @Test
+  void decodesVersion2WithoutMeasuredTimes() {
+    WireWriter output =
+        new WireWriter().writeByte(2).writeVarLong(0).writeVarLong(1).writeVarLong(1);
+    for (long constant : new long[] {4, 0, 7, 1_000, -5}) {
+      output.writeByte(0).writeSignedVarLong(constant);
+    }
+    byte[] bytes =
+        Arrays.copyOf(output.toByteArray(), output.getLength() + EventBatchCodec.PADDING_BYTES);
+    EventColumns decoded = new EventColumns();
+    EventBatchCodec.decode(bytes, 0, bytes.length, decoded);
+    assertThat(decoded.getTimestampsMs()[0]).isEqualTo(1_000);
+    assertThat(decoded.getMeasuredTimesMs()[0]).isEqualTo(NULL);
+    assertThat(decoded.getField(0)[0]).isEqualTo(-5);
+    assertThat(new EventBatchReader().openBatch(ByteBuffer.wrap(bytes)).hasMeasuredTimes())
+        .isFalse();
+  }
+
+  @Test
   void decodesInAnyOrder() {
     SplittableRandom random = new SplittableRandom(5);
     EventStage stage = new EventStage();
@@ -131,7 +149,7 @@ class EventBatchCodecTest {
         for (int index = 0; index < 2; index++) {
           assertThat(
                   validator.findViolation(
-                      0, events.getSequences()[index], 0, events.getField(0), index))
+                      0, events.getSequences()[index], 0, NULL, events.getField(0), index))
               .isNull();
         }
       }
@@ -155,6 +173,8 @@ class EventBatchCodecTest {
     events.addEvent(0, 0, 8, 0, new long[] {6}, 0);
     events.addEvent(0, 0, 9, 0, new long[] {NULL}, 0);
     events.addEvent(0, 0, -1, 0, new long[] {0}, 0);
+    events.addEvent(0, 0, 10, 0, -1, new long[] {0}, 0);
+    events.addEvent(0, 0, 11, 0, EventValidator.MAX_SEQUENCE, new long[] {0}, 0);
     byte[] results = new byte[events.getCount()];
     EventBatchReader batch = openBatch(events);
     EventStage stage = new EventStage();
@@ -165,10 +185,10 @@ class EventBatchCodecTest {
     int invalid = EventResult.INVALID_FIELD.ordinal();
     assertThat(results)
         .containsExactly(
-            0, EventResult.TIMESTAMP_IN_FUTURE.ordinal(), 0, invalid, invalid, invalid);
+            0, EventResult.TIMESTAMP_IN_FUTURE.ordinal(), 0, invalid, invalid, invalid, invalid, 0);
     assertThat(stage.values[EventStage.SEQUENCES]).isEqualTo(NULL);
     assertThat(stage.values[EventStage.GENERATIONS]).isZero();
-    assertThat(validator.findViolation(0, 8, 0, new long[] {6}, 0))
+    assertThat(validator.findViolation(0, 8, 0, NULL, new long[] {6}, 0))
         .isEqualTo("value must be between -5 and 5, got 6");
   }
 }

@@ -136,7 +136,9 @@ final class IngestHandler {
       RoutingContext request, Submission submission, ParsedEvents events, IngestReply reply) {
     IngestResponse response = new IngestResponse(request, submission.source(), events, reply);
     for (EventResult result : EventResult.values()) {
-      metrics.countEvents(submission.source(), result, response.getCount(result));
+      if (result != EventResult.SAVED_NOT_SHOWN) {
+        metrics.countEvents(submission.source(), result, response.getCount(result));
+      }
     }
     return response.send();
   }
@@ -272,6 +274,9 @@ final class IngestHandler {
     byte[] results = new byte[events.getValidCount()];
     Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
     return new IngestReply(
-        results, token != null || feed.isEmpty() ? token : new FeedToken(new TreeMap<>(), 0), "");
+        results,
+        0,
+        token != null || feed.isEmpty() ? token : new FeedToken(new TreeMap<>(), 0),
+        "");
   }
 }

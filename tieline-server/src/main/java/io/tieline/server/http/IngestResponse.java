@@ -70,7 +70,8 @@ final class IngestResponse {
     response.putHeader(HttpHeaders.CONTENT_TYPE, Responses.JSON);
     json.writeStartObject()
         .writeNumberProperty("saved_count", getCount(EventResult.SAVED))
-        .writeNumberProperty("duplicate_count", getCount(EventResult.DUPLICATE));
+        .writeNumberProperty("duplicate_count", getCount(EventResult.DUPLICATE))
+        .writeNumberProperty("not_shown_count", reply.notShownCount());
     if (!reply.stopMessage().isEmpty()) {
       json.writeStringProperty("detail", reply.stopMessage());
     }

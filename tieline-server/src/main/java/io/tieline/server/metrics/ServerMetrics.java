@@ -20,6 +20,7 @@ import io.tieline.server.security.NodeSecurity;
 import io.tieline.transport.NettyLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -186,13 +187,21 @@ public final class ServerMetrics {
         "Rows sent to subscribers",
         Tags.empty(),
         NodeSample::sentRowCount);
-    for (EventResult result : EventResult.values()) {
+    int notShownIndex = EventResult.SAVED_NOT_SHOWN.ordinal();
+    for (EventResult result : EnumSet.complementOf(EnumSet.of(EventResult.SAVED_NOT_SHOWN))) {
       addCounter(
           "tieline.owner.events",
           "Events that reached this node as their presumed owner, by result",
           Tags.of("result", result.name().toLowerCase(Locale.ROOT)),
-          state -> state.eventCounts().get(result.ordinal()));
+          state ->
+              state.eventCounts().get(result.ordinal())
+                  + (result.isSaved() ? state.eventCounts().get(notShownIndex) : 0));
     }
+    addCounter(
+        "tieline.owner.not.shown.events",
+        "Saved events that were not backfill, and did not become the newest of their source",
+        Tags.empty(),
+        state -> state.eventCounts().get(notShownIndex));
     addSiteGauge(
         "tieline.pinned.views",
         "Copies of pinned views that this node holds for its site",
