@@ -63,8 +63,9 @@ def main() -> int:
     subprocess.run(["bin/tieline", "--version"], check=True)
     if any(command.startswith("connectors/") for command in commands):
         # Maven has no network in a script's namespace.
-        os.environ["KAFKA_CLASSPATH"] = subprocess.check_output(
-            [sys.executable, "-B", SCRIPT_DIRECTORY / "connectors/harness.py"], text=True).strip()
+        for variable in ("KAFKA_CLASSPATH", "HIVEMQ_CLASSPATH"):
+            os.environ[variable] = subprocess.check_output(
+                [sys.executable, "-B", SCRIPT_DIRECTORY / "connectors/harness.py", variable], text=True).strip()
     LOG_DIRECTORY.mkdir(exist_ok=True)
     with concurrent.futures.ThreadPoolExecutor(options.jobs) as executor:
         results = list(executor.map(lambda command: run_script(command, failure_patterns.get(command)), commands))

@@ -79,11 +79,17 @@ groups:
           sum by (site, result) (
             rate(tieline_http_events_total{result=~"unknown_.*|invalid_field"}[5m]) > 0
             or rate(tieline_owner_events_total{result=~"invalid_field|implausible_value|expired|timestamp_in_future|sequence_conflict"}[5m]) > 0
+            or rate(tieline_source_rejected_events_total[5m]) > 0
           )
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "Events in {{ $labels.site }} are rejected as {{ $labels.result }}, and are not saved."
+      - alert: TielineSourceMissesMessages
+        expr: sum by (site, kind) (increase(tieline_source_warnings_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A Kafka or MQTT source that reports to {{ $labels.site }} may miss messages: {{ $labels.kind }}. Its log has the cause."
       - alert: TielineEventLoopDelayed
         expr: >-
           1 - rate(tieline_loop_delay_seconds_bucket{le="0.1"}[5m]) / ignoring (le) rate(tieline_loop_delay_seconds_count[5m]) > 0.01

@@ -56,6 +56,25 @@ tests:
           - exp_labels: {severity: warning, site: a, result: invalid_field}
             exp_annotations:
               summary: "Events in a are rejected as invalid_field, and are not saved."
+  - name: a source's rejections and warnings alert
+    interval: 1m
+    input_series:
+      - {series: 'tieline_source_rejected_events_total{site="a", result="unknown_source"}', values: 0+9x20}
+      - {series: 'tieline_source_warnings_total{site="a", kind="queue_limit"}', values: 0x17 1x3}
+      - {series: 'tieline_source_warnings_total{site="a", kind="lost_session"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TielineEventsRejected
+        exp_alerts:
+          - exp_labels: {severity: warning, site: a, result: unknown_source}
+            exp_annotations:
+              summary: "Events in a are rejected as unknown_source, and are not saved."
+      - eval_time: 20m
+        alertname: TielineSourceMissesMessages
+        exp_alerts:
+          - exp_labels: {severity: warning, site: a, kind: queue_limit}
+            exp_annotations:
+              summary: "A Kafka or MQTT source that reports to a may miss messages: queue_limit. Its log has the cause."
   - name: the newest copy of a site decides its lag
     interval: 1m
     input_series:

@@ -22,9 +22,12 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +38,22 @@ final class KafkaClients {
   private static final int START_TIMEOUT_MS = 15_000;
 
   private KafkaClients() {}
+
+  /** The messages of Kafka's parser quote parts of the password, so none becomes a cause. */
+  @SuppressWarnings("UnusedException")
+  static void checkLoginConfiguration(Map<String, String> properties) {
+    String text = properties.get(SaslConfigs.SASL_JAAS_CONFIG);
+    try {
+      if (text != null) {
+        JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(text)));
+      }
+    } catch (IllegalArgumentException | KafkaException exception) {
+      throw new IllegalArgumentException(
+          "sasl.jaas.config is invalid; expected one permitted login module, as in"
+              + " 'CLASS required username=\"...\" password=\"...\";'. In the properties file, write"
+              + " a quote inside a value as \\\\\" and a backslash as \\\\\\\\");
+    }
+  }
 
   static Map<String, Object> createCommonProperties(KafkaSource.Options options) {
     Map<String, Object> properties = new HashMap<>(options.properties());

@@ -51,6 +51,10 @@ public final class KafkaSource implements Source {
       List<Integer> partitions,
       String group,
       Map<String, String> properties) {
+    public Options {
+      KafkaClients.checkLoginConfiguration(properties);
+    }
+
     /**
      * Returns a name for the records that these options select. It asks the brokers for the topic's
      * id, because different clusters can have the same address, and one cluster has several.
@@ -70,6 +74,12 @@ public final class KafkaSource implements Source {
 
     boolean selectsPartition(TopicPartition partition) {
       return partitions.isEmpty() || partitions.contains(partition.partition());
+    }
+
+    /** Omits {@code properties}, which hold secrets. */
+    @Override
+    public String toString() {
+      return topic + " at " + bootstrapServers;
     }
   }
 
@@ -318,7 +328,8 @@ public final class KafkaSource implements Source {
               .filter(partition ->
                   replayer.getReplay(partition).removals.blocksReading(getNextOffset(partition)))
               .toList());
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+      ConsumerRecords<byte[], byte[]> records =
+          KafkaPoller.pollRecords(consumer, POLL_TIMEOUT, sink);
       // These records may follow a change that happened during the poll.
       recordTopologyVersions(consumer);
       for (TopicPartition partition : records.partitions()) {

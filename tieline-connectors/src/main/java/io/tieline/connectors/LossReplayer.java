@@ -129,7 +129,7 @@ final class LossReplayer implements AutoCloseable {
       LOGGER.info("the replay is complete");
       close();
     } else if (pendingPolls.size() < MAX_PENDING_POLL_COUNT) {
-      writeRecords(running.poll(Duration.ZERO));
+      writeRecords(KafkaPoller.pollRecords(running, Duration.ZERO, sink));
     }
   }
 

@@ -23,6 +23,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.protocol.ingest.ResultListener;
+import io.tieline.protocol.ingest.SourceReport.Warning;
 import io.tieline.runtime.wire.MalformedDataException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +55,7 @@ public final class MessageSink implements AutoCloseable {
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
   private static final long PROOF_INTERVAL_MS = 100;
+  private static final long REPORT_DELAY_MS = 500;
 
   /** The site index under which unknown sources are recorded. */
   private static final int NO_SITE = -1;
@@ -95,6 +97,7 @@ public final class MessageSink implements AutoCloseable {
   private long delayedKnownZeroCount;
   private long nextResendNs = System.nanoTime();
   private long requestedFeedMark = Long.MIN_VALUE;
+  private long minFeedMark = Long.MIN_VALUE;
   private boolean paused;
 
   /**
@@ -111,7 +114,12 @@ public final class MessageSink implements AutoCloseable {
     ActorSchema sourceType = settings.selectSourceType(type);
     typeName = sourceType.name();
     schema = Objects.requireNonNull(sourceType.events());
-    statistics = new SourceStatistics(schema);
+    statistics =
+        new SourceStatistics(
+            schema,
+            new SourceReporter(
+                TopologyQueries.forClient(client)::sendReport,
+                CompletableFuture.delayedExecutor(REPORT_DELAY_MS, TimeUnit.MILLISECONDS)));
     batchCodec = new DeferredBatchCodec(typeName, schema.fields().size());
     layout = new EventLayout(schema);
     this.format = format;
@@ -275,6 +283,7 @@ public final class MessageSink implements AutoCloseable {
       }
     } catch (MalformedDataException exception) {
       statistics.recordRejection(
+          EventResult.INVALID_FIELD,
           () -> "a deferred batch of " + payload.length + " bytes",
           String.valueOf(exception.getMessage()));
     }
@@ -338,7 +347,7 @@ public final class MessageSink implements AutoCloseable {
   /** The invalid events of a replayed message were counted when it was first read. */
   private void rejectInvalidEvent(Delivery delivery, Supplier<String> origin, String cause) {
     if (!delivery.isReplay()) {
-      statistics.recordRejection(origin, cause);
+      statistics.recordRejection(EventResult.INVALID_FIELD, origin, cause);
     }
   }
 
@@ -425,11 +434,29 @@ public final class MessageSink implements AutoCloseable {
   }
 
   /**
+   * States that a message which the broker had until now may never arrive. The feed then stays
+   * behind until every value that this message could have replaced has a successor, or is silent.
+   */
+  void reportPossibleLoss(Warning warning, Supplier<String> message) {
+    statistics.recordWarning(warning, 1, message);
+    delayFeed(EventWriter.createFeedMark());
+  }
+
+  /** Keeps the feed behind until the values that were current at {@code mark} have expired. */
+  void delayFeed(long mark) {
+    minFeedMark =
+        Math.max(minFeedMark, mark + TimeUnit.MILLISECONDS.toNanos(settings.silentAfterMs()));
+  }
+
+  /**
    * States that every message which the broker had at {@code mark} has been written. The client
    * does not hold a feed back for backfill, so this does for a backlog, unless that has been
    * stalled for so long that its meters are silent.
    */
   void advanceFeed(long mark) {
+    if (mark < minFeedMark) {
+      return;
+    }
     if (pendingBacklogCount.get() > 0
         && System.nanoTime() - backlogProgressNs
             < TimeUnit.MILLISECONDS.toNanos(settings.silentAfterMs())) {
@@ -484,6 +511,7 @@ public final class MessageSink implements AutoCloseable {
       statistics.recordAcknowledgement(result);
     } else if (!event.isInvalid()) {
       statistics.recordRejection(
+          result,
           event.origin(),
           schema.idField()
               + " "

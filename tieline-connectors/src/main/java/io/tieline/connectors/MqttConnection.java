@@ -7,6 +7,7 @@ import io.vertx.core.Promise;
 import io.vertx.mqtt.MqttClient;
 import io.vertx.mqtt.messages.MqttPublishMessage;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The messages and acknowledgements of one connection. It has a client of its own, so that a late
@@ -19,6 +20,7 @@ final class MqttConnection {
   private final String markTopic;
   private final MqttAcknowledgements acknowledgements = new MqttAcknowledgements();
   private final ArrayDeque<Promise<Void>> pendingPings = new ArrayDeque<>();
+  private final AtomicLong acknowledgedCount = new AtomicLong();
 
   MqttConnection(Context context, MqttClient client, MqttInbox inbox, String markTopic) {
     this.context = context;
@@ -32,16 +34,27 @@ final class MqttConnection {
   void receiveMessage(MqttPublishMessage message) {
     inbox.addMessage(
         message.topicName(),
+        message.qosLevel(),
         message.isRetain(),
         message.payload(),
         () -> {
           if (message.qosLevel() == MqttQoS.AT_MOST_ONCE) {
+            acknowledgedCount.incrementAndGet();
             return () -> {};
           }
+          Runnable acknowledgement = MqttClients.createAcknowledgement(client, message);
           MqttAcknowledgements.Receipt receipt =
-              acknowledgements.addMessage(MqttClients.createAcknowledgement(client, message));
+              acknowledgements.addMessage(() -> {
+                acknowledgement.run();
+                acknowledgedCount.incrementAndGet();
+              });
           return () -> runIfConnected(() -> acknowledgements.completeMessage(receipt));
         });
+  }
+
+  /** Returns the messages that are acknowledged or have QoS 0. Any thread may call this. */
+  long getAcknowledgedCount() {
+    return acknowledgedCount.get();
   }
 
   /** Any thread may call this. The mark is dropped while the broker's send quota is exhausted. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class MqttDeferrer {
   static final long STALL_TIMEOUT_NS = 2_000_000_000L;
 
-  /** Applies while a quarter of the window or of the inbox is in use. */
+  /** Applies while a quarter of the window, the inbox or the broker's queue is in use. */
   static final long SHORT_STALL_TIMEOUT_NS = 250_000_000L;
 
   private static final long CHECK_INTERVAL_NS = 50_000_000L;
@@ -59,7 +59,7 @@ final class MqttDeferrer {
   }
 
   void deferStalledMessages(
-      MqttDeferralSession.@Nullable Connection connection, double inboxUsage, long nowNs) {
+      MqttDeferralSession.@Nullable Connection connection, double queueUsage, long nowNs) {
     if (nowNs - checkNs >= CHECK_INTERVAL_NS) {
       checkNs = nowNs;
       if (transfer == null && !entries.isEmpty() && entries.element().message().isAcknowledged()) {
@@ -69,7 +69,7 @@ final class MqttDeferrer {
       if (transfer != null) {
         checkTransfer(transfer, nowNs);
       } else if (connection != null && !entries.isEmpty()) {
-        startDueTransfer(connection, inboxUsage, nowNs);
+        startDueTransfer(connection, queueUsage, nowNs);
       }
     }
     if (transfer != null) {
@@ -83,11 +83,11 @@ final class MqttDeferrer {
 
   /** Owners that are merely slow keep answering the oldest message, and cause no transfer. */
   private void startDueTransfer(
-      MqttDeferralSession.Connection connection, double inboxUsage, long nowNs) {
+      MqttDeferralSession.Connection connection, double queueUsage, long nowNs) {
     double windowUsage =
         (double) (nextMessageNumber - entries.element().number()) / MqttSource.RECEIVE_MAXIMUM;
     long timeoutNs =
-        Math.max(inboxUsage, windowUsage) < 0.25 ? STALL_TIMEOUT_NS : SHORT_STALL_TIMEOUT_NS;
+        Math.max(queueUsage, windowUsage) < 0.25 ? STALL_TIMEOUT_NS : SHORT_STALL_TIMEOUT_NS;
     if (nowNs - progressNs < timeoutNs || nowNs - entries.element().writtenNs() < timeoutNs) {
       return;
     }

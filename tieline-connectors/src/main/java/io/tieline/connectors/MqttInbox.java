@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.vertx.core.buffer.Buffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,6 +30,7 @@ final class MqttInbox {
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
   record Message(
       String topic,
+      MqttQoS qos,
       boolean retained,
       byte[] payload,
       int receivedBytes,
@@ -61,7 +63,11 @@ final class MqttInbox {
    * @param acknowledgementFactory returns the task that acknowledges the message
    */
   void addMessage(
-      String topic, boolean retained, Buffer received, Supplier<Runnable> acknowledgementFactory) {
+      String topic,
+      MqttQoS qos,
+      boolean retained,
+      Buffer received,
+      Supplier<Runnable> acknowledgementFactory) {
     boolean fits = received.length() <= maxPayloadBytes;
     byte[] payload = fits ? received.getBytes() : new byte[0];
     int byteCount = Math.min(maxBytes, MESSAGE_OVERHEAD_BYTES + topic.length() + payload.length);
@@ -71,6 +77,7 @@ final class MqttInbox {
       entries.add(
           new Message(
               topic,
+              qos,
               retained,
               payload,
               received.length(),

@@ -1,29 +1,29 @@
 package io.tieline.connectors;
 
 import io.tieline.client.EventWriter;
+import io.tieline.protocol.ingest.SourceReport.Warning;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Measures a session's lag, which MQTT does not report. The source publishes marks to a topic of
  * its own, and each returns through the session's queue, behind every earlier message.
  *
- * <p>A message is current if it follows a recent mark. Any other was part of a backlog, from which
- * the broker may have dropped newer messages without notice. After a backlog the feed therefore
+ * <p>A message is current if it follows a recent mark. Any other was part of a backlog.
+ *
+ * <p>The feed confirms a mark only if the broker cannot have dropped a message before it. After a
+ * backlog, a lost session or a {@link QueueDepthBound} at the broker's limit, the feed therefore
  * stays behind until every earlier current value has been replaced or is silent.
  */
 final class MqttMarks {
   record Mark(Buffer payload, boolean retained) {}
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(MqttMarks.class);
   private static final String TOPIC_PREFIX = "tieline/marks/";
-  private static final long MARK_INTERVAL_NS = 100_000_000L;
+  private static final long MARK_INTERVAL_NS = 40_000_000L;
   private static final long LOST_MARK_INTERVAL_NS = 500_000_000L;
 
   /** Processes that compete for a session reconnect more often than this. */
@@ -34,9 +34,14 @@ final class MqttMarks {
 
   private static final int RANDOM_BIT_COUNT = 20;
 
+  /** A fast source publishes this many marks per queue limit, which keeps its bound tight. */
+  private static final int MARKS_PER_QUEUE_LIMIT = 16;
+
   private final MessageSink sink;
   private final String clientId;
   private final DisplacementDetector displacementDetector = new DisplacementDetector();
+  private final QueueDepthBound queueDepth = new QueueDepthBound();
+  private final int queueLimit;
   private final long staleAfterNs;
   private final long silentAfterNs;
 
@@ -61,9 +66,10 @@ final class MqttMarks {
   /** An earlier process may have written current events until this one started. */
   private long lastCurrentMark = publishedMark;
 
-  private long minFeedMark = publishedMark;
+  private long messageCountSinceMark;
 
-  MqttMarks(MessageSink sink, String clientId) {
+  MqttMarks(MessageSink sink, String clientId, int queueLimit) {
+    this.queueLimit = queueLimit;
     this.sink = sink;
     this.clientId = clientId;
     staleAfterNs = TimeUnit.MILLISECONDS.toNanos(sink.getSettings().staleAfterMs());
@@ -85,6 +91,7 @@ final class MqttMarks {
     newSession = ++connectionCount == 1 && !sessionPresent;
     connectedMark = nowMark;
     probePending = sessionPresent;
+    queueDepth.startConnection();
     if (!sessionPresent) {
       onMessagesLost("has no session");
     }
@@ -96,17 +103,36 @@ final class MqttMarks {
   }
 
   private void onMessagesLost(String cause) {
-    LOGGER.warn(
-        "the broker {} '{}', so messages from before this connection are not delivered",
-        cause,
-        clientId);
+    sink.statistics.recordWarning(
+        Warning.LOST_SESSION,
+        1,
+        () ->
+            "the broker %s '%s', so messages from before this connection are not delivered"
+                .formatted(cause, clientId));
     if (!newSession) {
-      minFeedMark = lastCurrentMark + silentAfterNs;
+      sink.delayFeed(lastCurrentMark);
+    }
+  }
+
+  /** Returns the share of the broker's queue that may be in use. */
+  double getQueueUsage() {
+    return (double) queueDepth.getDepth() / queueLimit;
+  }
+
+  private void countMessage() {
+    messageCountSinceMark++;
+    if (queueDepth.recordMessage() >= queueLimit) {
+      sink.reportPossibleLoss(
+          Warning.QUEUE_LIMIT,
+          () ->
+              "the broker's queue for '%s' may have reached its limit of %d messages and dropped some, so the feed stays behind; raise the broker's limit, and declare it with --broker-queue-limit"
+                  .formatted(clientId, queueLimit));
     }
   }
 
   /** Records a message that is not a mark. A retained one is {@code outOfOrder}. */
   MessageAge recordMessage(boolean outOfOrder) {
+    countMessage();
     if (outOfOrder) {
       return MessageAge.UNKNOWN;
     }
@@ -117,7 +143,7 @@ final class MqttMarks {
     if (current) {
       lastCurrentMark = nowMark;
     } else {
-      minFeedMark = lastCurrentMark + silentAfterNs;
+      sink.delayFeed(lastCurrentMark);
     }
     return current ? MessageAge.CURRENT : MessageAge.BACKLOG;
   }
@@ -129,6 +155,7 @@ final class MqttMarks {
    *     the displaced connection without a reason, so each connection's first mark is retained
    */
   void receiveMark(MqttInbox.Message message) throws IOException {
+    countMessage();
     ByteBuffer payload = ByteBuffer.wrap(message.payload());
     if (payload.remaining() != 2 * Long.BYTES || !message.topic().equals(getTopic())) {
       return;
@@ -159,12 +186,15 @@ final class MqttMarks {
       // The broker may have dropped the readings after it, so the meter gets time to report.
       knownZeroCount = sink.getDelayedKnownZeroCount();
       lastCurrentMark = EventWriter.createFeedMark();
-      minFeedMark = lastCurrentMark + silentAfterNs;
+      sink.delayFeed(lastCurrentMark);
     }
-    if (receivedMark >= minFeedMark
-        && (!inheritedEventsPossible || receivedMark >= startMark + silentAfterNs)) {
-      sink.advanceFeed(receivedMark);
-    }
+    queueDepth
+        .recordReturn(mark)
+        .ifPresent(verifiedMark -> {
+          if (!inheritedEventsPossible || verifiedMark >= startMark + silentAfterNs) {
+            sink.advanceFeed(verifiedMark);
+          }
+        });
   }
 
   /**
@@ -185,15 +215,19 @@ final class MqttMarks {
     return encodeMark(false, PROBE_MARK);
   }
 
-  /** Returns the next mark, or null if none is due. */
-  @Nullable Mark createMark() {
+  /** Returns the next mark, or null if none is due. {@code connection} must then publish it. */
+  @Nullable Mark createMark(MqttConnection connection) {
     long mark = EventWriter.createFeedMark();
     boolean first = publishedMark < connectedMark;
-    long intervalNs = receivedMark == publishedMark ? MARK_INTERVAL_NS : LOST_MARK_INTERVAL_NS;
+    boolean busy = messageCountSinceMark > 1 + queueLimit / MARKS_PER_QUEUE_LIMIT;
+    long intervalNs =
+        receivedMark != publishedMark ? LOST_MARK_INTERVAL_NS : busy ? 0 : MARK_INTERVAL_NS;
     if (!first && mark - publishedMark < intervalNs) {
       return null;
     }
     publishedMark = mark;
+    messageCountSinceMark = 0;
+    queueDepth.recordPublication(mark, connection.getAcknowledgedCount());
     return encodeMark(first && retainAvailable, mark);
   }
 

@@ -1,5 +1,7 @@
 package io.tieline.connectors;
 
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.tieline.protocol.ingest.SourceReport.Warning;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -25,6 +27,7 @@ public final class MqttSource implements Source {
    * @param broker {@code mqtt://host[:port]}, or {@code mqtts://host[:port]} for TLS
    * @param clientId names the session at the broker; only one process may use it at a time
    * @param username empty for none
+   * @param brokerQueueLimit the number of messages from which the broker drops those of a session
    */
   public record Options(
       URI broker,
@@ -32,8 +35,27 @@ public final class MqttSource implements Source {
       String clientId,
       String username,
       String password,
-      MqttTls tls) {
+      MqttTls tls,
+      int brokerQueueLimit) {
+    /** Assumes {@link #DEFAULT_QUEUE_LIMIT}. */
+    public Options(
+        URI broker,
+        List<String> topicFilters,
+        String clientId,
+        String username,
+        String password,
+        MqttTls tls) {
+      this(broker, topicFilters, clientId, username, password, tls, DEFAULT_QUEUE_LIMIT);
+    }
+
     public Options {
+      if (brokerQueueLimit < MIN_QUEUE_LIMIT) {
+        throw new IllegalArgumentException(
+            "the broker's queue limit must be at least "
+                + MIN_QUEUE_LIMIT
+                + ", got "
+                + brokerQueueLimit);
+      }
       if (!List.of("mqtt", "mqtts").contains(String.valueOf(broker.getScheme()))
           || broker.getHost() == null
           || broker.getUserInfo() != null) {
@@ -87,6 +109,12 @@ public final class MqttSource implements Source {
     }
   }
 
+  /** The default of mosquitto and HiveMQ. */
+  public static final int DEFAULT_QUEUE_LIMIT = 1_000;
+
+  /** The source's own marks count toward the limit. */
+  private static final int MIN_QUEUE_LIMIT = 100;
+
   /**
    * One below the protocol's default. Without an announced window, mosquitto keeps 20 messages in
    * flight, so the source would read 20 per round trip to the owners.
@@ -110,6 +138,7 @@ public final class MqttSource implements Source {
   private final Options options;
   private final MessageSink sink;
   private final MqttMarks marks;
+  private final IdleFilterDetector idleFilters;
   private final AtomicInteger replayedBytes = new AtomicInteger();
   private final MqttInbox inbox =
       new MqttInbox(
@@ -128,7 +157,11 @@ public final class MqttSource implements Source {
   public MqttSource(Options options, MessageSink sink) {
     this.options = options;
     this.sink = sink;
-    marks = new MqttMarks(sink, options.clientId());
+    marks = new MqttMarks(sink, options.clientId(), options.brokerQueueLimit());
+    idleFilters =
+        new IdleFilterDetector(
+            options.topicFilters(),
+            System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(sink.getSettings().silentAfterMs()));
   }
 
   @Override
@@ -144,7 +177,10 @@ public final class MqttSource implements Source {
         session.checkFailure();
         marks.setInheritedEventsPossible(!deferralSession.isKnownEmpty());
         MqttDeferralSession.Connection deferralConnection = deferralSession.getConnection();
-        deferrer.deferStalledMessages(deferralConnection, inbox.getUsage(), System.nanoTime());
+        deferrer.deferStalledMessages(
+            deferralConnection,
+            Math.max(inbox.getUsage(), marks.getQueueUsage()),
+            System.nanoTime());
         if (deferralConnection != null) {
           replayBatches(deferrer, deferralConnection.batches());
         }
@@ -161,6 +197,7 @@ public final class MqttSource implements Source {
           }
           if (subscribed) {
             publishDueMark();
+            idleFilters.pollIdleFilters(System.nanoTime()).forEach(this::reportIdleFilter);
           }
         } else {
           Thread.sleep(RECEIVE_TIMEOUT_MS);
@@ -214,33 +251,58 @@ public final class MqttSource implements Source {
     // Pending events keep the delivery and the origin, so neither may refer to the payload.
     DeferrableMessage deferrable = new DeferrableMessage(message.completionTask());
     Delivery delivery = Delivery.forDeferrableMessage(deferrable);
-    String topic = message.topic();
-    Supplier<String> origin = () -> "topic " + topic;
-    if (MqttMarks.isMarkTopic(topic)) {
+    if (MqttMarks.isMarkTopic(message.topic())) {
       marks.receiveMark(message);
       if (marks.pollAcknowledgementDelay()) {
         delivery.addReference();
         CompletableFuture.delayedExecutor(MARK_ACKNOWLEDGEMENT_DELAY_MS, TimeUnit.MILLISECONDS)
             .execute(delivery::removeReference);
       }
-    } else if (message.discardedEventCount() > 0) {
+    } else {
+      writeEvents(message, delivery);
+    }
+    delivery.removeReference();
+    return deferrable;
+  }
+
+  private void writeEvents(MqttInbox.Message message, Delivery delivery)
+      throws IOException, InterruptedException {
+    String topic = message.topic();
+    Supplier<String> origin = () -> "topic " + topic;
+    idleFilters.recordTopic(topic);
+    if (message.qos() == MqttQoS.AT_MOST_ONCE) {
+      sink.statistics.recordWarning(
+          Warning.QOS_0,
+          1,
+          () ->
+              origin.get()
+                  + ": the message has QoS 0, so the broker may drop such messages without notice, and stores none while this source is disconnected; publish with QoS 1");
+    }
+    MessageAge age = marks.recordMessage(message.retained());
+    if (message.discardedEventCount() > 0) {
       sink.statistics.rejectMessage(
           message.discardedEventCount(),
           origin,
           "the message has %d bytes, and needs a heap of %d times that"
               .formatted(message.receivedBytes(), HEAP_TO_PAYLOAD_RATIO));
     } else {
-      sink.writeMessage(
-          message.payload(), marks.recordMessage(message.retained()), delivery, origin);
+      sink.writeMessage(message.payload(), age, delivery, origin);
     }
-    delivery.removeReference();
-    return deferrable;
+  }
+
+  private void reportIdleFilter(String filter) {
+    sink.statistics.recordWarning(
+        Warning.IDLE_FILTER,
+        1,
+        () ->
+            "no message has arrived for the topic filter '%s'; if devices publish to it, check that the broker's access rules let this client read it"
+                .formatted(filter));
   }
 
   private void publishDueMark() {
-    MqttMarks.Mark mark = marks.createMark();
+    MqttMarks.Mark mark = marks.createMark(Objects.requireNonNull(connection));
     if (mark != null) {
-      Objects.requireNonNull(connection).publishMark(mark);
+      connection.publishMark(mark);
     }
   }
 }

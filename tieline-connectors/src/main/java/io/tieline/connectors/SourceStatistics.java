@@ -4,20 +4,47 @@ import io.tieline.api.EventSchema;
 import io.tieline.csv.CsvException;
 import io.tieline.formats.EventReader;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.SourceReport.Warning;
 import io.tieline.runtime.ControlCharacters;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts what a source does, and logs its rejections at a limited rate. */
+/** Counts what a source does, reports it to the cluster, and logs it at a limited rate. */
 final class SourceStatistics {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageSink.class);
   private static final long LOG_INTERVAL_NS = 1_000_000_000L;
+  private static final long CONDITION_LOG_INTERVAL_NS = 10_000_000_000L;
+  private static final int UNLIMITED_LINE_COUNT = 10;
+
+  /** Passes its first lines, and then one per interval. */
+  private static final class LogLimiter {
+    private final long intervalNs;
+    private long remainingLineCount;
+    private long nextLogNs = System.nanoTime();
+
+    LogLimiter(int unlimitedLineCount, long intervalNs) {
+      remainingLineCount = unlimitedLineCount;
+      this.intervalNs = intervalNs;
+    }
+
+    synchronized void logWarning(Supplier<String> message) {
+      if (remainingLineCount-- > 0 || System.nanoTime() - nextLogNs >= 0) {
+        nextLogNs = System.nanoTime() + intervalNs;
+        LOGGER.warn("{}", ControlCharacters.replaceAll(message.get()));
+      }
+    }
+  }
 
   private final EventSchema schema;
+  private final SourceReporter reporter;
+  private final LogLimiter rejectionLog = new LogLimiter(UNLIMITED_LINE_COUNT, LOG_INTERVAL_NS);
+  private final Map<Warning, LogLimiter> warningLogs = new ConcurrentHashMap<>();
   private final BacklogGaps backlogGaps = new BacklogGaps();
   private final Set<String> ignoredNames = new HashSet<>();
   private final AtomicLong messageCount = new AtomicLong();
@@ -25,10 +52,9 @@ final class SourceStatistics {
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong rejectedCount = new AtomicLong();
   private final AtomicLong missingCount = new AtomicLong();
-  private final AtomicLong warningCount = new AtomicLong();
-  private volatile long nextLogNs = System.nanoTime();
 
-  SourceStatistics(EventSchema schema) {
+  SourceStatistics(EventSchema schema, SourceReporter reporter) {
+    this.reporter = reporter;
     this.schema = schema;
   }
 
@@ -53,6 +79,7 @@ final class SourceStatistics {
   void rejectMessage(long eventCount, Supplier<String> origin, String cause) {
     messageCount.incrementAndGet();
     rejectedCount.addAndGet(eventCount);
+    reporter.countRejections(EventResult.INVALID_FIELD, eventCount);
     LOGGER.warn(
         "rejecting {} events: {}: {}",
         eventCount,
@@ -65,14 +92,17 @@ final class SourceStatistics {
         backlogGaps.recordEvent(event.id(), event.generation(), event.sequence(), event.current());
     if (count > 0) {
       missingCount.addAndGet(count);
-      logWarning(() ->
-          "%s: %s %s lacks %d sequences below %d; the broker may have dropped them from a full queue"
-              .formatted(
-                  event.origin().get(),
-                  schema.idField(),
-                  CsvException.quoteText(event.id()),
-                  count,
-                  event.sequence()));
+      recordWarning(
+          Warning.SKIPPED_SEQUENCE,
+          count,
+          () ->
+              "%s: %s %s lacks %d sequences below %d; the broker may have dropped them from a full queue"
+                  .formatted(
+                      event.origin().get(),
+                      schema.idField(),
+                      CsvException.quoteText(event.id()),
+                      count,
+                      event.sequence()));
     }
   }
 
@@ -82,15 +112,21 @@ final class SourceStatistics {
     }
   }
 
-  void recordRejection(Supplier<String> origin, String cause) {
+  void recordRejection(EventResult result, Supplier<String> origin, String cause) {
     long count = rejectedCount.incrementAndGet();
-    logWarning(() -> "rejection " + count + ": " + origin.get() + ": " + cause);
+    reporter.countRejections(result, 1);
+    rejectionLog.logWarning(() -> "rejection " + count + ": " + origin.get() + ": " + cause);
   }
 
-  private void logWarning(Supplier<String> message) {
-    if (warningCount.incrementAndGet() <= 10 || System.nanoTime() - nextLogNs >= 0) {
-      nextLogNs = System.nanoTime() + LOG_INTERVAL_NS;
-      LOGGER.warn("{}", ControlCharacters.replaceAll(message.get()));
-    }
+  void recordWarning(Warning warning, long count, Supplier<String> message) {
+    reporter.countWarnings(warning, count);
+    warningLogs.computeIfAbsent(warning, SourceStatistics::createWarningLog).logWarning(message);
+  }
+
+  /** A lasting condition has the same text for each message, so it is logged less often. */
+  private static LogLimiter createWarningLog(Warning warning) {
+    return warning == Warning.QUEUE_LIMIT || warning == Warning.QOS_0
+        ? new LogLimiter(1, CONDITION_LOG_INTERVAL_NS)
+        : new LogLimiter(UNLIMITED_LINE_COUNT, LOG_INTERVAL_NS);
   }
 }

@@ -20,7 +20,7 @@ class MqttInboxTest {
   private final MqttInbox inbox = new MqttInbox(2_500, 10_000);
 
   private boolean addMessage(String text) {
-    inbox.addMessage("m", false, Buffer.buffer(text), () -> () -> {});
+    inbox.addMessage("m", MqttQoS.AT_LEAST_ONCE, false, Buffer.buffer(text), () -> () -> {});
     return true;
   }
 

@@ -3,6 +3,7 @@ package io.tieline.connectors;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.tieline.formats.EventFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,13 +16,14 @@ class MqttMarksTest extends ClusterTestBase {
         ByteBuffer.allocate(2 * Long.BYTES).putLong(Long.MAX_VALUE).putLong(mark).array();
     marks.onConnected(true, true);
     marks.receiveMark(
-        new MqttInbox.Message(marks.getTopic(), true, payload, payload.length, 0, () -> {}));
+        new MqttInbox.Message(
+            marks.getTopic(), MqttQoS.AT_LEAST_ONCE, true, payload, payload.length, 0, () -> {}));
   }
 
   @Test
   void onlyAProcessThatPublishesNewMarksDisplacesTheSource() throws Exception {
     try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
-      MqttMarks marks = new MqttMarks(sink, "test");
+      MqttMarks marks = new MqttMarks(sink, "test", MqttSource.DEFAULT_QUEUE_LIMIT);
       for (long restoredMark : new long[] {7, 7, 7, 5}) {
         assertThatCode(() -> receiveRetainedMark(marks, restoredMark)).doesNotThrowAnyException();
       }

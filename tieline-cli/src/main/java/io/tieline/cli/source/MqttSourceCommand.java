@@ -65,6 +65,13 @@ final class MqttSourceCommand implements Callable<Integer> {
   private @Nullable Path privateKeyFile;
 
   @Option(
+      names = "--broker-queue-limit",
+      paramLabel = "N",
+      description =
+          "How many messages the broker queues for a session before it drops some, such as mosquitto's max_queued_messages. Views are stale while the queue may be that long. Default: ${DEFAULT-VALUE}.")
+  private int brokerQueueLimit = MqttSource.DEFAULT_QUEUE_LIMIT;
+
+  @Option(
       names = "--feed",
       description =
           "The feed's name. Default: mqtt/CLIENT_ID, then a hash of the broker's address.")
@@ -85,6 +92,7 @@ final class MqttSourceCommand implements Callable<Integer> {
         clientId != null ? clientId : source.createConsumerName(settings),
         username,
         System.getenv().getOrDefault("TIELINE_MQTT_PASSWORD", ""),
-        new MqttTls(brokerCaFile, certificateFile, privateKeyFile));
+        new MqttTls(brokerCaFile, certificateFile, privateKeyFile),
+        brokerQueueLimit);
   }
 }

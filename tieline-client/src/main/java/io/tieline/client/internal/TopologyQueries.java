@@ -8,6 +8,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.RemoteDirectory;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.ingest.SourceReport;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
@@ -23,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a cluster about its topology changes, with the role {@code ingest}. Thread-safe. */
+/** The control calls of a broker source, which has the role {@code ingest}. Thread-safe. */
 public final class TopologyQueries {
   private static final long TIMEOUT_NS = 20_000_000_000L;
   private static final long VERSION_TIMEOUT_NS = 2_000_000_000L;
@@ -132,6 +133,24 @@ public final class TopologyQueries {
               failureCount++;
               result.completeExceptionally(new IOException(failure));
             }));
+  }
+
+  /** Passes {@code report} to a node. After a failure, the next call selects another node. */
+  public CompletableFuture<Boolean> sendReport(SourceReport report) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    loop.execute(() ->
+        control.call(
+            selectEndpoint(),
+            SourceReport.METHOD,
+            report.write(new WireWriter()),
+            VERSION_TIMEOUT_NS,
+            ControlCallback.of(
+                reply -> result.complete(true),
+                failure -> {
+                  failureCount++;
+                  result.completeExceptionally(new IOException(failure));
+                })));
+    return result;
   }
 
   /** After failures it alternates between the polled node and each node of the map. */

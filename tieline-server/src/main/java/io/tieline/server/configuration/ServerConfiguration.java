@@ -49,8 +49,8 @@ public record ServerConfiguration(
    *
    * @param insecure whether the node may listen without TLS on an address other than loopback
    * @throws IllegalArgumentException with a message that names the file, the key and the cause
-   * @throws UncheckedIOException if a host name to listen on does not resolve, which may be
-   *     temporary
+   * @throws UncheckedIOException if a host name to listen on does not resolve, or a certificate is
+   *     not valid at this time, which may be temporary
    */
   public static ServerConfiguration read(Path file, boolean insecure) throws IOException {
     YamlSection root = YamlSection.read(file);

@@ -1,5 +1,6 @@
 package io.tieline.server.http;
 
+import io.tieline.csv.CsvException;
 import io.tieline.runtime.HeapBudget;
 import io.tieline.runtime.HeapShare;
 import io.tieline.runtime.MemoryBudget;
@@ -9,6 +10,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -115,6 +117,16 @@ final class BodyReader {
     if (declaredLength != null && Long.parseLong(declaredLength) > MAX_BODY_BYTES) {
       throw createTooLarge();
     }
+    String transferCoding =
+        String.join(", ", request.headers().getAll(HttpHeaders.TRANSFER_ENCODING));
+    if (!transferCoding.isEmpty() && !transferCoding.equalsIgnoreCase("chunked")) {
+      throw new HttpProblem(
+          501,
+          "unsupported_transfer_encoding",
+          "Transfer-Encoding is "
+              + CsvException.quoteText(transferCoding)
+              + "; only chunked is supported");
+    }
     Body body = new Body(memory);
     Promise<Body> complete = Promise.promise();
     Vertx vertx = routing.vertx();
@@ -130,7 +142,8 @@ final class BodyReader {
     request.exceptionHandler(cause ->
         complete.tryFail(
             new HttpProblem(400, "invalid_body", "the body is incomplete: " + cause.getMessage())));
-    if ("100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT))) {
+    if (request.version() != HttpVersion.HTTP_1_0
+        && "100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT))) {
       request.response().writeContinue();
     }
     return complete

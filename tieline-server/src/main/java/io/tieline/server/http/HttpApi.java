@@ -213,6 +213,7 @@ public final class HttpApi {
 
   private void handleRequest(Route route, RoutingContext request) {
     long startNs = NettyLoop.readClockNs();
+    HalfClosure.allowUntilResponse(request);
     request.addBodyEndHandler(ignored ->
         metrics.recordRequest(
             route.path(), request.response().getStatusCode(), NettyLoop.readClockNs() - startNs));

@@ -71,6 +71,7 @@ public final class ServerMetrics {
             .serviceLevelObjectives(BUCKETS)
             .register(registry);
     loop.execute(() -> probeLoop(loopDelay));
+    loop.execute(() -> new SourceMetrics(registry).acceptReports(node.getControlServer()));
   }
 
   /** Returns the registry, for components with meters of their own. */

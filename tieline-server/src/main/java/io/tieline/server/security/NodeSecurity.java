@@ -4,10 +4,15 @@ import io.tieline.client.transport.Credentials;
 import io.tieline.server.configuration.YamlSection;
 import io.tieline.transport.PeerCertificates;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 
 /**
@@ -52,13 +57,28 @@ public record NodeSecurity(
           privateKeyFile,
           CertificateChain.readExpiry(certificate, certificateFile, caFile));
     } catch (SSLException exception) {
-      throw section.createError(
-          "certificate_file",
-          "other nodes would refuse this certificate and key at "
-              + host
-              + ": "
-              + exception.getMessage());
+      IllegalArgumentException error =
+          section.createError(
+              "certificate_file",
+              "other nodes would refuse this certificate and key at "
+                  + host
+                  + ": "
+                  + exception.getMessage());
+      throw dependsOnClock(exception)
+          ? new UncheckedIOException(
+              "a certificate is not valid at this machine's time, %s: %s"
+                  .formatted(Instant.now(), error.getMessage()),
+              exception)
+          : error;
     }
+  }
+
+  /** Such a failure can end by itself, because a machine may boot with a wrong clock. */
+  private static boolean dependsOnClock(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(cause ->
+            cause instanceof CertificateNotYetValidException
+                || cause instanceof CertificateExpiredException);
   }
 
   private static Path getReadableFile(YamlSection section, String key) {

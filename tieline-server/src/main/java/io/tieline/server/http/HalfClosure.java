@@ -1,0 +1,29 @@
+package io.tieline.server.http;
+
+import io.netty.channel.socket.SocketChannel;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.impl.ConnectionBase;
+import io.vertx.ext.web.RoutingContext;
+
+/** Lets a client that has closed its sending side after a complete request still get the reply. */
+final class HalfClosure {
+  private HalfClosure() {}
+
+  /** Netty closes the connection at the end of its input at any other time. */
+  static void allowUntilResponse(RoutingContext routing) {
+    HttpServerRequest request = routing.request();
+    if (request.canUpgradeToWebSocket() || request.isEnded()) {
+      return;
+    }
+    SocketChannel channel = (SocketChannel) ((ConnectionBase) request.connection()).channel();
+    request
+        .end()
+        .onSuccess(ignored -> channel.config().setAllowHalfClosure(!request.response().ended()));
+    routing.addBodyEndHandler(ignored -> {
+      channel.config().setAllowHalfClosure(false);
+      if (channel.isInputShutdown()) {
+        request.connection().close();
+      }
+    });
+  }
+}
