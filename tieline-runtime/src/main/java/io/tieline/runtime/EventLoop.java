@@ -75,6 +75,13 @@ public interface EventLoop {
     tasks.forEach(Runnable::run);
   }
 
+  /**
+   * Runs {@code task} outside the loop, and then {@code callback} on it. Tasks may end in any order.
+   * A task may use only data that the loop leaves unchanged until the callback. If it throws, the
+   * loop fails.
+   */
+  void runInBackground(Runnable task, Runnable callback);
+
   /** Creates a timer that is not scheduled. */
   Timer createTimer(Runnable task);
 

@@ -222,6 +222,11 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   }
 
   @Override
+  public void runInBackground(Runnable task, Runnable callback) {
+    WorkerPool.runInBackground(task, callback, this);
+  }
+
+  @Override
   public HeapBudget getHeapBudget() {
     return heapBudget;
   }

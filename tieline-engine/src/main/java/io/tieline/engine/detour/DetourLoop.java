@@ -66,6 +66,11 @@ record DetourLoop(EventLoop loop, DetourRouter router) implements EventLoop {
   }
 
   @Override
+  public void runInBackground(Runnable task, Runnable callback) {
+    loop.runInBackground(task, callback);
+  }
+
+  @Override
   public HeapBudget getHeapBudget() {
     return loop.getHeapBudget();
   }

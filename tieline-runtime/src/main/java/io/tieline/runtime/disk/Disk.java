@@ -11,7 +11,13 @@ public interface Disk {
   /** The jobs of one queue run in order. The queues do not wait for each other. */
   enum JobQueue {
     LOG,
-    BACKGROUND
+    BACKGROUND,
+    /** Searches of history segments. */
+    HISTORY_READ,
+    /** Short writes, transfers and deletions of history segments. */
+    HISTORY_WRITE,
+    /** Long jobs on history segments, such as merges. */
+    HISTORY_MERGE
   }
 
   /**

@@ -15,6 +15,18 @@ public interface FileOperations {
   /** Returns the file's content, or null if it does not exist. */
   byte @Nullable [] readFile(String name);
 
+  /**
+   * Reads {@code length} bytes from {@code position} into the start of {@code destination}. Returns
+   * false if the file does not exist or is too short.
+   */
+  boolean readRange(String name, long position, byte[] destination, int length);
+
+  /** Returns the file's length, or -1 if it does not exist. */
+  long getFileLength(String name);
+
+  /** Returns the space that this process can still use in the directory's file system. */
+  long getFreeBytes();
+
   /** Writes a range of {@code data}, and creates the file if necessary. */
   void writeFile(String name, long position, byte[] data, int offset, int length);
 

@@ -53,15 +53,8 @@ final class DirectoryOperations implements FileOperations {
         throw new IOException("its " + channel.size() + " bytes exceed the heap or 2 GiB");
       }
       byte[] content = new byte[(int) channel.size()];
-      for (int offset = 0; offset < content.length; ) {
-        int count =
-            channel.read(
-                ByteBuffer.wrap(
-                    content, offset, Math.min(content.length - offset, MAX_CALL_BYTES)));
-        if (count < 0) {
-          throw new IOException("the file was truncated during the read");
-        }
-        offset += count;
+      if (!readFully(channel, 0, content, content.length)) {
+        throw new IOException("the file was truncated during the read");
       }
       return content;
     } catch (NoSuchFileException exception) {
@@ -76,6 +69,44 @@ final class DirectoryOperations implements FileOperations {
               + "; remove the cause, or delete the file while the site's other nodes run, then start the node again",
           exception);
     }
+  }
+
+  @Override
+  public boolean readRange(String name, long position, byte[] destination, int length) {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
+      return readFully(channel, position, destination, length);
+    } catch (NoSuchFileException exception) {
+      return false;
+    } catch (IOException exception) {
+      throw createFailure("read", name, exception);
+    }
+  }
+
+  private static boolean readFully(FileChannel channel, long position, byte[] destination, int length) throws IOException {
+    for (int offset = 0; offset < length; ) {
+      int count = channel.read(ByteBuffer.wrap(destination, offset, Math.min(length - offset, MAX_CALL_BYTES)), position + offset);
+      if (count < 0) {
+        return false;
+      }
+      offset += count;
+    }
+    return true;
+  }
+
+  @Override
+  public long getFileLength(String name) {
+    try {
+      return Files.size(directory.resolve(name));
+    } catch (NoSuchFileException exception) {
+      return -1;
+    } catch (IOException exception) {
+      throw createFailure("read the length of", name, exception);
+    }
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tieline.server.disk;
 
+import java.util.Arrays;
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
@@ -57,12 +58,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     lockChannel = lockDirectory(this.directory);
     directIo = probeDirectIo();
     blockingOperations = new DirectoryOperations(this.directory, directIo);
-    workers = List.of(createWorker("tieline-log"), createWorker("tieline-snapshot"));
+    workers = Arrays.stream(JobQueue.values()).map(this::createWorker).toList();
   }
 
   @Override
   public void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback) {
-    Worker worker = workers.get(queue == JobQueue.LOG ? 0 : 1);
+    Worker worker = workers.get(queue.ordinal());
     if (!stopped) {
       worker.thread().execute(() -> runJob(worker.files(), job, callback));
     }
@@ -140,7 +141,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private Worker createWorker(String threadName) {
+  private Worker createWorker(JobQueue queue) {
+    String threadName = switch (queue) {
+      case LOG -> "tieline-log";
+      case BACKGROUND -> "tieline-snapshot";
+      case HISTORY_READ -> "tieline-history-read";
+      case HISTORY_WRITE -> "tieline-history-write";
+      case HISTORY_MERGE -> "tieline-history-merge";
+    };
     // Each producer of jobs bounds its own: one commit, one spare, one write per file.
     return new Worker(
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory()),

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedDirectory implements FileOperations {
   final TreeMap<String, SimulatedFile> files = new TreeMap<>();
   boolean full;
+  long capacityBytes = 1L << 40;
   boolean failsNextSync;
   Predicate<String> corruptsFile = name -> false;
 
@@ -31,6 +32,27 @@ final class SimulatedDirectory implements FileOperations {
   public byte @Nullable [] readFile(String name) {
     SimulatedFile file = files.get(name);
     return file == null ? null : file.read();
+  }
+
+  @Override
+  public boolean readRange(String name, long position, byte[] destination, int length) {
+    SimulatedFile file = files.get(name);
+    if (file == null || position + length > file.getLength()) {
+      return false;
+    }
+    file.readRange((int) position, destination, length);
+    return true;
+  }
+
+  @Override
+  public long getFileLength(String name) {
+    SimulatedFile file = files.get(name);
+    return file == null ? -1 : file.getLength();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return Math.max(0, capacityBytes - files.values().stream().mapToLong(SimulatedFile::getLength).sum());
   }
 
   @Override

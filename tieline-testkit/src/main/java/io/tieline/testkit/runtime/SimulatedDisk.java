@@ -41,13 +41,13 @@ public final class SimulatedDisk {
   /** Returns the disk as {@code process} uses it. The previous process must have crashed. */
   public Disk attach(SimulatedLoop process) {
     SimulatedDirectory files = directory;
-    SimulatedJobQueue logQueue = new SimulatedJobQueue(this, files, process);
-    SimulatedJobQueue backgroundQueue = new SimulatedJobQueue(this, files, process);
+    SimulatedJobQueue[] queues = new SimulatedJobQueue[Disk.JobQueue.values().length];
+    Arrays.setAll(queues, index -> new SimulatedJobQueue(this, files, process));
     return new Disk() {
       @Override
       public void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback) {
         logCommitCount += queue == JobQueue.LOG ? 1 : 0;
-        (queue == JobQueue.LOG ? logQueue : backgroundQueue).submit(job, callback);
+        queues[queue.ordinal()].submit(job, callback);
       }
 
       @Override
@@ -98,6 +98,11 @@ public final class SimulatedDisk {
   /** Flips one bit of each later write to a file whose name {@code selector} accepts. */
   public void corruptWrites(Predicate<String> selector) {
     directory.corruptsFile = selector;
+  }
+
+  /** Sets the size from which {@link FileOperations#getFreeBytes} subtracts the files. */
+  public void setCapacityBytes(long capacityBytes) {
+    directory.capacityBytes = capacityBytes;
   }
 
   /** Sets whether writes that extend a file fail. */

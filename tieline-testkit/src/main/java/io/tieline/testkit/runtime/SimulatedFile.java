@@ -24,6 +24,10 @@ final class SimulatedFile {
     return cachedBytes.clone();
   }
 
+  void readRange(int position, byte[] destination, int length) {
+    System.arraycopy(cachedBytes, position, destination, 0, length);
+  }
+
   void write(int position, byte[] data) {
     if (position + data.length > cachedBytes.length) {
       cachedBytes = Arrays.copyOf(cachedBytes, position + data.length);

@@ -81,6 +81,21 @@ final class SimulatedJobQueue implements FileOperations {
   }
 
   @Override
+  public boolean readRange(String name, long position, byte[] destination, int length) {
+    return directory.readRange(name, position, destination, length);
+  }
+
+  @Override
+  public long getFileLength(String name) {
+    return directory.getFileLength(name);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return directory.getFreeBytes();
+  }
+
+  @Override
   public void writeFile(String name, long position, byte[] data, int offset, int length) {
     byte[] copy = Arrays.copyOfRange(data, offset, offset + length);
     steps.add(new Step(false, () -> directory.writeFile(name, position, copy, 0, length)));

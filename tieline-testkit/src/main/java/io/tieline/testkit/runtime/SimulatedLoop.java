@@ -28,6 +28,9 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   /** The monotonic time that suspending and resuming a machine takes. */
   private static final long SUSPEND_DURATION_NS = 10_000_000L;
 
+  private static final long TASK_DELAY_NS = 5_000_000;
+  private static final long SLOW_TASK_DELAY_NS = 300_000_000;
+
   final SimulatedWorld world;
   final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
   final Set<SimulatedConnection> connections = new LinkedHashSet<>();
@@ -310,6 +313,19 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   @Override
   public int varyConstant(int value, int minimum, int maximum) {
     return world.varyConstant(value, minimum, maximum);
+  }
+
+  /** The task runs at a random time before its callback, which exposes data that the loop changes. */
+  @Override
+  public void runInBackground(Runnable task, Runnable callback) {
+    long maxDelayNs = random.nextInt(16) == 0 ? SLOW_TASK_DELAY_NS : TASK_DELAY_NS;
+    long callbackDelayNs = random.nextLong(maxDelayNs);
+    world.schedule(random.nextLong(maxDelayNs), () -> {
+      if (alive) {
+        task.run();
+        world.schedule(callbackDelayNs, () -> execute(callback));
+      }
+    });
   }
 
   @Override
