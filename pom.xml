@@ -13,6 +13,7 @@
     <module>tieline-runtime</module>
     <module>tieline-transport</module>
     <module>tieline-raft</module>
+    <module>tieline-store</module>
     <module>tieline-protocol</module>
     <module>tieline-client</module>
     <module>tieline-engine</module>

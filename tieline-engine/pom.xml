@@ -19,5 +19,10 @@
       <artifactId>tieline-raft</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.tieline</groupId>
+      <artifactId>tieline-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -20,6 +20,7 @@ class ArchitectureTest {
           "runtime",
           "transport",
           "raft",
+          "store",
           "protocol",
           "client",
           "engine",
@@ -33,7 +34,11 @@ class ArchitectureTest {
           "cli");
 
   private static final String[] DETERMINISTIC_PACKAGES = {
-    "io.tieline.runtime..", "io.tieline.raft..", "io.tieline.protocol..", "io.tieline.engine.."
+    "io.tieline.runtime..",
+    "io.tieline.raft..",
+    "io.tieline.store..",
+    "io.tieline.protocol..",
+    "io.tieline.engine.."
   };
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -51,6 +56,11 @@ class ArchitectureTest {
   void clientDoesNotUseRaft() {
     forbidDependencies("client", List.of("raft"));
     forbidDependencies("protocol", List.of("raft", "transport"));
+  }
+
+  @Test
+  void storeKnowsNothingOfActorsOrReplication() {
+    forbidDependencies("store", List.of("api", "transport", "raft"));
   }
 
   @Test

@@ -93,8 +93,10 @@ final class CheckpointWriter {
       return false;
     }
     return commandBytes >= group.context.limits.getMaxCheckpointLogBytes(stateBytes)
-        || computeIntervalNumber(group, group.context.loop.getNowNs(), 0)
-            > computeIntervalNumber(group, applier.getLastCheckpointNs(), MIN_INTERVAL_FRACTION);
+        || (applier.getStateMachine().isCompact()
+            && computeIntervalNumber(group, group.context.loop.getNowNs(), 0)
+                > computeIntervalNumber(
+                    group, applier.getLastCheckpointNs(), MIN_INTERVAL_FRACTION));
   }
 
   private static long computeIntervalNumber(RaftGroup group, long timeNs, double addedFraction) {

@@ -200,7 +200,7 @@ final class LogApplier {
 
   private void addCheckpoint(Checkpoint added) {
     stateBytes = added.length();
-    if (added.index() <= appliedIndex) {
+    if (added.index() <= appliedIndex || getStateMachine().needsLog()) {
       return;
     }
     commandBytesSinceCheckpoint = 0;

@@ -124,7 +124,7 @@ final class MembershipChange {
         members = withRole(current, candidate.name, MemberRole.VOTER);
       } else if (!targeted
           && candidate.voter
-          && (allPromoted
+          && ((allPromoted && (!candidate.isResponsive() || haveAllDataFiles(target)))
               || (voterCount > MIN_ORDINARY_VOTER_COUNT && !candidate.isResponsive()))) {
         members =
             withRole(current, candidate.name, findRoleAfterVoting(candidate.name, voterCount));
@@ -136,6 +136,18 @@ final class MembershipChange {
       }
     }
     return current.members();
+  }
+
+  /** Returns whether each of {@code voters} that responds has copied the state machine's files. */
+  private boolean haveAllDataFiles(List<String> voters) {
+    List<String> silentNames =
+        leader.getReplicators().stream()
+            .filter(member -> !member.isResponsive())
+            .map(member -> member.name)
+            .toList();
+    return voters.stream()
+        .allMatch(name ->
+            silentNames.contains(name) || group.applier.getStateMachine().hasAllDataFiles(name));
   }
 
   /** Returns the next role of a voter that is not a target; null removes it. */

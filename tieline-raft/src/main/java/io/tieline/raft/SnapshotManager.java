@@ -112,6 +112,7 @@ final class SnapshotManager {
     if (installing
         || bytesSinceSnapshot == 0
         || !hasRecentState()
+        || applier.getStateMachine().needsLog()
         || applier.getStateMachine().isStopped()) {
       return false;
     }

@@ -59,6 +59,30 @@ public interface StateMachine {
     return true;
   }
 
+  /**
+   * Returns whether the state machine has yet to save data of committed commands in its own files.
+   * The replica then neither saves a snapshot nor skips to a checkpoint.
+   */
+  default boolean needsLog() {
+    return false;
+  }
+
+  /**
+   * Returns false while the state will soon be much smaller, so that a periodic checkpoint should
+   * wait.
+   */
+  default boolean isCompact() {
+    return true;
+  }
+
+  /**
+   * On a leader: returns whether {@code voter} is known to have copied the state machine's own
+   * files. A working voter is removed only once the remaining ones have.
+   */
+  default boolean hasAllDataFiles(String voter) {
+    return true;
+  }
+
   /** Writes the state after the last applied command. */
   void writeSnapshot(WireWriter output);
 

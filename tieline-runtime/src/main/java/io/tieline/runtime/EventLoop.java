@@ -76,9 +76,9 @@ public interface EventLoop {
   }
 
   /**
-   * Runs {@code task} outside the loop, and then {@code callback} on it. Tasks may end in any order.
-   * A task may use only data that the loop leaves unchanged until the callback. If it throws, the
-   * loop fails.
+   * Runs {@code task} outside the loop, and then {@code callback} on it. Tasks may end in any
+   * order. A task may use only data that the loop leaves unchanged until the callback. If it
+   * throws, the loop fails.
    */
   void runInBackground(Runnable task, Runnable callback);
 

@@ -15,7 +15,8 @@ final class WorkerPool {
 
   /** Leaves at least half of the cores to the loops. Each producer of tasks bounds its own. */
   private static final Executor BACKGROUND_EXECUTOR =
-      Executors.newFixedThreadPool(Math.max(1, PARALLELISM / 2), new DefaultThreadFactory("tieline-background", true));
+      Executors.newFixedThreadPool(
+          Math.max(1, PARALLELISM / 2), new DefaultThreadFactory("tieline-background", true));
 
   private WorkerPool() {}
 

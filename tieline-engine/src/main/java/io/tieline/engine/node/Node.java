@@ -4,6 +4,7 @@ import io.tieline.api.Application;
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.detour.DetourRouter;
+import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.ingest.IngestService;
 import io.tieline.engine.partition.FeedTokenExchange;
 import io.tieline.engine.partition.PartitionHost;
@@ -70,7 +71,12 @@ public final class Node {
     directory = new NodeDirectory(loop, disk, self, application, controlServer, controlClient);
     directory.addMapListener(() -> detourRouter.setMap(Objects.requireNonNull(directory.getMap())));
     directory.addMapListener(this::startReplication);
-    partitionHost = new PartitionHost(loop, application);
+    // With its own connections, no chunk of a segment queues in front of another request.
+    HistoryService historyService =
+        new HistoryService(
+            loop, disk, new ControlClient(detourLoop), self.name(), directory::getMap);
+    historyService.registerControlMethods(controlServer);
+    partitionHost = new PartitionHost(loop, application, historyService);
     partitionHost.registerControlMethods(controlServer);
     PartitionClient partitionClient =
         new PartitionClient(
@@ -185,6 +191,10 @@ public final class Node {
 
   public PartitionHost getPartitionHost() {
     return partitionHost;
+  }
+
+  public HistoryService getHistoryService() {
+    return partitionHost.getHistoryService();
   }
 
   public ReplicationHost getReplicationHost() {

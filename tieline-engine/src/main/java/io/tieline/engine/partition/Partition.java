@@ -1,5 +1,7 @@
 package io.tieline.engine.partition;
 
+import io.tieline.engine.history.PartitionHistory;
+import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -16,6 +18,7 @@ import io.tieline.raft.StateMachine;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.CatalogEdit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * One replica of a data partition: the replicated state, and a {@link PartitionOwner} while the
  * replica leads an activated partition.
  */
-final class Partition implements StateMachine, ApplicationRunner.Leadership {
+final class Partition implements StateMachine, ApplicationRunner.Leadership, PartitionHistory.Host {
   final PendingCommands commands;
   final OwnerTimeEstimator ownerTime;
+  final PartitionHistory history;
 
   private final PartitionHost host;
   private final EventLoop loop;
@@ -66,6 +70,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     fence = new WriteFence(replica.getGroupId(), state.getChange(), host::getMap);
     epochGate = new EpochGate(loop, replica, state, host, command -> proposeCommand(command) >= 0);
     runner = new ApplicationRunner(host, loop, replica, state, this);
+    history = host.getHistoryService().createHistory(replica, this);
   }
 
   ApplicationRunner getRunner() {
@@ -108,6 +113,20 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return leading && timeLogged && !runner.isBlocked() && epochGate.isOpen()
         ? proposeCommand(command)
         : -1;
+  }
+
+  @Override
+  public long proposeHistoryEdit(CatalogEdit edit) {
+    return serving
+        ? proposeSubmittedCommand(
+            edit.write(new WireWriter().writeByte(EntryType.HISTORY_EDIT.ordinal())).toByteArray())
+        : -1;
+  }
+
+  @Override
+  public @Nullable ReadingHistory findReadingHistory() {
+    ActorGraph graph = state.getGraph();
+    return graph == null || isStopped() ? null : graph.getSources().getHistory();
   }
 
   private long proposeCommand(byte[] command) {
@@ -196,10 +215,14 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     EntryType type = EntryType.read(command);
     if (type.hasOwnerTime()) {
       ownerTime.recordEntry(type.skipToOwnerTime(command).readVarLong(), serving);
+    } else if (type == EntryType.HISTORY_EDIT
+        && history.onEditCommitted(CatalogEdit.read(command))) {
+      return false;
     }
     return !isStopped()
         && (type.hasOwnerTime()
             || type == EntryType.CHANGE_STEP
+            || type == EntryType.HISTORY_EDIT
             || PartitionState.isRuleEntry(type))
         && runner.checkpoints.deferCommand();
   }
@@ -207,6 +230,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   @Override
   public void apply(long index, WireReader command) {
     EntryType type = command.readEnum(EntryType.VALUES);
+    if (type == EntryType.HISTORY_EDIT) {
+      history.prepareEdit(index, CatalogEdit.read(command.createDuplicate()));
+    }
     String refusal = runner.versioned.applyEntry(type, index, command);
     if (isStopped()) {
       endOwnership(runner.describeProblem());
@@ -239,7 +265,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       }
       return;
     }
-    if (type == EntryType.RULE_HOLDS) {
+    if (type == EntryType.RULE_HOLDS || type == EntryType.HISTORY_EDIT) {
       return;
     }
     lossEntryPending &= type != EntryType.VERIFICATION;
@@ -272,6 +298,21 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   @Override
+  public boolean needsLog() {
+    return history.needsLog();
+  }
+
+  @Override
+  public boolean isCompact() {
+    return history.isCompact();
+  }
+
+  @Override
+  public boolean hasAllDataFiles(String voter) {
+    return history.hasAllSegments(voter);
+  }
+
+  @Override
   public boolean prepareSnapshot() {
     return runner.versioned.prepareSnapshot();
   }
@@ -285,6 +326,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   public void restoreSnapshot(long index, WireReader input) {
     restoreCheckpoint(index, input);
     ownerTime.recordSnapshot();
+    history.onLogReplaced(!isStopped());
   }
 
   @Override
@@ -321,6 +363,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   @Override
   public void onHistoryReset(long index) {
+    history.onLogReplaced(!isStopped());
     if (state.getGraph() != null) {
       Discontinuity discontinuity = createDiscontinuity();
       runner.versioned.changeState(
@@ -338,7 +381,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   @Override
   public List<String> listDataFiles(long afterIndex) {
-    return List.of();
+    return history.listFileNames();
   }
 
   @Override
@@ -351,6 +394,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     // The epoch gate needs the entries that a stopped state has skipped.
     runner.versioned.recoverFromReference(host.getRequestedSettings());
     leading = true;
+    history.onLeadershipGained();
     onProgress();
   }
 
@@ -390,6 +434,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     }
     owner.setWithheld(fence.withholdsState());
     owner.onProgress();
+    history.onProgress();
     if (!owner.isReady()) {
       return;
     }
@@ -457,6 +502,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   @Override
   public void onLeadershipLost() {
     leading = false;
+    history.onLeadershipLost();
     runner.closeActivator();
     epochGate.onLeadershipLost();
     endOwnership("this node no longer owns partition " + replica.getGroupId());
@@ -478,6 +524,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   @Override
   public void onRemoved() {
     onLeadershipLost();
+    history.onRemoved();
     host.removePartition(this);
   }
 }

@@ -2,6 +2,8 @@ package io.tieline.engine.partition;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
+import io.tieline.engine.history.HistoryService;
+import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.InputList;
@@ -61,6 +63,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
 
   private final EventLoop loop;
   private final Application application;
+  private final HistoryService historyService;
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final List<IntConsumer> ownershipListeners = new ArrayList<>();
   private @Nullable RowTables rowTables;
@@ -74,8 +77,9 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
         throw new IllegalStateException("setWebhookSender must be called before a rule is armed");
       };
 
-  public PartitionHost(EventLoop loop, Application application) {
+  public PartitionHost(EventLoop loop, Application application, HistoryService historyService) {
     this.loop = loop;
+    this.historyService = historyService;
     this.application = application;
   }
 
@@ -407,6 +411,15 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Returns the partitions that have a replica on this node, in order. */
   public List<Integer> listPartitionIds() {
     return List.copyOf(partitions.keySet());
+  }
+
+  public HistoryService getHistoryService() {
+    return historyService;
+  }
+
+  public @Nullable PartitionHistory findHistory(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.history;
   }
 
   public @Nullable Replica findReplica(int partitionId) {

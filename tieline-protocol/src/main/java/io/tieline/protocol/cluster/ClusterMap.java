@@ -13,6 +13,7 @@ public final class ClusterMap {
   private final List<SiteMap> sites;
   private final long settingsRevision;
   private final long standbyIntervalMs;
+  private final long retentionMs;
   private final Map<String, NodeInfo> nodes = new HashMap<>();
   private final Map<Integer, PartitionInfo> partitions = new HashMap<>();
   private final Map<ActorAddress, PinnedView> pinnedViews = new HashMap<>();
@@ -31,6 +32,7 @@ public final class ClusterMap {
     changes.forEach(change -> values.put(change.key(), change.value()));
     this.settings = settings.withValues(values);
     standbyIntervalMs = ClusterSettings.parseStandbyIntervalMs(values);
+    retentionMs = ClusterSettings.parseRetentionMs(values);
     settingsRevision = changes.stream().mapToLong(SiteSettings.Change::revision).sum();
     this.sites = List.copyOf(sites);
     for (SiteMap site : sites) {
@@ -68,6 +70,11 @@ public final class ClusterMap {
   /** Returns the time between two copies of a site for its standby. */
   public long getStandbyIntervalMs() {
     return standbyIntervalMs;
+  }
+
+  /** Returns how long a saved reading is stored. */
+  public long getRetentionMs() {
+    return retentionMs;
   }
 
   /** Returns the revision that a new change of a setting must exceed. */

@@ -31,10 +31,16 @@ public record ClusterSettings(
   public static final long DEFAULT_STALE_AFTER_MS = 1_000;
   public static final long DEFAULT_SILENT_AFTER_MS = 6_000;
   public static final long DEFAULT_REPLACE_AFTER_MS = 5_000;
+  public static final long DEFAULT_RETENTION_MS = 7L * 24 * 3600 * 1000;
 
   /** The keys of {@link #withValues} that are not application settings. */
   public static final List<String> THRESHOLD_KEYS =
-      List.of("stale_after_ms", "silent_after_ms", "replace_after_ms", "standby_interval_ms");
+      List.of(
+          "stale_after_ms",
+          "silent_after_ms",
+          "replace_after_ms",
+          "standby_interval_ms",
+          "retention_ms");
 
   /** The value with which {@link #withValues} removes an application setting. */
   public static final String REMOVED_VALUE = "\0";
@@ -42,6 +48,7 @@ public record ClusterSettings(
   private static final long DEFAULT_STANDBY_INTERVAL_MS = 8_000;
   private static final long MIN_THRESHOLD_MS = 100;
   private static final long MAX_THRESHOLD_MS = 30L * 24 * 3600 * 1000;
+  private static final long MAX_RETENTION_MS = 3650L * 24 * 3600 * 1000;
 
   /** Creates settings with the default replacement timeout and no input checksum. */
   public ClusterSettings(
@@ -81,8 +88,9 @@ public record ClusterSettings(
    * @throws IllegalArgumentException if the value of a threshold is invalid
    */
   public ClusterSettings withValues(Map<String, String> values) {
-    // Only the map holds this value, but it is validated with the others.
+    // Only the map holds these values, but they are validated with the others.
     parseStandbyIntervalMs(values);
+    parseRetentionMs(values);
     Map<String, String> merged = new TreeMap<>(applicationSettings);
     merged.putAll(values);
     merged.keySet().removeAll(THRESHOLD_KEYS);
@@ -102,21 +110,24 @@ public record ClusterSettings(
     return parseThreshold(values, "standby_interval_ms", DEFAULT_STANDBY_INTERVAL_MS);
   }
 
+  static long parseRetentionMs(Map<String, String> values) {
+    return parseThreshold(values, "retention_ms", DEFAULT_RETENTION_MS, MAX_RETENTION_MS);
+  }
+
   static long parseThreshold(Map<String, String> values, String key, long defaultMs) {
+    return parseThreshold(values, key, defaultMs, MAX_THRESHOLD_MS);
+  }
+
+  private static long parseThreshold(
+      Map<String, String> values, String key, long defaultMs, long maxMs) {
     String text = values.get(key);
     if (text == null) {
       return defaultMs;
     }
     long valueMs = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
-    if (valueMs < MIN_THRESHOLD_MS || valueMs > MAX_THRESHOLD_MS) {
+    if (valueMs < MIN_THRESHOLD_MS || valueMs > maxMs) {
       throw new IllegalArgumentException(
-          key
-              + " must be between "
-              + MIN_THRESHOLD_MS
-              + " and "
-              + MAX_THRESHOLD_MS
-              + ", got "
-              + text);
+          key + " must be between " + MIN_THRESHOLD_MS + " and " + maxMs + ", got " + text);
     }
     return valueMs;
   }

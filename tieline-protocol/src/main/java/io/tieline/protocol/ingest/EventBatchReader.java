@@ -139,6 +139,11 @@ public final class EventBatchReader {
     }
   }
 
+  /** Decodes only the handles, into the start of {@code handles}. They are not checked. */
+  public void decodeHandles(long[] handles) {
+    decodeColumn(EventColumns.HANDLE, null, 0, count, handles, 0);
+  }
+
   /** {@code words} is the result of {@link #sortColumns}; null keeps the order of the batch. */
   void decodeColumn(
       int column,

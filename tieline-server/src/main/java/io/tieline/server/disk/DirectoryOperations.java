@@ -82,9 +82,13 @@ final class DirectoryOperations implements FileOperations {
     }
   }
 
-  private static boolean readFully(FileChannel channel, long position, byte[] destination, int length) throws IOException {
+  private static boolean readFully(
+      FileChannel channel, long position, byte[] destination, int length) throws IOException {
     for (int offset = 0; offset < length; ) {
-      int count = channel.read(ByteBuffer.wrap(destination, offset, Math.min(length - offset, MAX_CALL_BYTES)), position + offset);
+      int count =
+          channel.read(
+              ByteBuffer.wrap(destination, offset, Math.min(length - offset, MAX_CALL_BYTES)),
+              position + offset);
       if (count < 0) {
         return false;
       }

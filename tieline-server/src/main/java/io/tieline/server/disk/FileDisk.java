@@ -1,6 +1,5 @@
 package io.tieline.server.disk;
 
-import java.util.Arrays;
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
@@ -11,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -142,13 +142,14 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   private Worker createWorker(JobQueue queue) {
-    String threadName = switch (queue) {
-      case LOG -> "tieline-log";
-      case BACKGROUND -> "tieline-snapshot";
-      case HISTORY_READ -> "tieline-history-read";
-      case HISTORY_WRITE -> "tieline-history-write";
-      case HISTORY_MERGE -> "tieline-history-merge";
-    };
+    String threadName =
+        switch (queue) {
+          case LOG -> "tieline-log";
+          case BACKGROUND -> "tieline-snapshot";
+          case HISTORY_READ -> "tieline-history-read";
+          case HISTORY_WRITE -> "tieline-history-write";
+          case HISTORY_MERGE -> "tieline-history-merge";
+        };
     // Each producer of jobs bounds its own: one commit, one spare, one write per file.
     return new Worker(
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory()),

@@ -52,7 +52,8 @@ final class SimulatedDirectory implements FileOperations {
 
   @Override
   public long getFreeBytes() {
-    return Math.max(0, capacityBytes - files.values().stream().mapToLong(SimulatedFile::getLength).sum());
+    return Math.max(
+        0, capacityBytes - files.values().stream().mapToLong(SimulatedFile::getLength).sum());
   }
 
   @Override

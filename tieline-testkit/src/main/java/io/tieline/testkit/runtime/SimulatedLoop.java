@@ -81,6 +81,10 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     busyNs += durationNs;
   }
 
+  public SimulatedWorld getWorld() {
+    return world;
+  }
+
   public String getHost() {
     return host;
   }
@@ -315,17 +319,21 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     return world.varyConstant(value, minimum, maximum);
   }
 
-  /** The task runs at a random time before its callback, which exposes data that the loop changes. */
+  /**
+   * The task runs at a random time before its callback, which exposes data that the loop changes.
+   */
   @Override
   public void runInBackground(Runnable task, Runnable callback) {
     long maxDelayNs = random.nextInt(16) == 0 ? SLOW_TASK_DELAY_NS : TASK_DELAY_NS;
     long callbackDelayNs = random.nextLong(maxDelayNs);
-    world.schedule(random.nextLong(maxDelayNs), () -> {
-      if (alive) {
-        task.run();
-        world.schedule(callbackDelayNs, () -> execute(callback));
-      }
-    });
+    world.schedule(
+        random.nextLong(maxDelayNs),
+        () -> {
+          if (alive) {
+            task.run();
+            world.schedule(callbackDelayNs, () -> execute(callback));
+          }
+        });
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tieline.testkit.partition;
 
 import io.tieline.api.Application;
+import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.protocol.link.RowTables;
@@ -8,8 +9,11 @@ import io.tieline.raft.Replica;
 import io.tieline.raft.StateMachine;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -174,7 +178,16 @@ final class ScriptedPartition {
   }
 
   private Member createMember() {
-    PartitionHost host = new PartitionHost(loop, application);
+    SimulatedLoop process = (SimulatedLoop) loop;
+    // Without voters no seal is logged, so every reading stays unsealed.
+    HistoryService history =
+        new HistoryService(
+            loop,
+            new SimulatedDisk(process.getWorld()).attach(process),
+            new ControlClient(loop),
+            "scripted",
+            () -> null);
+    PartitionHost host = new PartitionHost(loop, application, history);
     host.setRowTables(rowTables);
     ScriptedReplica replica = new ScriptedReplica(id, loop);
     return new Member(host, replica, host.createStateMachine(replica));

@@ -58,7 +58,9 @@ public enum EntryType {
   /** Records the loss of a topology change that no site has archived. */
   LOSS_REPORT,
   /** A discontinuity. Starts a history above {@link VersionHistory#getDeferredVersion}. */
-  DEFERRED_JUMP;
+  DEFERRED_JUMP,
+  /** Changes the segments of the stored readings: a seal, a merge, an import or an expiry. */
+  HISTORY_EDIT;
 
   @SuppressWarnings("MutablePublicArray")
   public static final EntryType[] VALUES = values();

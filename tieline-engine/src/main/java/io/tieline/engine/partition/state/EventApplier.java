@@ -7,6 +7,7 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventStage;
 import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.runtime.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,8 @@ public final class EventApplier {
     String feedName = input.readString();
     boolean backfill = type != EntryType.EVENTS_V1 && input.readBoolean();
     BitSet implausibleEvents = type == EntryType.EVENTS_V1 ? NO_EVENTS : readEventSet(input);
-    batch.openBatch(input.readBuffer(input.getRemaining()));
+    ByteBuffer batchBytes = input.readBuffer(input.getRemaining());
+    batch.openBatch(batchBytes);
     eventCount = batch.getCount();
     totalEventCount += eventCount;
     ApplyBuffers buffers = ApplyBuffers.getInstance();
@@ -94,6 +96,9 @@ public final class EventApplier {
       Arrays.fill(buffers.results, 0, eventCount, (byte) refusal.ordinal());
     }
     results = refusal == null && buffers.allSaved ? null : buffers.results;
+    if (type == EntryType.EVENTS) {
+      graph.getSources().getHistory().recordBatch(batchBytes, graph.getWallClockMs(), results);
+    }
     batch.closeBatch();
   }
 

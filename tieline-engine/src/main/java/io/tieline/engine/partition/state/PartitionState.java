@@ -11,6 +11,7 @@ import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.CatalogEdit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -174,6 +175,8 @@ public final class PartitionState {
         && (type == EntryType.RULE_DECISION || type == EntryType.RULE_DECISION_V1)) {
       rules.applyDecision(
           index, graph.getVersion(index), input, type == EntryType.RULE_DECISION ? 2 : 1, graph);
+    } else if (graph != null && type == EntryType.HISTORY_EDIT) {
+      graph.getSources().getHistory().applyEdit(CatalogEdit.read(input));
     } else if (graph != null && type == EntryType.HELD_VERSION) {
       new HistoryEntries(graph, change).applyHeldVersion(index, input, rules);
     } else if (graph != null && type == EntryType.DEFERRED_JUMP) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -77,6 +78,7 @@ public final class SourceTable {
 
   private final ActorTypes types;
   private final SourceCursor cursor;
+  private final ReadingHistory history = new ReadingHistory();
   final RowLoader loader = new RowLoader();
   private int count;
 
@@ -114,6 +116,10 @@ public final class SourceTable {
    */
   public long getLastOutageEndMs() {
     return lastOutageEndMs;
+  }
+
+  public ReadingHistory getHistory() {
+    return history;
   }
 
   public int getCount() {
@@ -322,6 +328,7 @@ public final class SourceTable {
           typeIndex, view, new WireReader(new WireWriter().writeString(id).toByteArray()));
     }
     tombstoneCount--;
+    history.startIncarnation(handle);
     Arrays.fill(rows, handle * stride, (handle + 1) * stride, 0);
     rows[handle * stride + METADATA] = view | (long) typeIndex << TYPE_SHIFT | SILENT;
     return handle;
@@ -364,6 +371,7 @@ public final class SourceTable {
     RowCodec.writeRows(output.writeVarLong(count).writeVarLong(stride), rows, count, stride);
     clocks.writeSnapshot(output);
     ids.writeSnapshot(output);
+    history.writeSnapshot(output);
     sequences.writeSnapshot(output);
   }
 
@@ -379,6 +387,9 @@ public final class SourceTable {
     stored.readRows(input, rows, stride);
     clocks.restoreSnapshot(input, formatVersion);
     ids.restoreSnapshot(input, formatVersion, replaced.ids);
+    if (formatVersion >= 4) {
+      history.restoreSnapshot(input);
+    }
     sequences.restoreSnapshot(input);
   }
 

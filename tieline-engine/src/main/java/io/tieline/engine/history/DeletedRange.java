@@ -1,0 +1,91 @@
+package io.tieline.engine.history;
+
+import io.tieline.store.Rows;
+
+/**
+ * Bounds on the generations, sequences and timestamps of deleted readings of one source. All are
+ * included. A reading without a sequence has {@link #NO_SEQUENCE}.
+ *
+ * @param stepMs the usual time between its readings, if they have no sequences; 0 if unknown
+ */
+record DeletedRange(
+    long minGeneration,
+    long maxGeneration,
+    long minSequence,
+    long maxSequence,
+    long minTimestampMs,
+    long maxTimestampMs,
+    long stepMs) {
+  static final long NO_SEQUENCE = -1;
+
+  static DeletedRange createForReading(Rows readings, int row) {
+    long generation = readings.get(row, ReadingColumns.GENERATION);
+    long sequence = Math.max(NO_SEQUENCE, readings.get(row, ReadingColumns.SEQUENCE));
+    long timestampMs = readings.get(row, ReadingColumns.TIMESTAMP);
+    return new DeletedRange(
+        generation, generation, sequence, sequence, timestampMs, timestampMs, 0);
+  }
+
+  /** Reads a row of a segment of the kind {@link Segment.Kind#DELETED_RANGES}. */
+  static DeletedRange decodeRow(Rows rows, int row) {
+    long[] columns = rows.copyColumns(row);
+    return new DeletedRange(
+        columns[2],
+        columns[3],
+        columns[4],
+        columns[5],
+        columns[6],
+        columns[Rows.TIMESTAMP],
+        columns[7]);
+  }
+
+  void encodeRow(long series, Rows output) {
+    output.addRow(
+        series,
+        0,
+        maxTimestampMs,
+        minGeneration,
+        maxGeneration,
+        minSequence,
+        maxSequence,
+        minTimestampMs,
+        stepMs);
+  }
+
+  boolean hasSequences() {
+    return maxSequence != NO_SEQUENCE;
+  }
+
+  boolean containsReading(Rows readings, int row) {
+    return mergeWith(createForReading(readings, row), stepMs).equals(this);
+  }
+
+  DeletedRange mergeWith(DeletedRange other, long newStepMs) {
+    return new DeletedRange(
+        Math.min(minGeneration, other.minGeneration),
+        Math.max(maxGeneration, other.maxGeneration),
+        Math.min(minSequence, other.minSequence),
+        Math.max(maxSequence, other.maxSequence),
+        Math.min(minTimestampMs, other.minTimestampMs),
+        Math.max(maxTimestampMs, other.maxTimestampMs),
+        newStepMs);
+  }
+
+  /**
+   * Returns the time between this range and {@code next}; infinite between two generations or kinds
+   * of key.
+   */
+  double computeGapMs(DeletedRange next) {
+    return hasSequences() == next.hasSequences() && maxGeneration == next.minGeneration
+        ? (double) next.minTimestampMs - maxTimestampMs
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns whether no reading is missing between this range and {@code next}. */
+  boolean isContinuedBy(DeletedRange next, long usualStepMs) {
+    double gapMs = computeGapMs(next);
+    return hasSequences()
+        ? Double.isFinite(gapMs) && next.minSequence - 1 == maxSequence
+        : gapMs <= 1.5 * usualStepMs;
+  }
+}

@@ -1,0 +1,164 @@
+package io.tieline.engine.history;
+
+import io.tieline.store.RowSorter;
+import io.tieline.store.RowSource;
+import io.tieline.store.Rows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Folds expiring readings into their sources' deleted ranges. A range ends at every missing
+ * reading, so that the backfill of an old outage is still saved. Above a limit per source, the
+ * shortest gaps are closed; that can only turn a new reading into an expired one.
+ */
+final class DeletedRangeBuilder implements RowSource {
+  static final int MAX_RANGE_COUNT = 16;
+
+  /** Bounds the memory for one source. */
+  private static final int MAX_PENDING_COUNT = 4096;
+
+  /** With fewer steps between readings, a missing reading could be taken for the usual step. */
+  private static final int MIN_STEP_COUNT = 8;
+
+  private static final Comparator<DeletedRange> ORDER =
+      Comparator.comparing(DeletedRange::hasSequences)
+          .thenComparingLong(DeletedRange::minGeneration)
+          .thenComparingLong(DeletedRange::minTimestampMs)
+          .thenComparingLong(DeletedRange::minSequence);
+
+  private static final class Cursor {
+    static final long END = Long.MAX_VALUE;
+
+    final Rows rows = new Rows();
+    int row;
+    private final RowSource source;
+
+    Cursor(RowSource source) {
+      this.source = source;
+    }
+
+    long peekSeries() {
+      if (row == rows.getCount()) {
+        row = 0;
+        if (!source.readRows(rows.clear())) {
+          return END;
+        }
+      }
+      return rows.getSeries(row);
+    }
+  }
+
+  private final Cursor formerRanges;
+  private final Cursor readings;
+  private final LongPredicate endedSeriesCheck;
+  private final Rows seriesRows = new Rows();
+  private List<DeletedRange> ranges = new ArrayList<>();
+
+  /** The ranges of a series that {@code endedSeriesCheck} accepts are dropped. */
+  DeletedRangeBuilder(RowSource formerRanges, RowSource readings, LongPredicate endedSeriesCheck) {
+    this.formerRanges = new Cursor(formerRanges);
+    this.readings = new Cursor(readings);
+    this.endedSeriesCheck = endedSeriesCheck;
+  }
+
+  @Override
+  public boolean readRows(Rows output) {
+    while (true) {
+      long series = Math.min(formerRanges.peekSeries(), readings.peekSeries());
+      if (series == Cursor.END) {
+        return false;
+      }
+      buildRanges(series);
+      if (!endedSeriesCheck.test(series)) {
+        seriesRows.clear();
+        ranges.forEach(range -> range.encodeRow(series, seriesRows));
+        return new RowSorter(seriesRows).readRows(output);
+      }
+    }
+  }
+
+  private void buildRanges(long series) {
+    ranges.clear();
+    while (formerRanges.peekSeries() == series) {
+      ranges.add(DeletedRange.decodeRow(formerRanges.rows, formerRanges.row++));
+    }
+    while (readings.peekSeries() == series) {
+      appendRange(DeletedRange.createForReading(readings.rows, readings.row++), 0);
+      if (ranges.size() >= MAX_PENDING_COUNT) {
+        compactRanges();
+      }
+    }
+    compactRanges();
+  }
+
+  private void appendRange(DeletedRange range, long stepMs) {
+    if (!ranges.isEmpty()) {
+      DeletedRange last = ranges.getLast();
+      // A range that lies within the last one is a late reading in a gap that was closed.
+      if (last.isContinuedBy(range, stepMs)
+          && (last.hasSequences() || range.minTimestampMs() >= last.minTimestampMs())) {
+        ranges.set(
+            ranges.size() - 1,
+            last.mergeWith(range, last.hasSequences() || stepMs == 0 ? last.stepMs() : stepMs));
+        return;
+      }
+    }
+    ranges.add(range);
+  }
+
+  private void compactRanges() {
+    List<DeletedRange> sorted = ranges;
+    sorted.sort(ORDER);
+    long stepMs = estimateStepMs(sorted);
+    ranges = new ArrayList<>();
+    sorted.forEach(range -> appendRange(range, stepMs));
+    if (ranges.size() > MAX_RANGE_COUNT) {
+      closeShortestGaps(ranges);
+    }
+  }
+
+  private void closeShortestGaps(List<DeletedRange> sorted) {
+    BitSet keptGaps = new BitSet();
+    IntStream.range(1, sorted.size())
+        .boxed()
+        .sorted(
+            Comparator.comparingDouble(
+                index -> sorted.get(index - 1).computeGapMs(sorted.get(index))))
+        .skip(sorted.size() - MAX_RANGE_COUNT)
+        .forEach(keptGaps::set);
+    ranges = new ArrayList<>(sorted.subList(0, 1));
+    for (int index = 1; index < sorted.size(); index++) {
+      DeletedRange range = sorted.get(index);
+      ranges.add(
+          keptGaps.get(index) ? range : ranges.removeLast().mergeWith(range, range.stepMs()));
+    }
+  }
+
+  /**
+   * Returns the usual time between the readings without sequences: the lower median of the gaps.
+   */
+  private static long estimateStepMs(List<DeletedRange> sorted) {
+    long[] stepsMs = new long[sorted.size()];
+    int stepCount = 0;
+    long formerStepMs = Long.MAX_VALUE;
+    for (int index = 0; index < sorted.size() && !sorted.get(index).hasSequences(); index++) {
+      DeletedRange range = sorted.get(index);
+      double gapMs = index == 0 ? 0 : sorted.get(index - 1).computeGapMs(range);
+      if (range.stepMs() > 0) {
+        formerStepMs = range.stepMs();
+      } else if (gapMs > 0 && Double.isFinite(gapMs)) {
+        stepsMs[stepCount++] = (long) gapMs;
+      }
+    }
+    Arrays.sort(stepsMs, 0, stepCount);
+    long medianMs = stepCount == 0 ? 0 : stepsMs[(stepCount - 1) / 2];
+    return stepCount >= MIN_STEP_COUNT
+        ? medianMs
+        : formerStepMs == Long.MAX_VALUE ? 0 : formerStepMs;
+  }
+}

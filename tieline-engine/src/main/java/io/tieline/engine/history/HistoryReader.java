@@ -1,0 +1,148 @@
+package io.tieline.engine.history;
+
+import io.tieline.store.BatchIndex;
+import io.tieline.store.RowBatch;
+import io.tieline.store.Rows;
+import io.tieline.store.Segment;
+import io.tieline.store.SeriesPage;
+import io.tieline.store.file.SegmentFiles;
+import io.tieline.store.file.SeriesRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Runs the look-ups and paged reads of one replica outside the loop. */
+final class HistoryReader {
+  /** About a millisecond, after which the other look-ups of the node have their turn. */
+  private static final int MAX_STEP_ROW_COUNT = 16_384;
+
+  /** The loop itself compares up to this many events that were applied during a search. */
+  private static final int MAX_LOOP_EVENT_COUNT = 8_192;
+
+  /**
+   * After this many jobs for such events it compares any number, so that a look-up ends under any
+   * load.
+   */
+  private static final int MAX_CATCH_UP_COUNT = 4;
+
+  private final HistoryService service;
+  private final SegmentFiles files;
+  private final Supplier<ReadingHistory> stateSupplier;
+  private final Consumer<Segment> missingSegmentListener;
+
+  /** Belongs to the jobs of {@link SegmentFiles#runSearch}. */
+  private BatchIndex batchIndex = new BatchIndex();
+
+  HistoryReader(
+      HistoryService service,
+      Supplier<ReadingHistory> stateSupplier,
+      Consumer<Segment> missingSegmentListener) {
+    this.service = service;
+    this.stateSupplier = stateSupplier;
+    this.missingSegmentListener = missingSegmentListener;
+    files = service.getFiles();
+  }
+
+  /** Frees the index of batches that are no longer unsealed. */
+  void dropBatchIndex() {
+    batchIndex = new BatchIndex();
+  }
+
+  boolean lookUpReadings(ReadingLookup lookup, Runnable callback) {
+    return service.lookupQueue.submitLookup(
+        lookup.getProbeCount(),
+        releaser ->
+            new LookupRun(
+                    lookup,
+                    () -> {
+                      releaser.run();
+                      callback.run();
+                    })
+                .start());
+  }
+
+  void readReadings(SeriesRead.Request request, Consumer<SeriesPage> callback) {
+    ReadingHistory state = stateSupplier.get();
+    SeriesRead read =
+        new SeriesRead(
+            files,
+            state.getCatalog(),
+            request,
+            missingSegmentListener,
+            page -> {
+              service.runningReadCount--;
+              callback.accept(page);
+            });
+    if (service.runningReadCount >= HistoryService.MAX_RUNNING_READ_COUNT) {
+      service.runLater(0, () -> callback.accept(SeriesPage.createUnavailable()));
+    } else {
+      service.runningReadCount++;
+      read.start(state.listUnsealedBatches(), batchIndex);
+    }
+  }
+
+  /** Searches the state as it is now, and then the batches that were applied meanwhile. */
+  private final class LookupRun {
+    private final ReadingLookup lookup;
+    private final Runnable callback;
+    private final ReadingHistory state = stateSupplier.get();
+    private final long importCount = state.getImportCount();
+    private final int maxStepCost = service.loop.varyConstant(MAX_STEP_ROW_COUNT, 100, 1_000);
+    private final SegmentSearch search;
+    private ReadingHistory.Position position = state.getEndPosition();
+    private int catchUpCount;
+
+    LookupRun(ReadingLookup lookup, Runnable callback) {
+      this.lookup = lookup;
+      this.callback = callback;
+      search = new SegmentSearch(lookup, state.getCatalog());
+    }
+
+    void start() {
+      List<RowBatch> batches = state.listUnsealedBatches();
+      BatchIndex index = batchIndex;
+      files.runSearch(
+          opener -> {
+            index.updateBatches(batches);
+            Rows rows = new Rows();
+            for (ReadingLookup.SeriesProbes group : lookup.listSeries()) {
+              index.readSeries(group.series, rows.clear());
+              lookup.addStoredRows(group, rows);
+            }
+            search.runStep(opener, maxStepCost);
+          },
+          this::continueSearch);
+    }
+
+    private void continueSearch(boolean succeeded) {
+      if (!succeeded) {
+        missingSegmentListener.accept(search.skipUnreadableSegment());
+      }
+      if (!search.isComplete()) {
+        files.runSearch(opener -> search.runStep(opener, maxStepCost), this::continueSearch);
+      } else if (stateSupplier.get() != state || state.getImportCount() != importCount) {
+        new LookupRun(lookup, callback).start();
+      } else {
+        addLaterBatches();
+      }
+    }
+
+    private void addLaterBatches() {
+      List<RowBatch> batches = new ArrayList<>();
+      long eventCount = 0;
+      for (; position.nextBatch != null; position = Objects.requireNonNull(position.nextPosition)) {
+        batches.add(position.nextBatch);
+        eventCount += position.nextBatch.getPositionCount();
+      }
+      if (eventCount > service.loop.varyConstant(MAX_LOOP_EVENT_COUNT, 0, 4)
+          && catchUpCount++ < MAX_CATCH_UP_COUNT) {
+        files.runSearch(opener -> batches.forEach(lookup::addStoredBatch), this::continueSearch);
+      } else {
+        batches.forEach(lookup::addStoredBatch);
+        callback.run();
+      }
+    }
+  }
+}

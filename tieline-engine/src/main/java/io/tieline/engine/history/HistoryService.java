@@ -1,0 +1,252 @@
+package io.tieline.engine.history;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentName;
+import io.tieline.store.file.SegmentFetcher;
+import io.tieline.store.file.SegmentFiles;
+import io.tieline.store.file.SegmentScrubber;
+import io.tieline.store.file.SegmentServer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of one node: its segment files, the histories of its replicas, and their control
+ * methods.
+ */
+public final class HistoryService {
+  /**
+   * The request is a node's name and a list of its segments. The reply comes once this node has
+   * durable copies.
+   */
+  static final String COPY_METHOD = "history.copy";
+
+  /** The request is a partition id. The reply is the missing bytes and the node's expiry cutoff. */
+  static final String STATUS_METHOD = "history.status";
+
+  static final int MAX_RUNNING_READ_COUNT = 64;
+
+  /**
+   * The files of a group stay this long after the node's start or the replica's removal, in case it
+   * returns.
+   */
+  private static final long ABSENT_REPLICA_GRACE_NS = 60_000_000_000L;
+
+  final EventLoop loop;
+  final String nodeName;
+  final LookupQueue lookupQueue = new LookupQueue();
+
+  /** The nodes that failed to copy a segment in time. No edit waits for them beyond a majority. */
+  final Set<String> lateNodes = new HashSet<>();
+
+  int runningReadCount;
+  long resealCount;
+
+  private final ControlClient client;
+  private final Supplier<@Nullable ClusterMap> mapSupplier;
+  private final SegmentFiles files;
+  private final SegmentFetcher fetcher;
+  private final SegmentScrubber scrubber;
+  private final Map<Integer, PartitionHistory> histories = new TreeMap<>();
+  private final Map<Integer, Long> removalTimesNs = new HashMap<>();
+  private final long startNs;
+  private IntFunction<List<Endpoint>> extraSources = partitionId -> List.of();
+
+  public HistoryService(
+      EventLoop loop,
+      Disk disk,
+      ControlClient client,
+      String nodeName,
+      Supplier<@Nullable ClusterMap> mapSupplier) {
+    this.loop = loop;
+    this.client = client;
+    this.nodeName = nodeName;
+    this.mapSupplier = mapSupplier;
+    startNs = loop.getNowNs();
+    files = new SegmentFiles(loop, disk);
+    fetcher = new SegmentFetcher(loop, client, files);
+    scrubber = new SegmentScrubber(loop, files);
+    files.getInventory().addRetainer(this::needsFile);
+  }
+
+  public SegmentFiles getFiles() {
+    return files;
+  }
+
+  public SegmentFetcher getFetcher() {
+    return fetcher;
+  }
+
+  public HistoryStatistics getStatistics() {
+    return HistoryStatistics.collect(histories.values());
+  }
+
+  /**
+   * Returns how many segments this node has sealed again, because it had no copy of the owner's.
+   */
+  public long getResealCount() {
+    return resealCount;
+  }
+
+  /**
+   * Sets the nodes that a replica asks for a segment after its peers. A segment counts as lost only
+   * when all of them answer that they lack it, so the list must omit nodes that will not return.
+   */
+  public void setExtraSources(IntFunction<List<Endpoint>> extraSources) {
+    this.extraSources = extraSources;
+  }
+
+  /** Creates the history of a new replica. */
+  public PartitionHistory createHistory(Replica replica, PartitionHistory.Host host) {
+    PartitionHistory history = new PartitionHistory(this, replica, host);
+    histories.put(replica.getGroupId(), history);
+    return history;
+  }
+
+  void removeHistory(int partitionId, PartitionHistory history) {
+    histories.remove(partitionId, history);
+    removalTimesNs.put(partitionId, loop.getNowNs());
+  }
+
+  public void registerControlMethods(ControlServer server) {
+    SegmentServer.registerMethods(server, files, scrubber);
+    server.register(
+        COPY_METHOD,
+        Role.NODE,
+        (request, reply) ->
+            copySegments(
+                findEndpoints(List.of(request.readString())),
+                request.readList(Segment::read),
+                reply));
+    server.register(
+        STATUS_METHOD,
+        Role.NODE,
+        (request, reply) -> {
+          int partitionId = request.readVarInt();
+          PartitionHistory history = histories.get(partitionId);
+          if (history == null || !history.isCurrent()) {
+            reply.onFailure("this node has no current replica of partition " + partitionId);
+          } else {
+            reply.onSuccess(
+                new WireWriter()
+                    .writeVarLong(history.countMissingBytes())
+                    .writeSignedVarLong(files.getInventory().getExpiryCutoffMs()));
+          }
+        });
+  }
+
+  private void copySegments(List<Endpoint> sources, List<Segment> segments, ControlCallback reply) {
+    if (segments.isEmpty()) {
+      reply.onSuccess(new WireWriter(0));
+      return;
+    }
+    Segment segment = segments.getFirst();
+    fetcher.fetchSegment(
+        segment,
+        () -> sources,
+        true,
+        result -> {
+          if (result.fetched()) {
+            files.getInventory().pinFile(segment.getName());
+            copySegments(sources, segments.subList(1, segments.size()), reply);
+          } else {
+            reply.onFailure("cannot copy " + segment.getFileName() + " from " + sources);
+          }
+        });
+  }
+
+  private boolean needsFile(SegmentName name) {
+    PartitionHistory history = histories.get(name.groupId());
+    if (history != null) {
+      return history.needsFile(name);
+    }
+    return mapSupplier.get() == null
+        || listAssignedNodes(name.groupId()).contains(nodeName)
+        || loop.getNowNs() - removalTimesNs.getOrDefault(name.groupId(), startNs)
+            < ABSENT_REPLICA_GRACE_NS;
+  }
+
+  int getReplicaCount() {
+    return histories.size();
+  }
+
+  long getRetentionMs() {
+    ClusterMap map = mapSupplier.get();
+    return map == null ? ClusterSettings.DEFAULT_RETENTION_MS : map.getRetentionMs();
+  }
+
+  List<String> listOtherVoters(Replica replica) {
+    return replica.getVoters().stream().filter(voter -> !voter.equals(nodeName)).toList();
+  }
+
+  /**
+   * Returns the nodes that may have a partition's files. The leader is first, as it is known to
+   * run.
+   */
+  List<Endpoint> listSources(Replica replica) {
+    List<String> names = new ArrayList<>(List.of(replica.getLeaderName()));
+    names.addAll(replica.getVoters());
+    names.addAll(listAssignedNodes(replica.getGroupId()));
+    names.removeIf(nodeName::equals);
+    names.sort(Comparator.comparing(lateNodes::contains));
+    return Stream.concat(
+            findEndpoints(names).stream(), extraSources.apply(replica.getGroupId()).stream())
+        .distinct()
+        .toList();
+  }
+
+  private List<String> listAssignedNodes(int partitionId) {
+    ClusterMap map = mapSupplier.get();
+    PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
+    return partition == null ? List.of() : partition.replicas();
+  }
+
+  private List<Endpoint> findEndpoints(List<String> nodeNames) {
+    ClusterMap map = mapSupplier.get();
+    return map == null
+        ? List.of()
+        : nodeNames.stream()
+            .map(map::findNode)
+            .filter(Objects::nonNull)
+            .map(NodeInfo::endpoint)
+            .toList();
+  }
+
+  /** {@code callback} runs later, also if the map lacks the node. */
+  void callNode(
+      String name, String method, WireWriter request, long timeoutNs, ControlCallback callback) {
+    List<Endpoint> endpoints = findEndpoints(List.of(name));
+    if (endpoints.isEmpty()) {
+      runLater(0, () -> callback.onFailure("the map has no node " + name));
+    } else {
+      client.call(endpoints.getFirst(), method, request, timeoutNs, callback);
+    }
+  }
+
+  void runLater(long delayNs, Runnable task) {
+    loop.createTimer(task).scheduleBy(loop.getNowNs() + delayNs);
+  }
+}

@@ -1,0 +1,281 @@
+package io.tieline.engine.history;
+
+import io.tieline.raft.Replica;
+import io.tieline.store.CatalogEdit;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentCatalog;
+import io.tieline.store.SegmentName;
+import io.tieline.store.SeriesPage;
+import io.tieline.store.file.SeriesRead;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of one replica on its partition's history. Every replica keeps copies of the listed
+ * segments. The leader also seals, merges and expires them.
+ *
+ * <p>A follower defers its entries, so its {@link ReadingHistory} lags. This class therefore
+ * follows the committed edits in a catalog of its own, which decides what the node fetches and
+ * keeps.
+ */
+public final class PartitionHistory {
+  /** A checkpoint this soon after a seal has few unsealed batches. */
+  private static final long COMPACT_PERIOD_NS = 500_000_000;
+
+  private static final int MAX_COMPACT_BYTES = 128 << 10;
+
+  /** What the history needs from its replica's state machine. */
+  public interface Host {
+    /**
+     * Returns the applied state; null before the partition is defined, or if a failure has stopped
+     * it.
+     */
+    @Nullable ReadingHistory findReadingHistory();
+
+    /** Returns the index of the edit's log entry, or -1 if the partition accepts no command now. */
+    long proposeHistoryEdit(CatalogEdit edit);
+  }
+
+  private record Leadership(
+      EditPublisher publisher, Sealer sealer, Compactor compactor, VoterReports reports) {}
+
+  private final HistoryService service;
+  private final Replica replica;
+  private final Host host;
+  private final SegmentRepairer repairer;
+  private final Resealer resealer;
+  private final HistoryReader reader;
+  private ReadingHistory lastState = new ReadingHistory();
+  private SegmentCatalog committedCatalog = SegmentCatalog.EMPTY;
+
+  /**
+   * False after a snapshot that could not be restored, until the state has applied the last edit.
+   */
+  private boolean catalogKnown = true;
+
+  private @Nullable CatalogEdit lastCommittedEdit;
+  private @Nullable Leadership leadership;
+  private long lastSealNs;
+
+  PartitionHistory(HistoryService service, Replica replica, Host host) {
+    this.service = service;
+    this.replica = replica;
+    this.host = host;
+    repairer = new SegmentRepairer(service, replica, this::getCommittedCatalog, this::recordLoss);
+    resealer = new Resealer(service, segment -> committedCatalog.containsFile(segment.getName()));
+    reader = new HistoryReader(service, this::getState, repairer::demandSegment);
+  }
+
+  /**
+   * Searches the stored readings outside the loop, or returns false if too many look-ups wait.
+   * {@code callback} runs later, and the facts then cover every entry that has been applied by that
+   * time.
+   */
+  public boolean lookUpReadings(ReadingLookup lookup, Runnable callback) {
+    return reader.lookUpReadings(lookup, callback);
+  }
+
+  /**
+   * Reads up to {@code limit} readings of a series that were saved from {@code fromMs} to {@code
+   * toMs}, both included. {@code cursor} is empty for the first page. {@code callback} runs later.
+   */
+  public void readReadings(
+      long series,
+      long fromMs,
+      long toMs,
+      long[] cursor,
+      int limit,
+      Consumer<SeriesPage> callback) {
+    reader.readReadings(new SeriesRead.Request(series, fromMs, toMs, cursor, limit), callback);
+  }
+
+  /**
+   * Runs {@code callback} later, once all readings applied so far are sealed or this replica does
+   * not lead.
+   */
+  public void sealNow(Runnable callback) {
+    if (leadership == null || getState().getUnsealedBytes() == 0) {
+      service.runLater(0, callback);
+    } else {
+      leadership.sealer().requestSeal(callback);
+    }
+  }
+
+  /** Like {@link #addSegments}, for one. */
+  public void addSegment(Segment segment, Consumer<Boolean> callback) {
+    addSegments(List.of(segment), callback);
+  }
+
+  /**
+   * Copies local files of {@linkplain Segment.Origin#createUnnumbered imported} rows to the voters,
+   * and lists them. {@code callback} runs later. After false they may still become listed.
+   */
+  public void addSegments(List<Segment> segments, Consumer<Boolean> callback) {
+    if (leadership == null) {
+      service.runLater(0, () -> callback.accept(false));
+    } else {
+      leadership.publisher().publishEdit(new CatalogEdit(List.of(), segments, 0), callback);
+    }
+  }
+
+  /** Returns the catalog after the last committed entry, which a follower may not have applied. */
+  public SegmentCatalog getCommittedCatalog() {
+    return committedCatalog;
+  }
+
+  /** Returns every local file of the group, listed or not. */
+  public List<String> listFileNames() {
+    return service.getFiles().getInventory().listFileNames(replica.getGroupId());
+  }
+
+  /** Returns the size of the listed segments that this node has yet to fetch. */
+  public long countMissingBytes() {
+    return repairer.countMissingBytes();
+  }
+
+  long getLastMissingBytes() {
+    return repairer.getLastMissingBytes();
+  }
+
+  ReadingHistory getState() {
+    lastState = Objects.requireNonNullElse(host.findReadingHistory(), lastState);
+    return lastState;
+  }
+
+  boolean isLeading() {
+    return leadership != null;
+  }
+
+  /** Returns whether the committed catalog is the group's, apart from the entries on their way. */
+  boolean isCurrent() {
+    return catalogKnown
+        && replica.hasJoined()
+        && !replica.getLeaderName().isEmpty()
+        && !replica.isLagging();
+  }
+
+  /** A replica that is not current cannot tell which files the entries that it lacks will list. */
+  boolean needsFile(SegmentName name) {
+    return !isCurrent()
+        || committedCatalog.containsFile(name)
+        || (leadership != null && leadership.publisher().addsFile(name));
+  }
+
+  /**
+   * Sees each edit once, as soon as it is committed. Returns whether the replica must apply it
+   * itself.
+   */
+  public boolean onEditCommitted(CatalogEdit edit) {
+    lastCommittedEdit = edit;
+    SegmentCatalog previous = committedCatalog;
+    SegmentCatalog edited = previous.applyEdit(edit);
+    if (edited == null) {
+      return !catalogKnown;
+    }
+    committedCatalog = edited;
+    Stream.concat(
+            edit.addedSegments().stream(),
+            previous.segments().stream()
+                .filter(segment -> edit.removedIds().contains(segment.id())))
+        .forEach(segment -> service.getFiles().getInventory().unpinFile(segment.getName()));
+    repairer.scheduleScan();
+    return edited.lastSealedBatch() > previous.lastSealedBatch()
+        && resealer.awaitSeal(edit.addedSegments().getFirst());
+  }
+
+  /**
+   * Call this before the state applies the edit. On a follower it changes nothing outside the
+   * group.
+   */
+  public void prepareEdit(long index, CatalogEdit edit) {
+    ReadingHistory state = host.findReadingHistory();
+    SegmentCatalog edited = state == null ? null : state.getCatalog().applyEdit(edit);
+    if (state != null
+        && edited != null
+        && edited.lastSealedBatch() > state.getCatalog().lastSealedBatch()) {
+      resealer.captureBatches(edit.addedSegments().getFirst(), state);
+      reader.dropBatchIndex();
+      lastSealNs = leadership == null ? 0 : service.loop.getNowNs();
+    }
+    if (!catalogKnown && edited != null && edit.equals(lastCommittedEdit)) {
+      committedCatalog = edited;
+      catalogKnown = true;
+    }
+    resealer.onEditReached(edit);
+    if (leadership != null) {
+      leadership.publisher().completeEdit(index, edited != null);
+    }
+  }
+
+  /** The log has been replaced by a snapshot, which the state has restored. */
+  public void onLogReplaced(boolean restored) {
+    ReadingHistory state = host.findReadingHistory();
+    catalogKnown = restored;
+    committedCatalog = state == null ? SegmentCatalog.EMPTY : state.getCatalog();
+    resealer.cancelWait();
+    repairer.scheduleScan();
+  }
+
+  /** Returns whether the log holds readings of which this node has no segment file yet. */
+  public boolean needsLog() {
+    return resealer.isBusy();
+  }
+
+  /** Returns whether a checkpoint would now repeat few unsealed batches. */
+  public boolean isCompact() {
+    return getState().getUnsealedBytes() <= MAX_COMPACT_BYTES
+        || service.loop.getNowNs() - lastSealNs <= COMPACT_PERIOD_NS;
+  }
+
+  /**
+   * On a leader: returns whether {@code voter} is known to have every segment. Ask again until it
+   * is.
+   */
+  public boolean hasAllSegments(String voter) {
+    return committedCatalog.segments().isEmpty()
+        || (leadership != null && leadership.reports().hasAllSegments(voter));
+  }
+
+  public void onLeadershipGained() {
+    EditPublisher publisher = new EditPublisher(service, replica, host::proposeHistoryEdit);
+    VoterReports reports = new VoterReports(service, replica);
+    leadership =
+        new Leadership(
+            publisher,
+            new Sealer(service, replica.getGroupId(), this::getState, publisher),
+            new Compactor(service, replica, this::getState, publisher, repairer, reports),
+            reports);
+  }
+
+  /** Call this after a leader has applied entries. */
+  public void onProgress() {
+    if (leadership != null) {
+      leadership.sealer().scheduleSeal();
+    }
+  }
+
+  private void recordLoss(Segment segment) {
+    if (leadership != null) {
+      leadership.compactor().recordLoss(segment);
+    }
+  }
+
+  public void onLeadershipLost() {
+    if (leadership != null) {
+      leadership.publisher().close();
+      leadership.sealer().close();
+      leadership = null;
+      reader.dropBatchIndex();
+    }
+  }
+
+  public void onRemoved() {
+    onLeadershipLost();
+    repairer.close();
+    resealer.cancelWait();
+    service.removeHistory(replica.getGroupId(), this);
+  }
+}

@@ -1,0 +1,140 @@
+package io.tieline.engine.history;
+
+import io.tieline.protocol.ingest.EventBatchReader;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.RowBatch;
+import io.tieline.store.Rows;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The saved readings of one log entry: the batch as it was logged, and which events it refused. */
+final class ReadingBatch implements RowBatch {
+  private static final int DECODED_EVENT_COUNT = 256;
+  private static final EventResult[] RESULTS = EventResult.values();
+
+  private record Decoder(EventBatchReader reader, EventColumns events) {}
+
+  private static final ThreadLocal<Decoder> DECODER =
+      ThreadLocal.withInitial(() -> new Decoder(new EventBatchReader(), new EventColumns()));
+
+  final Incarnations incarnations;
+  private final long savedMs;
+  private final int eventCount;
+  private final BitSet refusedEvents;
+  private final byte[] bytes;
+
+  private ReadingBatch(
+      Incarnations incarnations, long savedMs, int eventCount, BitSet refusedEvents, byte[] bytes) {
+    this.incarnations = incarnations;
+    this.savedMs = savedMs;
+    this.eventCount = eventCount;
+    this.refusedEvents = refusedEvents;
+    this.bytes = bytes;
+  }
+
+  /** Returns null if no event was saved. See {@link ReadingHistory#recordBatch}. */
+  static @Nullable ReadingBatch create(
+      Incarnations incarnations, ByteBuffer batchBytes, long savedMs, byte @Nullable [] results) {
+    EventBatchReader reader = DECODER.get().reader();
+    int eventCount = reader.openBatch(batchBytes).getCount();
+    reader.closeBatch();
+    BitSet refusedEvents = new BitSet(0);
+    for (int index = 0; results != null && index < eventCount; index++) {
+      if (!RESULTS[results[index]].isSaved()) {
+        refusedEvents.set(index);
+      }
+    }
+    if (refusedEvents.cardinality() == eventCount) {
+      return null;
+    }
+    byte[] bytes = new byte[batchBytes.limit()];
+    batchBytes.get(0, bytes);
+    return new ReadingBatch(incarnations.share(), savedMs, eventCount, refusedEvents, bytes);
+  }
+
+  int getReadingCount() {
+    return eventCount - refusedEvents.cardinality();
+  }
+
+  int getByteCount() {
+    return bytes.length;
+  }
+
+  @Override
+  public int getPositionCount() {
+    return eventCount;
+  }
+
+  @Override
+  public long[] listSeries() {
+    long[] series = new long[eventCount];
+    EventBatchReader reader = DECODER.get().reader();
+    reader.openBatch(ByteBuffer.wrap(bytes)).decodeHandles(series);
+    reader.closeBatch();
+    for (int position = 0; position < eventCount; position++) {
+      series[position] =
+          refusedEvents.get(position) ? NO_SERIES : incarnations.getSeries((int) series[position]);
+    }
+    return series;
+  }
+
+  @Override
+  public void readRows(int start, int end, Rows output) {
+    Decoder decoder = DECODER.get();
+    EventBatchReader reader = decoder.reader().openBatch(ByteBuffer.wrap(bytes));
+    for (int position = start; position < end; position += DECODED_EVENT_COUNT) {
+      reader.decodeEvents(
+          position, Math.min(end, position + DECODED_EVENT_COUNT), decoder.events());
+      addSavedRows(decoder.events(), position, output);
+    }
+    reader.closeBatch();
+  }
+
+  private void addSavedRows(EventColumns events, int firstPosition, Rows output) {
+    int fieldCount =
+        output
+                .ensureColumnCount(ReadingColumns.FIRST_FIELD + events.getFieldCount())
+                .getColumnCount()
+            - ReadingColumns.FIRST_FIELD;
+    for (int index = 0; index < events.getCount(); index++) {
+      if (refusedEvents.get(firstPosition + index)) {
+        continue;
+      }
+      int row = output.addUnsetRows(1);
+      output.setSeries(row, incarnations.getSeries((int) events.getHandles()[index]));
+      output.set(row, ReadingColumns.SAVED, savedMs);
+      output.set(row, ReadingColumns.TIMESTAMP, events.getTimestampsMs()[index]);
+      output.set(row, ReadingColumns.GENERATION, events.getGenerations()[index]);
+      output.set(row, ReadingColumns.SEQUENCE, events.getSequences()[index]);
+      output.set(row, ReadingColumns.MEASURED, events.getMeasuredTimesMs()[index]);
+      for (int field = 0; field < fieldCount; field++) {
+        output.set(
+            row,
+            ReadingColumns.FIRST_FIELD + field,
+            field < events.getFieldCount() ? events.getField(field)[index] : Rows.ABSENT);
+      }
+    }
+  }
+
+  void write(Incarnations previous, WireWriter output) {
+    incarnations.writeChanges(previous, output);
+    output
+        .writeVarLong(savedMs)
+        .writeVarLong(eventCount)
+        .writeBytes(refusedEvents.toByteArray())
+        .writeBytes(bytes);
+  }
+
+  static ReadingBatch read(Incarnations previous, WireReader input) {
+    return new ReadingBatch(
+        previous.readChanges(input),
+        input.readVarLong(),
+        input.readVarInt(),
+        BitSet.valueOf(input.readBytes()),
+        input.readBytes());
+  }
+}

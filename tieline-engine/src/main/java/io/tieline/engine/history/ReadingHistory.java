@@ -1,0 +1,156 @@
+package io.tieline.engine.history;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.CatalogEdit;
+import io.tieline.store.RowBatch;
+import io.tieline.store.SegmentCatalog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated part of a partition's history. Every saved reading is either in an unsealed batch
+ * or in a segment of the catalog, and a snapshot holds both, so a replica that restores a
+ * checkpoint needs no earlier log entry. A change touches nothing outside this object.
+ */
+public final class ReadingHistory {
+  private static final long MAX_UNSEALED_BYTES = 64 << 20;
+
+  /**
+   * A position in the sequence of recorded batches, from which a running look-up finds the later
+   * ones.
+   */
+  static final class Position {
+    /** The next batch and the position after it, once it is recorded. */
+    @Nullable ReadingBatch nextBatch;
+
+    @Nullable Position nextPosition;
+  }
+
+  private final List<ReadingBatch> unsealedBatches = new ArrayList<>();
+  private SegmentCatalog catalog = SegmentCatalog.EMPTY;
+  private Incarnations incarnations = new Incarnations();
+  private Position endPosition = new Position();
+  private long unsealedBytes;
+  private long unsealedReadingCount;
+
+  /** Counts the imports since this object was created. It is not part of a snapshot. */
+  private long importCount;
+
+  /** Returns the series of the source that has {@code handle} now. No other source ever gets it. */
+  public long getSeries(int handle) {
+    return incarnations.getSeries(handle);
+  }
+
+  /** Call this when the handle of a removed source is used again. */
+  public void startIncarnation(int handle) {
+    incarnations = incarnations.advanceHandle(handle);
+  }
+
+  /**
+   * Records the saved events of an applied batch. It copies the bytes, and decodes no event.
+   *
+   * @param results an {@link EventResult} ordinal per event; null if all were saved
+   */
+  public void recordBatch(ByteBuffer batchBytes, long wallClockMs, byte @Nullable [] results) {
+    ReadingBatch batch = ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
+    if (batch != null) {
+      addBatch(batch);
+    }
+  }
+
+  private void addBatch(ReadingBatch batch) {
+    unsealedBatches.add(batch);
+    unsealedBytes += batch.getByteCount();
+    unsealedReadingCount += batch.getReadingCount();
+    Position next = new Position();
+    endPosition.nextBatch = batch;
+    endPosition.nextPosition = next;
+    endPosition = next;
+  }
+
+  /** Applies a logged edit. One that was prepared for another state has no effect. */
+  public void applyEdit(CatalogEdit edit) {
+    SegmentCatalog edited = catalog.applyEdit(edit);
+    if (edited == null) {
+      return;
+    }
+    List<ReadingBatch> sealed =
+        unsealedBatches.subList(0, (int) (edited.lastSealedBatch() - catalog.lastSealedBatch()));
+    importCount += sealed.isEmpty() && edit.removedIds().isEmpty() ? 1 : 0;
+    for (ReadingBatch batch : sealed) {
+      unsealedBytes -= batch.getByteCount();
+      unsealedReadingCount -= batch.getReadingCount();
+    }
+    sealed.clear();
+    catalog = edited;
+  }
+
+  public SegmentCatalog getCatalog() {
+    return catalog;
+  }
+
+  /**
+   * Returns the batches after {@link SegmentCatalog#lastSealedBatch}. Any thread may read the
+   * result.
+   */
+  public List<RowBatch> listUnsealedBatches() {
+    return List.copyOf(unsealedBatches);
+  }
+
+  public long getUnsealedBytes() {
+    return unsealedBytes;
+  }
+
+  public long getUnsealedReadingCount() {
+    return unsealedReadingCount;
+  }
+
+  /** Returns whether sealing is so far behind that the owner must accept no more events. */
+  public boolean isFull() {
+    return unsealedBytes >= MAX_UNSEALED_BYTES;
+  }
+
+  /**
+   * Returns the number of the last recorded batch. The numbers continue in a new epoch, unlike log
+   * indexes.
+   */
+  public long getLastBatch() {
+    return catalog.lastSealedBatch() + unsealedBatches.size();
+  }
+
+  Incarnations shareIncarnations() {
+    return incarnations.share();
+  }
+
+  Position getEndPosition() {
+    return endPosition;
+  }
+
+  long getImportCount() {
+    return importCount;
+  }
+
+  public void writeSnapshot(WireWriter output) {
+    catalog.write(output).writeVarLong(unsealedBatches.size());
+    Incarnations previous = new Incarnations();
+    for (ReadingBatch batch : unsealedBatches) {
+      batch.write(previous, output);
+      previous = batch.incarnations;
+    }
+    incarnations.writeChanges(previous, output);
+  }
+
+  /** Fills a new object. */
+  public void restoreSnapshot(WireReader input) {
+    catalog = SegmentCatalog.read(input);
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      ReadingBatch batch = ReadingBatch.read(incarnations, input);
+      incarnations = batch.incarnations;
+      addBatch(batch);
+    }
+    incarnations = incarnations.readChanges(input);
+  }
+}

@@ -1,0 +1,379 @@
+package io.tieline.engine.history;
+
+import io.tieline.store.RowBatch;
+import io.tieline.store.Rows;
+import io.tieline.store.Segment;
+import io.tieline.store.TimeRanges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Readings whose identity is in question, called probes, and what the stored readings show about
+ * each. A reading's key is its generation and sequence, or else its generation and timestamp.
+ *
+ * <p>Add all probes first. While {@link PartitionHistory#lookUpReadings} runs, nothing else may use
+ * the object. Facts only accumulate, so a stored reading may be added any number of times.
+ */
+public final class ReadingLookup {
+  /** Timestamps that differ by at most this much are near each other. */
+  public static final long MAX_SKEW_MS = 60_000;
+
+  /** What is stored in a probe's series. */
+  public enum Fact {
+    /** A reading with its key, timestamp and values. The other facts may then be incomplete. */
+    EQUAL,
+    SAME_KEY,
+    SAME_KEY_AND_VALUES,
+    /** A reading with its key and values, and a near timestamp. */
+    NEAR_COPY,
+    /** A reading with its key, and a later or near timestamp. */
+    SAME_KEY_NOT_FAR_EARLIER,
+    /** An equal reading may have been deleted or lost. */
+    DELETED,
+    /** An equal reading or a near copy may be in a segment that this node is fetching. */
+    UNAVAILABLE
+  }
+
+  /** The probes of one series: a range of {@link #keyOrder} and of {@link #timeOrder}. */
+  static final class SeriesProbes {
+    final long series;
+    final int start;
+    int end;
+    boolean hasSequences;
+
+    /** The number of probes without {@link Fact#EQUAL}. */
+    int openCount;
+
+    SeriesProbes(long series, int start) {
+      this.series = series;
+      this.start = start;
+    }
+  }
+
+  private final int fieldCount;
+  private final Rows probes = new Rows();
+  private final Rows scratch = new Rows();
+  private final List<SeriesProbes> seriesList = new ArrayList<>();
+  private final Long2ObjectHashMap<SeriesProbes> seriesMap = new Long2ObjectHashMap<>();
+  private boolean searchesAllKeys;
+  private boolean indexed;
+
+  /** The probes by series, key and values. */
+  private int[] keyOrder = new int[0];
+
+  /** The probes by series and timestamp. */
+  private int[] timeOrder = new int[0];
+
+  /** By probe: the first probe in {@link #keyOrder} that has its key. */
+  private int[] firstProbesOfKey = new int[0];
+
+  /** By first probe of a key: the latest stored timestamp with that key. */
+  private long[] keyTimestampsMs = new long[0];
+
+  private long[] nextTimestampsMs = new long[0];
+  private int[] facts = new int[0];
+
+  public ReadingLookup(int fieldCount) {
+    this.fieldCount = fieldCount;
+  }
+
+  /** Returns the probe's index. Field {@code i} is {@code values[offset + i * stride]}. */
+  public int addProbe(
+      long series,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long[] values,
+      int offset,
+      int stride) {
+    if (indexed) {
+      throw new IllegalStateException("addProbe must precede every other call");
+    }
+    return addRow(probes, series, generation, sequence, timestampMs, values, offset, stride);
+  }
+
+  /**
+   * Seeks used keys in all local segments. By default only recent ones and those with near
+   * timestamps count.
+   */
+  public void searchAllKeys() {
+    searchesAllKeys = true;
+  }
+
+  public int getProbeCount() {
+    return probes.getCount();
+  }
+
+  /** Counts a reading as stored, such as one that is proposed and not yet applied. */
+  public void addStoredReading(
+      long series,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long[] values,
+      int offset,
+      int stride) {
+    SeriesProbes group = findSeries(series);
+    if (group != null) {
+      addStoredRow(
+          group,
+          scratch,
+          addRow(
+              scratch.clear(), series, generation, sequence, timestampMs, values, offset, stride));
+    }
+  }
+
+  public boolean hasFact(int probe, Fact fact) {
+    indexProbes();
+    long keyTimestampMs = keyTimestampsMs[firstProbesOfKey[probe]];
+    return switch (fact) {
+      case SAME_KEY -> keyTimestampMs != Rows.ABSENT;
+      case SAME_KEY_NOT_FAR_EARLIER ->
+          keyTimestampMs != Rows.ABSENT && keyTimestampMs >= subtractSkew(getTimestampMs(probe));
+      default -> (facts[probe] & 1 << fact.ordinal()) != 0;
+    };
+  }
+
+  /** Returns the lowest near stored timestamp above the probe's, or {@link Rows#ABSENT}. */
+  public long getNextTimestampMs(int probe) {
+    indexProbes();
+    return nextTimestampsMs[probe];
+  }
+
+  private int addRow(
+      Rows rows,
+      long series,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long[] values,
+      int offset,
+      int stride) {
+    int row = rows.ensureColumnCount(ReadingColumns.FIRST_FIELD + fieldCount).addUnsetRows(1);
+    rows.setSeries(row, series);
+    rows.set(row, ReadingColumns.TIMESTAMP, timestampMs);
+    rows.set(row, ReadingColumns.GENERATION, generation);
+    rows.set(row, ReadingColumns.SEQUENCE, sequence);
+    for (int field = 0; field < fieldCount; field++) {
+      rows.set(row, ReadingColumns.FIRST_FIELD + field, values[offset + field * stride]);
+    }
+    return row;
+  }
+
+  private void indexProbes() {
+    if (indexed) {
+      return;
+    }
+    indexed = true;
+    int count = probes.getCount();
+    keyOrder = sortProbes((probe, other) -> compareKeyAndValues(probe, probes, other));
+    timeOrder = sortProbes(Comparator.comparingLong(this::getTimestampMs));
+    firstProbesOfKey = new int[count];
+    facts = new int[count];
+    keyTimestampsMs = new long[count];
+    Arrays.fill(keyTimestampsMs, Rows.ABSENT);
+    nextTimestampsMs = keyTimestampsMs.clone();
+    for (int index = 0; index < count; index++) {
+      int probe = keyOrder[index];
+      if (seriesList.isEmpty() || seriesList.getLast().series != probes.getSeries(probe)) {
+        seriesList.add(new SeriesProbes(probes.getSeries(probe), index));
+        seriesMap.put(probes.getSeries(probe), seriesList.getLast());
+      }
+      SeriesProbes group = seriesList.getLast();
+      group.end = index + 1;
+      group.openCount++;
+      group.hasSequences |= hasSequence(probes, probe);
+      boolean repeatsKey =
+          index > group.start && compareKey(probe, probes, keyOrder[index - 1]) == 0;
+      firstProbesOfKey[probe] = repeatsKey ? firstProbesOfKey[keyOrder[index - 1]] : probe;
+    }
+  }
+
+  private int[] sortProbes(Comparator<Integer> orderInSeries) {
+    return IntStream.range(0, probes.getCount())
+        .boxed()
+        .sorted(Comparator.<Integer>comparingLong(probes::getSeries).thenComparing(orderInSeries))
+        .mapToInt(Integer::intValue)
+        .toArray();
+  }
+
+  boolean searchesAllKeys() {
+    return searchesAllKeys;
+  }
+
+  /** Returns the probes by ascending series. */
+  List<SeriesProbes> listSeries() {
+    indexProbes();
+    return seriesList;
+  }
+
+  @Nullable SeriesProbes findSeries(long series) {
+    indexProbes();
+    return seriesMap.get(series);
+  }
+
+  /**
+   * Returns whether a probe of {@code group} is within {@code ranges}, or near them if {@code
+   * includesNear}.
+   */
+  boolean overlapsRanges(SeriesProbes group, TimeRanges ranges, boolean includesNear) {
+    long fromMs = getTimestampMs(timeOrder[group.start]);
+    long toMs = getTimestampMs(timeOrder[group.end - 1]);
+    return includesNear
+        ? ranges.overlaps(subtractSkew(fromMs), addSkew(toMs))
+        : ranges.overlaps(fromMs, toMs);
+  }
+
+  /** Adds stored readings of the series of {@code group}. */
+  void addStoredRows(SeriesProbes group, Rows rows) {
+    for (int row = 0; row < rows.getCount(); row++) {
+      addStoredRow(group, rows, row);
+    }
+  }
+
+  /** Adds the readings of {@code batch} that belong to any probe's series. */
+  void addStoredBatch(RowBatch batch) {
+    long[] series = batch.listSeries();
+    Rows rows = new Rows();
+    for (int position = 0; position < series.length; position++) {
+      SeriesProbes group = findSeries(series[position]);
+      if (group != null && group.openCount > 0) {
+        batch.readRows(position, position + 1, rows.clear());
+        addStoredRow(group, rows, 0);
+      }
+    }
+  }
+
+  private void addStoredRow(SeriesProbes group, Rows rows, int row) {
+    long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
+    updateNextTimestamps(group, storedMs);
+    int keyStart =
+        findFirstIndex(
+            group.start, group.end, index -> compareKey(keyOrder[index], rows, row) >= 0);
+    if (keyStart == group.end || compareKey(keyOrder[keyStart], rows, row) != 0) {
+      return;
+    }
+    keyTimestampsMs[keyOrder[keyStart]] = Math.max(keyTimestampsMs[keyOrder[keyStart]], storedMs);
+    int valueStart =
+        findFirstIndex(
+            keyStart, group.end, index -> compareKeyAndValues(keyOrder[index], rows, row) >= 0);
+    for (int index = valueStart;
+        index < group.end && compareKeyAndValues(keyOrder[index], rows, row) == 0;
+        index++) {
+      int probe = keyOrder[index];
+      addFact(probe, Fact.SAME_KEY_AND_VALUES);
+      if (storedMs >= subtractSkew(getTimestampMs(probe))
+          && storedMs <= addSkew(getTimestampMs(probe))) {
+        addFact(probe, Fact.NEAR_COPY);
+      }
+      if (storedMs == getTimestampMs(probe) && !hasFact(probe, Fact.EQUAL)) {
+        addFact(probe, Fact.EQUAL);
+        group.openCount--;
+      }
+    }
+  }
+
+  private void updateNextTimestamps(SeriesProbes group, long storedMs) {
+    int end =
+        findFirstIndex(
+            group.start, group.end, index -> getTimestampMs(timeOrder[index]) >= storedMs);
+    for (int index = end - 1; index >= group.start; index--) {
+      int probe = timeOrder[index];
+      if (storedMs > addSkew(getTimestampMs(probe))
+          || (nextTimestampsMs[probe] != Rows.ABSENT && nextTimestampsMs[probe] <= storedMs)) {
+        return;
+      }
+      nextTimestampsMs[probe] = storedMs;
+    }
+  }
+
+  /** Adds rows of {@link DeletedRange} of the series of {@code group}. */
+  void addDeletedRanges(SeriesProbes group, Rows rows) {
+    for (int row = 0; row < rows.getCount(); row++) {
+      DeletedRange range = DeletedRange.decodeRow(rows, row);
+      for (int index = group.start; index < group.end; index++) {
+        if (range.containsReading(probes, timeOrder[index])) {
+          addFact(timeOrder[index], Fact.DELETED);
+        }
+      }
+    }
+  }
+
+  /** Records that a segment cannot be read, for each probe whose verdict it could change. */
+  void addUnreadableSegment(Segment segment) {
+    indexProbes();
+    for (int probe = 0; probe < probes.getCount(); probe++) {
+      long timestampMs = getTimestampMs(probe);
+      boolean mayHaveNearCopy =
+          !segment.lost() && segment.kind() == Segment.Kind.ROWS && hasSequence(probes, probe);
+      if (mayHaveNearCopy
+          ? segment.timestamps().overlaps(subtractSkew(timestampMs), addSkew(timestampMs))
+          : segment.timestamps().overlaps(timestampMs, timestampMs)) {
+        addFact(probe, segment.lost() ? Fact.DELETED : Fact.UNAVAILABLE);
+      }
+    }
+  }
+
+  private void addFact(int probe, Fact fact) {
+    facts[probe] |= 1 << fact.ordinal();
+  }
+
+  private long getTimestampMs(int probe) {
+    return probes.get(probe, ReadingColumns.TIMESTAMP);
+  }
+
+  private static boolean hasSequence(Rows rows, int row) {
+    return rows.get(row, ReadingColumns.SEQUENCE) != Rows.ABSENT;
+  }
+
+  private int compareColumn(int probe, Rows rows, int row, int column) {
+    return Long.compare(probes.get(probe, column), rows.get(row, column));
+  }
+
+  private int compareKey(int probe, Rows rows, int row) {
+    int order = compareColumn(probe, rows, row, ReadingColumns.GENERATION);
+    order = order != 0 ? order : compareColumn(probe, rows, row, ReadingColumns.SEQUENCE);
+    return order != 0 || hasSequence(probes, probe)
+        ? order
+        : compareColumn(probe, rows, row, ReadingColumns.TIMESTAMP);
+  }
+
+  private int compareKeyAndValues(int probe, Rows rows, int row) {
+    int order = compareKey(probe, rows, row);
+    int columnCount = Math.max(probes.getColumnCount(), rows.getColumnCount());
+    for (int column = ReadingColumns.FIRST_FIELD; order == 0 && column < columnCount; column++) {
+      order = compareColumn(probe, rows, row, column);
+    }
+    return order;
+  }
+
+  /**
+   * A binary search for the first index that {@code condition} accepts; {@code end} if there is
+   * none.
+   */
+  private static int findFirstIndex(int start, int end, IntPredicate condition) {
+    while (start < end) {
+      int middle = (start + end) >>> 1;
+      if (condition.test(middle)) {
+        end = middle;
+      } else {
+        start = middle + 1;
+      }
+    }
+    return start;
+  }
+
+  static long addSkew(long timestampMs) {
+    return Math.min(timestampMs, Long.MAX_VALUE - MAX_SKEW_MS) + MAX_SKEW_MS;
+  }
+
+  static long subtractSkew(long timestampMs) {
+    return Math.max(timestampMs, Long.MIN_VALUE + MAX_SKEW_MS) - MAX_SKEW_MS;
+  }
+}

@@ -1,0 +1,174 @@
+package io.tieline.engine.history;
+
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentCatalog;
+import io.tieline.store.SegmentName;
+import io.tieline.store.file.SegmentFiles;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Fetches the listed segments that a replica lacks or has found corrupt, one at a time: first those
+ * that a job waits for, then the others from the newest to the oldest. Beyond the last 15 minutes
+ * the rate is limited.
+ */
+final class SegmentRepairer {
+  private static final long RECENT_MS = 15 * 60_000;
+  private static final long SCAN_INTERVAL_NS = 1_000_000_000;
+  private static final long LOST_RETRY_DELAY_NS = 10_000_000_000L;
+
+  /** A segment is lost once every source has answered for this long that it lacks the file. */
+  private static final long LOSS_TIMEOUT_NS = 20_000_000_000L;
+
+  private static final int MAX_DEMAND_COUNT = 16;
+  private static final long NO_TIME = Long.MAX_VALUE;
+
+  private record Failure(long retryNs, long nowhereSinceNs) {}
+
+  private final HistoryService service;
+  private final EventLoop loop;
+  private final SegmentFiles files;
+  private final Replica replica;
+  private final Supplier<SegmentCatalog> catalogSupplier;
+  private final Consumer<Segment> lossListener;
+  private final Timer timer;
+  private final Set<SegmentName> demandedNames = new HashSet<>();
+  private final Map<SegmentName, Failure> failures = new HashMap<>();
+  private long lastMissingBytes;
+  private boolean fetching;
+  private boolean closed;
+
+  SegmentRepairer(
+      HistoryService service,
+      Replica replica,
+      Supplier<SegmentCatalog> catalogSupplier,
+      Consumer<Segment> lossListener) {
+    this.service = service;
+    this.replica = replica;
+    this.catalogSupplier = catalogSupplier;
+    this.lossListener = lossListener;
+    loop = service.loop;
+    files = service.getFiles();
+    timer = loop.createTimer(this::fetchNextSegment);
+  }
+
+  /** Call this when the catalog has changed. */
+  void scheduleScan() {
+    timer.scheduleBy(loop.getNowNs());
+  }
+
+  /**
+   * Fetches a segment at once and at full speed, even if the node must evict another one for it.
+   */
+  void demandSegment(Segment segment) {
+    SegmentName name = segment.getName();
+    if (!closed
+        && catalogSupplier.get().containsFile(name)
+        && isFetchDue(segment)
+        && demandedNames.size() < MAX_DEMAND_COUNT
+        && demandedNames.add(name)) {
+      fetchSegment(segment, true, () -> demandedNames.remove(name));
+    }
+  }
+
+  /** Returns the size of the listed segments that this node lacks, and has room for. */
+  long countMissingBytes() {
+    return catalogSupplier.get().segments().stream()
+        .filter(segment -> !segment.lost() && hasRoom(segment) && !files.hasFile(segment))
+        .mapToLong(Segment::byteCount)
+        .sum();
+  }
+
+  /** Returns {@link #countMissingBytes} as of the last scan. */
+  long getLastMissingBytes() {
+    return lastMissingBytes;
+  }
+
+  private boolean hasRoom(Segment segment) {
+    return segment.getName().maxSavedMs() > files.getInventory().getExpiryCutoffMs();
+  }
+
+  private boolean isFetchDue(Segment segment) {
+    return segment.byteCount() > 0
+        && !files.hasFile(segment)
+        && getRetryNs(segment) <= loop.getNowNs();
+  }
+
+  private long getRetryNs(Segment segment) {
+    Failure failure = failures.get(segment.getName());
+    return failure == null ? 0 : failure.retryNs();
+  }
+
+  private void fetchNextSegment() {
+    SegmentCatalog catalog = catalogSupplier.get();
+    if (closed || catalog.segments().isEmpty()) {
+      return;
+    }
+    timer.scheduleBy(loop.getNowNs() + SCAN_INTERVAL_NS);
+    lastMissingBytes = countMissingBytes();
+    failures.keySet().removeIf(name -> !catalog.containsFile(name));
+    List<Segment> dueSegments =
+        catalog.segments().reversed().stream()
+            .filter(segment -> hasRoom(segment) && isFetchDue(segment))
+            .sorted(Comparator.comparingLong(this::getRetryNs))
+            .toList();
+    long recentFromMs = loop.getWallClockMs() - loop.varyConstant((int) RECENT_MS, 1_000, 10_000);
+    dueSegments.stream()
+        .filter(segment -> !segment.lost() && segment.getName().maxSavedMs() >= recentFromMs)
+        .forEach(this::demandSegment);
+    if (!fetching && demandedNames.stream().allMatch(failures::containsKey)) {
+      dueSegments.stream()
+          .filter(segment -> !demandedNames.contains(segment.getName()))
+          .findFirst()
+          .ifPresent(segment -> {
+            fetching = true;
+            fetchSegment(segment, false, () -> fetching = false);
+          });
+    }
+  }
+
+  private void fetchSegment(Segment segment, boolean urgent, Runnable callback) {
+    List<Endpoint> sources = service.listSources(replica);
+    service
+        .getFetcher()
+        .fetchSegment(
+            segment,
+            () -> sources,
+            urgent,
+            result -> {
+              callback.run();
+              Failure previous = failures.remove(segment.getName());
+              if (!result.fetched() && !closed) {
+                long nowNs = loop.getNowNs();
+                long nowhereSinceNs =
+                    result.lackingEndpoints().containsAll(sources)
+                        ? Math.min(nowNs, previous == null ? NO_TIME : previous.nowhereSinceNs())
+                        : NO_TIME;
+                failures.put(
+                    segment.getName(),
+                    new Failure(
+                        nowNs + (segment.lost() ? LOST_RETRY_DELAY_NS : SCAN_INTERVAL_NS),
+                        nowhereSinceNs));
+                if (!segment.lost() && nowhereSinceNs <= nowNs - LOSS_TIMEOUT_NS) {
+                  lossListener.accept(segment);
+                }
+              }
+              scheduleScan();
+            });
+  }
+
+  void close() {
+    closed = true;
+    timer.cancel();
+  }
+}

@@ -1,0 +1,95 @@
+package io.tieline.engine.history;
+
+import io.tieline.raft.Replica;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.file.SegmentInventory;
+import io.tieline.store.file.SegmentServer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** What an owner knows of its voters' copies: how much each lacks, and what it has no room for. */
+final class VoterReports {
+  private static final long TIMEOUT_NS = 2_000_000_000L;
+  private static final long MIN_POLL_INTERVAL_NS = 20_000_000;
+
+  /** A voter may lose its disk, so only a report this recent lets another voter go. */
+  private static final long MAX_REMOVAL_REPORT_AGE_NS = 1_000_000_000;
+
+  private record Report(long arrivalNs, long missingBytes, long expiryCutoffMs) {}
+
+  private final HistoryService service;
+  private final Replica replica;
+  private final Map<String, Report> reports = new HashMap<>();
+  private final Set<String> polledVoters = new HashSet<>();
+  private long nextPollNs;
+
+  VoterReports(HistoryService service, Replica replica) {
+    this.service = service;
+    this.replica = replica;
+  }
+
+  /** Asks every voter, this node included, that has no unanswered request. */
+  void pollVoters() {
+    if (service.loop.getNowNs() < nextPollNs) {
+      return;
+    }
+    nextPollNs = service.loop.getNowNs() + MIN_POLL_INTERVAL_NS;
+    reports.keySet().retainAll(replica.getVoters());
+    for (String voter : replica.getVoters()) {
+      if (polledVoters.add(voter)) {
+        service.callNode(
+            voter,
+            HistoryService.STATUS_METHOD,
+            new WireWriter().writeVarLong(replica.getGroupId()),
+            TIMEOUT_NS,
+            ControlCallback.of(
+                reply -> {
+                  polledVoters.remove(voter);
+                  reports.put(
+                      voter,
+                      new Report(
+                          service.loop.getNowNs(), reply.readVarLong(), reply.readSignedVarLong()));
+                },
+                failure -> {
+                  polledVoters.remove(voter);
+                  reports.remove(voter);
+                }));
+      }
+    }
+  }
+
+  /**
+   * Returns the latest time for which no majority has room. One small disk therefore expires
+   * nothing.
+   */
+  long getExpiryCutoffMs() {
+    long[] cutoffsMs =
+        replica.getVoters().stream()
+            .map(reports::get)
+            .mapToLong(
+                report -> report == null ? SegmentInventory.NO_CUTOFF : report.expiryCutoffMs())
+            .sorted()
+            .toArray();
+    return cutoffsMs.length == 0 ? SegmentInventory.NO_CUTOFF : cutoffsMs[cutoffsMs.length / 2];
+  }
+
+  /**
+   * Returns whether {@code voter} has just reported that it lacks no segment. Otherwise it is asked
+   * again.
+   */
+  boolean hasAllSegments(String voter) {
+    Report report = reports.get(voter);
+    if (report != null
+        && report.missingBytes() == 0
+        && service.loop.getNowNs() - report.arrivalNs() <= MAX_REMOVAL_REPORT_AGE_NS) {
+      return true;
+    }
+    if (report == null || report.missingBytes() < SegmentServer.MAX_CHUNK_BYTES) {
+      pollVoters();
+    }
+    return false;
+  }
+}

@@ -1,0 +1,184 @@
+package io.tieline.store;
+
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+
+/** Encodes one column of a page: a predictor for each block, and the bit-packed residuals. */
+final class ColumnEncoder {
+  /** A shorter block always uses differences, because the choice would cost more than it saves. */
+  private static final int MIN_LINEAR_LENGTH = 8;
+
+  private static final int SAMPLE_STEP = 37;
+
+  private final long[] values = new long[PageFormat.MAX_ROW_COUNT];
+  private final WireWriter header = new WireWriter();
+  private final WireWriter residuals = new WireWriter();
+  private final BitWriter residualBits = new BitWriter(residuals);
+
+  // By block.
+  private final long[] bitmaps = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] presences = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] predictors = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] widths = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] bases = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] steps = new long[PageFormat.MAX_ROW_COUNT];
+
+  /** Returns false, and writes nothing, if every value is absent. */
+  boolean encodeColumn(
+      Rows rows, int column, long[] blockLengths, int blockCount, WireWriter output) {
+    boolean relative = column != Rows.TIMESTAMP && followsTimestamp(rows, column);
+    int valueCount = gatherValues(rows, column, relative, blockLengths, blockCount);
+    if (valueCount == 0) {
+      return false;
+    }
+    long scale = divideByCommonFactor(valueCount);
+    residuals.reset();
+    for (int block = 0, start = 0; block < blockCount; block++) {
+      int count = Long.bitCount(bitmaps[block]);
+      presences[block] =
+          count == blockLengths[block]
+              ? PageFormat.ALL_PRESENT
+              : count == 0 ? PageFormat.NONE_PRESENT : PageFormat.SOME_PRESENT;
+      if (presences[block] == PageFormat.SOME_PRESENT) {
+        residualBits.writeBits(bitmaps[block], (int) blockLengths[block]);
+      }
+      // A parameter that the block does not use repeats another, which widens no array.
+      predictors[block] = PageFormat.DELTA;
+      widths[block] = 0;
+      bases[block] = values[Math.min(start, valueCount - 1)];
+      steps[block] = block == 0 ? 0 : steps[block - 1];
+      if (count > 1) {
+        encodeBlock(block, start, start + count);
+      }
+      start += count;
+    }
+    residualBits.flush();
+    header.reset().writeBoolean(relative).writeVarLong(scale);
+    for (long[] parameters : List.of(presences, predictors, widths, bases, steps)) {
+      PackedArray.write(parameters, blockCount, header);
+    }
+    output
+        .writeVarLong((long) header.getLength() + residuals.getLength())
+        .writeRaw(header.toBuffer())
+        .writeRaw(residuals.toBuffer());
+    return true;
+  }
+
+  /** Returns whether a sample of the column is smoother after the timestamp is subtracted. */
+  private static boolean followsTimestamp(Rows rows, int column) {
+    int savedBitCount = 0;
+    for (int row = 2; row < rows.getCount(); row += SAMPLE_STEP) {
+      if (rows.get(row, column) != Rows.ABSENT) {
+        long difference = computeSecondDifference(rows, row, column);
+        long relativeDifference = difference - computeSecondDifference(rows, row, Rows.TIMESTAMP);
+        savedBitCount +=
+            BitWriter.computeWidth(Math.abs(difference))
+                - BitWriter.computeWidth(Math.abs(relativeDifference));
+      }
+    }
+    return savedBitCount > 0;
+  }
+
+  private static long computeSecondDifference(Rows rows, int row, int column) {
+    return rows.get(row, column) - 2 * rows.get(row - 1, column) + rows.get(row - 2, column);
+  }
+
+  /**
+   * Fills {@link #values} with the present values and sets {@link #bitmaps}. Returns their count.
+   */
+  private int gatherValues(
+      Rows rows, int column, boolean relative, long[] blockLengths, int blockCount) {
+    long[] table = rows.values;
+    long timestampMask = relative ? -1 : 0;
+    int valueCount = 0;
+    for (int block = 0, offset = 1; block < blockCount; block++) {
+      long bitmap = 0;
+      for (int index = 0, length = (int) blockLengths[block];
+          index < length;
+          index++, offset += rows.stride) {
+        long value = table[offset + column];
+        if (value != Rows.ABSENT) {
+          bitmap |= 1L << index;
+          values[valueCount++] = value - (table[offset + Rows.TIMESTAMP] & timestampMask);
+        }
+      }
+      bitmaps[block] = bitmap;
+    }
+    return valueCount;
+  }
+
+  /** Returns the factor, such as 100 for millivolts that are measured in steps of 0.1 V. */
+  private long divideByCommonFactor(int valueCount) {
+    long factor = 0;
+    for (int index = 0; index < valueCount && factor != 1; index++) {
+      long dividend = Math.abs(values[index]);
+      if (dividend < 0) {
+        return 1;
+      }
+      while (factor != 0) {
+        long remainder = dividend % factor;
+        dividend = factor;
+        factor = remainder;
+      }
+      factor = dividend;
+    }
+    for (int index = 0; factor > 1 && index < valueCount; index++) {
+      values[index] /= factor;
+    }
+    return Math.max(1, factor);
+  }
+
+  /** All arithmetic wraps around, so any values are restored exactly. */
+  private void encodeBlock(int block, int start, int end) {
+    long minStep = Long.MAX_VALUE;
+    long maxStep = Long.MIN_VALUE;
+    for (int index = start + 1; index < end; index++) {
+      minStep = Math.min(minStep, values[index] - values[index - 1]);
+      maxStep = Math.max(maxStep, values[index] - values[index - 1]);
+    }
+    steps[block] = minStep;
+    widths[block] = BitWriter.computeWidth(maxStep - minStep);
+    if (end - start >= MIN_LINEAR_LENGTH && widths[block] > 1) {
+      adoptLineIfNarrower(block, start, end, estimateSlope(start, end));
+    }
+    int width = (int) widths[block];
+    long step = steps[block];
+    if (predictors[block] == PageFormat.LINEAR) {
+      long prediction = bases[block];
+      for (int index = start; index < end; index++, prediction += step) {
+        residualBits.writeBits(values[index] - prediction, width);
+      }
+    } else if (width > 0) {
+      for (int index = start + 1; index < end; index++) {
+        residualBits.writeBits(values[index] - values[index - 1] - step, width);
+      }
+    }
+  }
+
+  /** Returns the slope between the means of the two halves. */
+  private long estimateSlope(int start, int end) {
+    int halfLength = (end - start) / 2;
+    long rise = 0;
+    for (int index = start; index < start + halfLength; index++) {
+      rise += values[index + halfLength] - values[index];
+    }
+    return Math.round((double) rise / (halfLength * halfLength));
+  }
+
+  private void adoptLineIfNarrower(int block, int start, int end, long slope) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = start; index < end; index++) {
+      long intercept = values[index] - slope * (index - start);
+      minimum = Math.min(minimum, intercept);
+      maximum = Math.max(maximum, intercept);
+    }
+    int width = BitWriter.computeWidth(maximum - minimum);
+    if (width < widths[block]) {
+      predictors[block] = PageFormat.LINEAR;
+      widths[block] = width;
+      bases[block] = minimum;
+      steps[block] = slope;
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.tieline.store;
+
+/**
+ * The constants of a page, which is the unit of reading and of checksums. A page is divided into
+ * blocks, each with successive rows of one series. See docs/formats/store.md.
+ */
+final class PageFormat {
+  static final int MAX_ROW_COUNT = 1024;
+
+  /** A block's presence bitmap fits in one word. */
+  static final int MAX_BLOCK_LENGTH = Long.SIZE;
+
+  // Which rows of a block have a value in a column.
+  static final int ALL_PRESENT = 0;
+  static final int NONE_PRESENT = 1;
+  static final int SOME_PRESENT = 2;
+
+  // How a block predicts its value at an index: base + step * index, or the previous value + step.
+  static final int LINEAR = 0;
+  static final int DELTA = 1;
+
+  private PageFormat() {}
+}

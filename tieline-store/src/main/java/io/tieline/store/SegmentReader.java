@@ -1,0 +1,141 @@
+package io.tieline.store;
+
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.runtime.disk.StorageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one segment on one thread, with blocking operations. It verifies the checksum of all that
+ * it reads, and every method throws {@link CorruptSegmentException} otherwise. It keeps no file
+ * open.
+ */
+public final class SegmentReader {
+  private final FileOperations files;
+  private final String fileName;
+  private final PageIndex index;
+  private byte[] buffer = new byte[0];
+  private @Nullable PageDecoder decoder;
+  private int decodedPage;
+
+  public SegmentReader(FileOperations files, String fileName) {
+    this(files, fileName, readIndex(files, fileName));
+  }
+
+  SegmentReader(FileOperations files, String fileName, PageIndex index) {
+    this.files = files;
+    this.fileName = fileName;
+    this.index = index;
+  }
+
+  static PageIndex readIndex(FileOperations files, String fileName) {
+    try {
+      return new PageIndex(
+          fileName,
+          files.getFileLength(fileName),
+          (position, length) -> readRange(files, fileName, position, new byte[length], length));
+    } catch (StorageException exception) {
+      throw new CorruptSegmentException(fileName, String.valueOf(exception.getCause()));
+    }
+  }
+
+  /**
+   * Reads into {@code destination}, and returns it. A read error affects only this segment, not the
+   * node.
+   */
+  public static byte[] readRange(
+      FileOperations files, String fileName, long position, byte[] destination, int length) {
+    try {
+      if (files.readRange(fileName, position, destination, length)) {
+        return destination;
+      }
+    } catch (StorageException exception) {
+      throw new CorruptSegmentException(fileName, String.valueOf(exception.getCause()));
+    }
+    throw new CorruptSegmentException(
+        fileName, "it lacks " + length + " bytes at offset " + position);
+  }
+
+  /** Verifies every page. */
+  public void verifyPages() {
+    for (int page = 0; page < index.getPageCount(); page++) {
+      readPage(page);
+    }
+  }
+
+  public RowSource openAllRows() {
+    return new RowSource() {
+      private int page;
+
+      @Override
+      public boolean readRows(Rows output) {
+        if (page == index.getPageCount()) {
+          return false;
+        }
+        readPage(page++).decodeAllRows(output);
+        return true;
+      }
+    };
+  }
+
+  /**
+   * Returns the rows of one series. Successive series in ascending order share the reads of pages.
+   */
+  public RowSource openSeries(long series) {
+    return new RowSource() {
+      private int page = index.findFirstPage(series);
+
+      @Override
+      public boolean readRows(Rows output) {
+        int startCount = output.getCount();
+        if (page < index.getPageCount()) {
+          readPage(page).decodeSeries(series, output);
+          page = index.getLastSeries(page) == series ? page + 1 : index.getPageCount();
+        }
+        return output.getCount() > startCount;
+      }
+    };
+  }
+
+  /**
+   * Returns the rows of each {@code oldSeries[i]} as rows of {@code newSeries[i]}, which must
+   * ascend.
+   */
+  public RowSource extractSeries(long[] oldSeries, long[] newSeries) {
+    return new RowSource() {
+      private int seriesIndex = -1;
+      private RowSource source = rows -> false;
+
+      @Override
+      public boolean readRows(Rows output) {
+        int startCount = output.getCount();
+        while (!source.readRows(output)) {
+          if (seriesIndex + 1 == oldSeries.length) {
+            return false;
+          }
+          source = openSeries(oldSeries[++seriesIndex]);
+        }
+        for (int row = startCount; row < output.getCount(); row++) {
+          output.setSeries(row, newSeries[seriesIndex]);
+        }
+        return true;
+      }
+    };
+  }
+
+  private PageDecoder readPage(int page) {
+    if (decoder == null || decodedPage != page) {
+      decoder = null;
+      int length = index.getStartOffset(page + 1) - index.getStartOffset(page);
+      if (length + PackedArray.PADDING_BYTES > buffer.length) {
+        buffer = new byte[length + length / 4 + PackedArray.PADDING_BYTES];
+      }
+      readRange(files, fileName, index.getStartOffset(page), buffer, length);
+      if (PageIndex.computeChecksum(buffer, length) != index.getChecksum(page)) {
+        throw new CorruptSegmentException(fileName, "page " + page + " fails the checksum");
+      }
+      decoder = new PageDecoder(buffer, length);
+      decodedPage = page;
+    }
+    return decoder;
+  }
+}

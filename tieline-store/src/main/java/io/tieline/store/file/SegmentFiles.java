@@ -1,0 +1,221 @@
+package io.tieline.store.file;
+
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.store.CorruptSegmentException;
+import io.tieline.store.IndexCache;
+import io.tieline.store.RowSource;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentName;
+import io.tieline.store.SegmentReader;
+import io.tieline.store.SegmentWriter;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and reads a node's segment files. A file gets its name only after it has been read back,
+ * verified and synced. A corrupt file fails only the job that reads it, and then counts as missing.
+ */
+public final class SegmentFiles {
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+  private static final int VERIFY_CHUNK_BYTES = 256 << 10;
+  private static final int HEAP_PER_INDEX_CACHE_BYTE = 128;
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final SegmentInventory inventory;
+
+  /** Belongs to the queue {@link Disk.JobQueue#HISTORY_READ}. */
+  private final IndexCache indexCache;
+
+  public SegmentFiles(EventLoop loop, Disk disk) {
+    this.loop = loop;
+    this.disk = disk;
+    inventory = new SegmentInventory(loop, disk);
+    indexCache = new IndexCache(loop.getMaxHeapBytes() / HEAP_PER_INDEX_CACHE_BYTE);
+    FileOperations files = disk.getBlockingOperations();
+    for (String fileName : files.listFiles()) {
+      SegmentName name = SegmentName.parse(fileName);
+      if (name != null) {
+        inventory.addFile(name, files.getFileLength(fileName));
+      } else if (fileName.startsWith(SegmentName.PREFIX) && fileName.endsWith(TEMPORARY_SUFFIX)) {
+        files.deleteFile(fileName);
+      }
+    }
+  }
+
+  public SegmentInventory getInventory() {
+    return inventory;
+  }
+
+  /** Returns whether the node has a copy that is not known to be corrupt. */
+  public boolean hasFile(Segment segment) {
+    return inventory.getIntactLength(segment.getName()) == segment.byteCount();
+  }
+
+  /** Writes a segment's {@code bytes}. {@code callback} gets false if the checksum differs. */
+  public void storeSegment(Segment segment, byte[] bytes, Consumer<Boolean> callback) {
+    String temporaryName = createTemporaryName();
+    writeChunk(temporaryName, 0, bytes, () -> installFile(temporaryName, segment, callback));
+  }
+
+  /**
+   * Writes the rows that {@code job} returns as a new segment, outside the loop. {@code callback}
+   * gets null if an input or the result is corrupt.
+   */
+  public void buildSegment(
+      Segment.Origin origin,
+      Function<SegmentOpener, RowSource> job,
+      Consumer<@Nullable Segment> callback) {
+    long id = loop.getRandom().nextLong();
+    String temporaryName = createTemporaryName();
+    Segment[] built = new Segment[1];
+    runJob(
+        Disk.JobQueue.HISTORY_MERGE,
+        files ->
+            built[0] =
+                SegmentWriter.writeSegment(
+                    origin,
+                    id,
+                    job.apply(input -> new SegmentReader(files, input.getFileName())),
+                    (position, bytes, length) ->
+                        files.writeFile(temporaryName, position, bytes, 0, length)),
+        succeeded -> {
+          if (succeeded) {
+            installFile(
+                temporaryName, built[0], installed -> callback.accept(installed ? built[0] : null));
+          } else {
+            discardFile(temporaryName);
+            callback.accept(null);
+          }
+        });
+  }
+
+  /**
+   * Like {@link #buildSegment}, for all rows of {@code inputs}, which are in the order of their
+   * batches.
+   */
+  public void mergeSegments(List<Segment> inputs, Consumer<@Nullable Segment> callback) {
+    buildSegment(Segment.Origin.createMerged(inputs), opener -> opener.mergeRows(inputs), callback);
+  }
+
+  /**
+   * Runs a short {@code job} outside the loop, after the earlier ones. {@code callback} gets false
+   * if it ended at a corrupt segment.
+   */
+  public void runSearch(Consumer<SegmentOpener> job, Consumer<Boolean> callback) {
+    runJob(
+        Disk.JobQueue.HISTORY_READ,
+        files -> job.accept(segment -> indexCache.openSegment(files, segment)),
+        callback);
+  }
+
+  /** Reads up to {@code maxLength} unverified bytes. They are empty if the node lacks the file. */
+  public void readChunk(SegmentName name, int position, int maxLength, Consumer<byte[]> callback) {
+    byte[] chunk = new byte[Math.clamp(inventory.getIntactLength(name) - position, 0, maxLength)];
+    runJob(
+        Disk.JobQueue.HISTORY_WRITE,
+        files -> {
+          if (chunk.length > 0) {
+            SegmentReader.readRange(files, name.toString(), position, chunk, chunk.length);
+          }
+        },
+        succeeded -> callback.accept(succeeded ? chunk : new byte[0]));
+  }
+
+  /** Returns the name of a file that must end in {@link #installFile} or {@link #discardFile}. */
+  public String createTemporaryName() {
+    return SegmentName.PREFIX
+        + HexFormat.of().toHexDigits(loop.getRandom().nextLong())
+        + TEMPORARY_SUFFIX;
+  }
+
+  public void writeChunk(String temporaryName, int position, byte[] chunk, Runnable callback) {
+    disk.submit(
+        Disk.JobQueue.HISTORY_WRITE,
+        files -> files.writeFile(temporaryName, position, chunk, 0, chunk.length),
+        callback);
+  }
+
+  public void discardFile(String temporaryName) {
+    disk.submit(Disk.JobQueue.HISTORY_WRITE, files -> files.deleteFile(temporaryName), () -> {});
+  }
+
+  /**
+   * Makes a temporary file the durable, {@linkplain SegmentInventory#pinFile pinned} copy of {@code
+   * segment}. If its checksum differs, it is discarded and {@code callback} gets false.
+   */
+  public void installFile(String temporaryName, Segment segment, Consumer<Boolean> callback) {
+    boolean[] intact = {false};
+    runJob(
+        Disk.JobQueue.HISTORY_WRITE,
+        files -> {
+          intact[0] =
+              computeChecksum(files, temporaryName, segment.byteCount()) == segment.checksum()
+                  && files.getFileLength(temporaryName) == segment.byteCount();
+          if (intact[0]) {
+            files.syncFile(temporaryName);
+            files.renameFile(temporaryName, segment.getFileName());
+            files.syncDirectory();
+          }
+        },
+        succeeded -> {
+          if (intact[0]) {
+            inventory.addWrittenFile(segment.getName(), segment.byteCount());
+          } else {
+            discardFile(temporaryName);
+          }
+          callback.accept(intact[0]);
+        });
+  }
+
+  private static int computeChecksum(FileOperations files, String fileName, int byteCount) {
+    CRC32C checksum = new CRC32C();
+    byte[] chunk = new byte[Math.min(byteCount, VERIFY_CHUNK_BYTES)];
+    for (int position = 0; position < byteCount; position += chunk.length) {
+      int length = Math.min(chunk.length, byteCount - position);
+      checksum.update(SegmentReader.readRange(files, fileName, position, chunk, length), 0, length);
+    }
+    return (int) checksum.getValue();
+  }
+
+  /**
+   * Verifies a whole file. One that was taken for corrupt after a transient read error counts
+   * again.
+   */
+  void verifyFile(SegmentName name, Runnable callback) {
+    runJob(
+        Disk.JobQueue.HISTORY_MERGE,
+        files -> new SegmentReader(files, name.toString()).verifyPages(),
+        intact -> {
+          if (intact) {
+            inventory.markIntact(name);
+          }
+          callback.run();
+        });
+  }
+
+  private void runJob(
+      Disk.JobQueue queue, Consumer<FileOperations> job, Consumer<Boolean> callback) {
+    List<CorruptSegmentException> failures = new ArrayList<>(0);
+    disk.submit(
+        queue,
+        files -> {
+          try {
+            job.accept(files);
+          } catch (CorruptSegmentException exception) {
+            failures.add(exception);
+          }
+        },
+        () -> {
+          failures.forEach(inventory::markCorrupt);
+          callback.accept(failures.isEmpty());
+        });
+  }
+}
