@@ -54,6 +54,8 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             reading = {"meter_id": "M2", "timestamp_ms": time.time_ns() // 1_000_000, "power_w": 21}
             await post_until_decided(client, reading)
             self.assertEqual(await post_until_decided(client, reading), IngestResult(0, 1, []))
+            rejected = await post_until_decided(client, {**reading, "meter_id": "M1", "measured_ms": -1})
+            self.assertIn("measured_ms must be between", rejected.errors[0]["message"])
             fresh = await wait_until(subscription, lambda view: view.status != "stale" and view.value["power_w"])
             self.assertEqual((fresh.value["power_w"], fresh.value["reading_count"]), (21, 1))
             # The meter turns silent 6 s after a reading, so a slow machine needs newer ones.

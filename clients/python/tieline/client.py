@@ -28,6 +28,7 @@ class IngestResult:
     saved_count: int
     duplicate_count: int
     errors: Sequence[Mapping[str, Any]]
+    not_shown_count: int = 0  # Saved events that were not backfill, and did not become the newest of their source.
 
 
 class Client:
@@ -85,6 +86,7 @@ class Client:
         """Posts events to the first node that answers, and tries each node at most once.
 
         Resending the events with the result "retry", or all after an OSError, is always safe.
+        Set an event's "measured_ms" only from a clock that is known to be correct; the client never sets it.
         """
         path = f"/v1/{urllib.parse.quote(collection, safe='')}"
         body = json.dumps(events).encode()
@@ -101,7 +103,7 @@ class Client:
         # A node that is cut off from the owners answers "retry" for as long as it is used.
         needs_retry = any(error["result"] == "retry" for error in reply["errors"])
         self._post_url_index = next_index if needs_retry else index
-        return IngestResult(reply["saved_count"], reply["duplicate_count"], reply["errors"])
+        return IngestResult(reply["saved_count"], reply["duplicate_count"], reply["errors"], reply.get("not_shown_count", 0))
 
     async def _maintain_links(self) -> None:
         for url in itertools.cycle(self._urls):

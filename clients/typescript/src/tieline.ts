@@ -18,6 +18,8 @@ export interface View {
 export interface IngestResult {
   saved_count: number;
   duplicate_count: number;
+  /** Saved events that were not backfill, and did not become the newest of their source. */
+  not_shown_count: number;
   errors: { index: number; result: "retry" | "rejected"; reason: string; message?: string }[];
 }
 

@@ -37,7 +37,8 @@ test("the client saves a reading once, and its copy turns stale while the node i
     result.errors.map(({ index, reason }) => [index, reason]),
     [[2, "unknown_meter"]],
   );
-  assert.deepEqual(await postUntilDecided(client, reading), { saved_count: 0, duplicate_count: 1, errors: [] });
+  const resent = await postUntilDecided(client, { ...reading, measured_ms: reading.timestamp_ms });
+  assert.deepEqual(resent, { saved_count: 0, duplicate_count: 1, not_shown_count: 0, errors: [] });
   await waitUntil(() => subscription.read().value?.power_w === -79 && subscription.read().status !== "stale");
   assert.equal(subscription.read().value.reading_count, 1);
   await waitUntil(() => missing.read().reason === "not_found");

@@ -11,7 +11,10 @@ import java.util.Queue;
 
 /** The messages of an {@link MqttDeferralSession}. See docs/formats/mqtt.md. */
 final class DeferredBatchCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** The oldest version that a broker may hold. Its events lack {@code measured_ms}. */
+  private static final int MIN_VERSION = 2;
 
   private final String typeName;
   private final int fieldCount;
@@ -43,7 +46,8 @@ final class DeferredBatchCodec {
       PendingEvent event = events.element();
       int formerLength = output.getLength();
       output.writeString(event.id());
-      writeValues(output, event.generation(), event.sequence(), event.timestampMs());
+      writeValues(
+          output, event.generation(), event.sequence(), event.timestampMs(), event.measuredMs());
       writeValues(output, event.fields());
       if (output.getLength() > maxBytes && formerLength > headerLength) {
         output.truncate(formerLength);
@@ -74,8 +78,10 @@ final class DeferredBatchCodec {
   List<PendingEvent> decodeBatch(byte[] payload, Delivery delivery) {
     WireReader input = new WireReader(payload);
     input.skipBytes(Long.BYTES);
-    if (input.readByte() != VERSION || !input.readString().equals(typeName)) {
-      throw new MalformedDataException("expected version " + VERSION + " and the type " + typeName);
+    int version = input.readByte();
+    if (version < MIN_VERSION || version > VERSION || !input.readString().equals(typeName)) {
+      throw new MalformedDataException(
+          "expected version " + MIN_VERSION + " to " + VERSION + " and the type " + typeName);
     }
     int storedFieldCount = input.readVarInt();
     delivery.proof = ReceiptProof.read(input);
@@ -90,6 +96,7 @@ final class DeferredBatchCodec {
               readValue(input),
               readValue(input),
               readValue(input),
+              version == MIN_VERSION ? ActorSchema.NULL : readValue(input),
               fields,
               false,
               delivery,

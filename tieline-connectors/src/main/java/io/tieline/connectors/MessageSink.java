@@ -330,6 +330,7 @@ public final class MessageSink implements AutoCloseable {
                   reader.getGeneration(),
                   reader.getSequence(),
                   reader.getTimestampMs(),
+                  reader.getMeasuredMs(),
                   reader.getFields().clone(),
                   age == MessageAge.CURRENT || delayedKnownZero,
                   delivery,
@@ -360,6 +361,7 @@ public final class MessageSink implements AutoCloseable {
         PendingEvent.INVALID_GENERATION,
         ActorSchema.NULL,
         reader.getTimestampMs() < 0 ? EventValidator.MAX_SEQUENCE : reader.getTimestampMs(),
+        ActorSchema.NULL,
         new long[schema.fields().size()],
         true,
         delivery,
@@ -396,6 +398,7 @@ public final class MessageSink implements AutoCloseable {
             event.generation(),
             event.sequence(),
             event.timestampMs(),
+            event.measuredMs(),
             event.fields(),
             pendingEvents.addEvent(event));
   }

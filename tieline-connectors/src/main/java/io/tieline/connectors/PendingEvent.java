@@ -9,6 +9,7 @@ record PendingEvent(
     long generation,
     long sequence,
     long timestampMs,
+    long measuredMs,
     long[] fields,
     boolean current,
     Delivery delivery,

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +39,7 @@ final class MqttDeferrerTest {
               ActorSchema.NULL,
               number,
               7,
+              number % 2 == 0 ? 8 : ActorSchema.NULL,
               new long[] {-5, ActorSchema.NULL},
               true,
               delivery,
@@ -63,6 +65,22 @@ final class MqttDeferrerTest {
   private void deliverBatch(int index) {
     connection.batches().addBatch(payloads.get(index), () -> () -> acknowledged.add("batch"));
     advanceTime();
+  }
+
+  @Test
+  void decodesABatchOfVersion2() {
+    WireWriter output =
+        new WireWriter().writeLong(1).writeByte(2).writeString("meter").writeVarLong(1);
+    new Delivery(() -> {}).proof.write(output);
+    output.writeString("M");
+    for (long value : new long[] {0, 3, 7, -5}) {
+      output.writeBoolean(true).writeSignedVarLong(value);
+    }
+    PendingEvent event = codec.decodeBatch(output.toByteArray(), new Delivery(() -> {})).getFirst();
+    assertThat(event)
+        .extracting("sequence", "timestampMs", "measuredMs")
+        .containsExactly(3L, 7L, ActorSchema.NULL);
+    assertThat(event.fields()).containsExactly(-5, ActorSchema.NULL);
   }
 
   @Test
@@ -106,8 +124,8 @@ final class MqttDeferrerTest {
     PendingEvent replayed =
         new DeferredBatchCodec("meter", 3).decodeBatch(payload, delivery).getFirst();
     assertThat(replayed)
-        .extracting("id", "generation", "sequence", "timestampMs", "current")
-        .containsExactly("M", ActorSchema.NULL, 0L, 7L, false);
+        .extracting("id", "generation", "sequence", "timestampMs", "measuredMs", "current")
+        .containsExactly("M", ActorSchema.NULL, 0L, 7L, 8L, false);
     assertThat(replayed.fields()).containsExactly(-5, ActorSchema.NULL, ActorSchema.NULL);
     assertThatThrownBy(() -> new DeferredBatchCodec("sensor", 2).decodeBatch(payload, delivery))
         .isInstanceOf(MalformedDataException.class);

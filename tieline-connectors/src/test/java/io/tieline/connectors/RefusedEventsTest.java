@@ -14,7 +14,7 @@ final class RefusedEventsTest {
   private void addEvent(long number, String id, boolean current, Delivery delivery) {
     delivery.addReference();
     events.addEvent(
-        new PendingEvent(number, id, 0, 0, 0, new long[0], current, delivery, () -> ""));
+        new PendingEvent(number, id, 0, 0, 0, 0, new long[0], current, delivery, () -> ""));
   }
 
   @Test

@@ -312,15 +312,21 @@ components:
         timestamp_ms: {type: integer, format: int64, minimum: 0}
         sequence: {type: [integer, "null"], format: int64, minimum: 0}
         generation: {type: [integer, "null"], format: int64, minimum: 0}
+        measured_ms:
+          type: [integer, "null"]
+          format: int64
+          minimum: 0
+          description: When the event was measured, in Unix milliseconds, by a clock that the sender knows to be correct. Not part of its identity.
       additionalProperties: true
       examples:
         - {meter_id: M1, timestamp_ms: 1466503200000, power_w: 1921}
     IngestResult:
       type: object
-      required: [saved_count, duplicate_count, errors]
+      required: [saved_count, duplicate_count, not_shown_count, errors]
       properties:
         saved_count: {type: integer}
         duplicate_count: {type: integer}
+        not_shown_count: {type: integer, description: "Saved events that were not backfill, and did not become the newest of their source."}
         feed_token: {type: string}
         detail: {type: string, description: "Why a partition is stopped, and how to recover; absent if none is."}
         ignored_columns: {type: array, items: {type: string}, description: The unknown columns or keys; absent without any.}

@@ -42,6 +42,9 @@ import picocli.CommandLine.Spec;
 public final class IngestCommand implements Callable<Integer> {
   private static final int PREVIEW_BYTES = 256;
   private static final int PROGRESS_INTERVAL_EVENTS = 4096;
+  private static final String MISSING_LINE_BREAK_WARNING =
+      "the last line has no line break, so it may be incomplete; if the file was still being"
+          + " written, run the command again when it is complete";
 
   @Spec private CommandSpec command;
 
@@ -86,10 +89,11 @@ public final class IngestCommand implements Callable<Integer> {
         TielineClient client = JsonClient.connectClient(connection, "ingest");
         ProgressBar progress = new ProgressBar(command.commandLine().getErr())) {
       ActorSchema schema = client.getMap().getSettings().selectSourceType(type);
-      InputStream input = new BufferedInputStream(source, 1 << 16);
+      LineEndTracker lineEnds = new LineEndTracker(source);
+      InputStream input = new BufferedInputStream(lineEnds, 1 << 16);
+      EventFormat inputFormat = format == null ? chooseFormat(input) : format;
       EventReader reader =
-          (format == null ? chooseFormat(input) : format)
-              .openReader(input, new EventLayout(Objects.requireNonNull(schema.events())));
+          inputFormat.openReader(input, new EventLayout(Objects.requireNonNull(schema.events())));
       long size = !isStandardInput && Files.isRegularFile(file) ? Files.size(file) : 0;
       Upload upload =
           new Upload(
@@ -108,6 +112,10 @@ public final class IngestCommand implements Callable<Integer> {
                 size,
                 String.format("%,d events", count));
           }
+        }
+        // A truncated JSON object is a syntax error, but a truncated CSV number is a number.
+        if (inputFormat == EventFormat.CSV && lineEnds.isWithinLine()) {
+          progress.printLine("warning: " + file + ": " + MISSING_LINE_BREAK_WARNING);
         }
       } catch (MalformedInputException exception) {
         inputError = exception.getMessage();

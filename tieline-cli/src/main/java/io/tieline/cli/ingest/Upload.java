@@ -34,12 +34,14 @@ final class Upload {
   record Result(
       long savedCount,
       long duplicateCount,
+      long notShownCount,
       long rejectedCount,
       long retryCount,
       List<EventError> errors) {
     String formatSummary() {
       return String.format(
               "%d saved, %d duplicates, %d rejected", savedCount, duplicateCount, rejectedCount)
+          + (notShownCount == 0 ? "" : String.format(", %d saved but not shown", notShownCount))
           + (retryCount == 0
               ? ""
               : String.format(", %d not known to be saved; run the command again", retryCount))
@@ -56,6 +58,7 @@ final class Upload {
       long generation,
       long sequence,
       long timestampMs,
+      long measuredMs,
       long[] fields) {}
 
   private record Failure(Row row, EventResult result) {}
@@ -104,6 +107,7 @@ final class Upload {
               reader.getGeneration(),
               reader.getSequence(),
               reader.getTimestampMs(),
+              reader.getMeasuredMs(),
               reader.getFields().clone()));
     } else {
       reportError(eventCount, reader.getLineNumber(), EventResult.INVALID_FIELD, error);
@@ -123,7 +127,13 @@ final class Upload {
     writer.close();
     handleFailures();
     errors.sort(Comparator.comparingLong(EventError::index));
-    return new Result(savedCount.get(), duplicateCount.get(), rejectedCount, retryCount, errors);
+    return new Result(
+        savedCount.get(),
+        duplicateCount.get(),
+        writer.getNotShownCount(),
+        rejectedCount,
+        retryCount,
+        errors);
   }
 
   private void writeRow(Row row) throws InterruptedException {
@@ -132,6 +142,7 @@ final class Upload {
         row.generation(),
         row.sequence(),
         row.timestampMs(),
+        row.measuredMs(),
         row.fields(),
         pendingRows.addEvent(row));
   }

@@ -49,7 +49,8 @@ class IngestCommandsTest {
   @BeforeAll
   static void startClusters(@TempDir Path parentDirectory) throws Exception {
     Topology topology =
-        new Topology(List.of(new Transformer("T1", "S1", "R1", "a", 0, List.of("M1", "M2"))));
+        new Topology(
+            List.of(new Transformer("T1", "S1", "R1", "a", 0, List.of("M1", "M2", "M3", "M4"))));
     for (String name : List.of("first", "second")) {
       CLUSTERS.add(
           LocalCluster.start(
@@ -123,6 +124,18 @@ class IngestCommandsTest {
       assertThat(result.exitCode()).as(result.errors()).isZero();
       assertThat(result.parseLastLine().get(countName).asInt()).as(countName).isEqualTo(8_000);
     }
+  }
+
+  @Test
+  void ingestWarnsOfALastLineWithoutLineBreak() throws Exception {
+    String text = "meter_id,sequence,timestamp_ms,power_w,voltage_mv\nM3,1,1800000000000,5,22980";
+    assertThat(ingestText(text).errors()).contains("the last line has no line break");
+    assertThat(ingestText(text + "0\r\n").errors()).doesNotContain("line break");
+  }
+
+  private CommandResult ingestText(String text) throws Exception {
+    Path file = Files.writeString(directory.resolve("readings"), text);
+    return TestCluster.runCommand("ingest", file.toString(), formatUrlOption(0), "--json");
   }
 
   private String readMqttClientId(int clusterIndex) throws Exception {
