@@ -74,7 +74,6 @@ public final class CheckpointClient {
 
   private static final int CHUNK_BYTES = 512 << 10;
   private static final int PARALLEL_CHUNK_COUNT = 8;
-  private static final int MAX_CAPTURE_COUNT = 4;
 
   /** How long the other partitions wait for the second capture of one that has failed. */
   private static final long RECAPTURE_TIMEOUT_NS = 1_000_000_000;
@@ -100,7 +99,7 @@ public final class CheckpointClient {
 
   /**
    * Has each owner in the site create a checkpoint, {@code laneCount} at a time. The archive
-   * follows the partitions, so that it has the export of each actor that they have dropped.
+   * follows the partitions, so that it has every edit that they have applied.
    *
    * @param pendingSeedId 0, or the planned move for which the partitions must be suspended
    */
@@ -133,27 +132,7 @@ public final class CheckpointClient {
    */
   CompletableFuture<LocatedCopy> capturePartitions(
       int siteIndex, long pendingSeedId, int laneCount, @Nullable SiteCopy previous) {
-    return capturePartitions(
-        siteIndex,
-        loop.getRandom().nextLong() | 1,
-        pendingSeedId,
-        laneCount,
-        previous,
-        MAX_CAPTURE_COUNT);
-  }
-
-  /**
-   * A partition drops the actors that it has exported only after all imports in its site are
-   * committed. The checkpoints are therefore consistent if each edit that one has was published
-   * before the first was created.
-   */
-  private CompletableFuture<LocatedCopy> capturePartitions(
-      int siteIndex,
-      long copyId,
-      long pendingSeedId,
-      int laneCount,
-      @Nullable SiteCopy previous,
-      int remainingCount) {
+    long copyId = loop.getRandom().nextLong() | 1;
     ClusterMap map = maps.get();
     SiteMap site = map.getSites().get(siteIndex);
     long startMs = Math.floorDiv(loop.getNowNs(), 1_000_000);
@@ -203,28 +182,14 @@ public final class CheckpointClient {
             return new PartialCapture(this, map, site, previous, copyId, checkpoints, endpoints)
                 .completeCopy(List.copyOf(statuses), captureTimeFinder, failure.orElseThrow());
           }
-          long editVersion =
-              checkpoints.values().stream().mapToLong(CheckpointInfo::editVersion).max().orElse(0);
-          if (pendingSeedId != 0 || editVersion <= site.topologyVersion()) {
-            return CompletableFuture.completedFuture(
-                new LocatedCopy(
-                    new SiteCopy(
-                        copyId,
-                        site.epoch().number(),
-                        captureTimeFinder.applyAsLong(checkpoints.keySet()),
-                        List.copyOf(checkpoints.values())),
-                    endpoints));
-          }
-          if (remainingCount == 1) {
-            throw new AdminException(
-                "the topology of site "
-                    + site.name()
-                    + " changed during each of "
-                    + MAX_CAPTURE_COUNT
-                    + " attempts to copy it");
-          }
-          return capturePartitions(
-              siteIndex, copyId, 0, site.partitions().size(), previous, remainingCount - 1);
+          return CompletableFuture.completedFuture(
+              new LocatedCopy(
+                  new SiteCopy(
+                      copyId,
+                      site.epoch().number(),
+                      captureTimeFinder.applyAsLong(checkpoints.keySet()),
+                      List.copyOf(checkpoints.values())),
+                  endpoints));
         });
   }
 

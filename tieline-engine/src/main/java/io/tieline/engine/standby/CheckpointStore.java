@@ -300,7 +300,9 @@ final class CheckpointStore {
                 status.phase() == ChangeStatus.Phase.SEALED
                     ? status.version()
                     : state.getChange().getVersions().editVersion(),
-                partitions.isChanging(partitionId))
+                partitions.isChanging(partitionId),
+                0,
+                state.getChange().getRetainedExports().getReleasedVersions())
             .write(new WireWriter())
             .writeVarLong(
                 Objects.requireNonNull(replication.findReplica(partitionId)).findEntryTerm(index))

@@ -141,6 +141,7 @@ final class OwnerCopier {
     long startNs = loop.getNowNs();
     lastAttemptNs = startNs;
     outageStartNs = failing ? outageStartNs : startNs;
+    SiteCopy previous = stored.findIntactCopy();
     long formerCompleteNs = stored.getCompleteNs();
     long formerEstimatedLagMs = stored.getEstimatedLagMs();
     client
@@ -148,8 +149,9 @@ final class OwnerCopier {
             site.getIndex(),
             0,
             Math.ceilDiv(site.partitions().size(), PacedDownloader.PARTITIONS_PER_LANE),
-            stored.findIntactCopy())
+            previous)
         .thenCompose(located -> addArchive(site, located))
+        .thenApply(located -> CheckpointSelector.selectCheckpoints(map, site, located, previous))
         .thenCompose(located ->
             (located.ownerlessIds().isEmpty()
                     ? stored.downloadCopy(

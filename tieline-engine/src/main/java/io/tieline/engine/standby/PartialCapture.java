@@ -7,7 +7,6 @@ import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -65,10 +64,12 @@ final class PartialCapture {
             .toList();
     return AdminClient.runForEach(ownerlessIds, id -> captureAtFollowers(id, statuses))
         .thenCompose(ignored -> {
-          List<CheckpointInfo> selected = selectCheckpoints();
-          created.values().retainAll(selected);
-          endpoints.keySet().retainAll(created.keySet());
+          List<CheckpointInfo> former = previous.listPartitionCheckpoints();
+          Map<Integer, CheckpointInfo> newest = new TreeMap<>(created);
+          former.forEach(checkpoint -> newest.putIfAbsent(checkpoint.groupId(), checkpoint));
           return created.isEmpty()
+                  || former.stream()
+                      .anyMatch(checkpoint -> map.findPartition(checkpoint.groupId()) == null)
               ? CompletableFuture.failedFuture(failure)
               : CompletableFuture.completedFuture(
                   new LocatedCopy(
@@ -76,7 +77,7 @@ final class PartialCapture {
                           copyId,
                           previous.epoch(),
                           previous.completeUnixMs(),
-                          selected,
+                          List.copyOf(newest.values()),
                           captureTimeFinder.applyAsLong(created.keySet())),
                       endpoints,
                       ownerlessIds));
@@ -112,37 +113,5 @@ final class PartialCapture {
                       }
                     }))
         .thenApply(ignored -> true);
-  }
-
-  /**
-   * Uses all of {@code created} if the result has exactly the published topology. Otherwise an
-   * actor may have moved into a partition whose checkpoint lacks it, so each edited partition keeps
-   * its checkpoint of {@code previous}.
-   */
-  private List<CheckpointInfo> selectCheckpoints() {
-    List<CheckpointInfo> former = previous.listPartitionCheckpoints();
-    if (former.stream().anyMatch(checkpoint -> map.findPartition(checkpoint.groupId()) == null)) {
-      return List.of();
-    }
-    Map<Integer, CheckpointInfo> newest = new TreeMap<>(created);
-    former.forEach(checkpoint -> newest.putIfAbsent(checkpoint.groupId(), checkpoint));
-    return newest.size() == site.partitions().size()
-            && newest.values().stream().allMatch(this::hasPublishedTopology)
-        ? List.copyOf(newest.values())
-        : former.stream()
-            .map(checkpoint -> {
-              CheckpointInfo renewed = created.getOrDefault(checkpoint.groupId(), checkpoint);
-              return checkpoint.isInterchangeableWith(renewed) ? renewed : checkpoint;
-            })
-            .toList();
-  }
-
-  /** Only the last published change may be unfinished, as in a copy that starts during it. */
-  private boolean hasPublishedTopology(CheckpointInfo checkpoint) {
-    return checkpoint.editVersion()
-            == EditVersions.findPublished(map, checkpoint.groupId()).editVersion()
-        && (checkpoint.changing()
-            ? checkpoint.editVersion() == site.topologyVersion()
-            : checkpoint.editVersion() <= site.topologyVersion());
   }
 }

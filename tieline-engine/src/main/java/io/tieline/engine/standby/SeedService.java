@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeedService implements EpochPolicy {
   private static final String FILE_NAME = "seeds";
-  private static final int FILE_VERSION = 1;
+  private static final int FILE_VERSION = 2;
   private static final long STAGE_WAIT_NS = 1_000_000_000;
   private static final long CLEANUP_INTERVAL_NS = 1_000_000_000;
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class StoredCopy {
   static final String FILE_PREFIX = "standby-";
 
-  private static final int FILE_VERSION = 2;
+  private static final int FILE_VERSION = 3;
   private static final long VERIFICATION_INTERVAL_NS = 30_000_000_000L;
 
   /** The delay after the second and each further consecutive copy that the disk has corrupted. */

@@ -5,6 +5,7 @@ import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -52,8 +54,9 @@ final class ArchiveClient {
 
   private final AdminClient admin;
 
-  /** A site that has each record, as of {@link #listRecords}. */
-  private final Map<ArchiveKey, SiteMap> sitesByKey = new LinkedHashMap<>();
+  /** How to read each record that has been listed. */
+  private final Map<ArchiveKey, Supplier<CompletableFuture<byte[]>>> readersByKey =
+      new LinkedHashMap<>();
 
   private final Map<ArchiveKey, CompletableFuture<List<PartitionEdit>>> editsByKey =
       new HashMap<>();
@@ -132,8 +135,59 @@ final class ArchiveClient {
         sites,
         site ->
             readListing(site)
-                .thenAccept(
-                    listing -> listing.keys().forEach(key -> sitesByKey.putIfAbsent(key, site))));
+                .thenAccept(listing ->
+                    listing
+                        .keys()
+                        .forEach(
+                            key -> readersByKey.putIfAbsent(key, () -> readRecord(site, key)))));
+  }
+
+  /**
+   * Adds the exports that the partitions {@code originIds} retain. They replace the archived
+   * exports of the same transfer, which have other chunks and may be evicted in part.
+   */
+  CompletableFuture<?> listRetainedExports(PartitionClient partitions, List<Integer> originIds) {
+    return AdminClient.runForEach(
+        originIds,
+        id ->
+            partitions
+                .callOwner(
+                    id,
+                    TopologyService.LIST_EXPORTS_METHOD,
+                    new WireWriter(0),
+                    reply -> reply.readList(ArchiveKey::read))
+                .thenAccept(keys -> {
+                  for (ArchiveKey key : keys) {
+                    readersByKey
+                        .keySet()
+                        .removeIf(other ->
+                            other.isSameChange(key)
+                                && other.kind() == key.kind()
+                                && other.partitionIds().equals(key.partitionIds()));
+                  }
+                  keys.forEach(
+                      key -> readersByKey.put(key, () -> readRetainedExport(partitions, id, key)));
+                }));
+  }
+
+  private static CompletableFuture<byte[]> readRetainedExport(
+      PartitionClient partitions, int originId, ArchiveKey key) {
+    return partitions
+        .callOwner(
+            originId,
+            TopologyService.READ_EXPORT_METHOD,
+            key.write(new WireWriter()),
+            WireReader::readBytes)
+        .thenApply(bytes -> {
+          if (bytes.length == 0) {
+            throw new AdminException(
+                "partition "
+                    + originId
+                    + " has just released its exports of change "
+                    + key.version());
+          }
+          return deflateBytes(bytes);
+        });
   }
 
   private CompletableFuture<Listing> readListing(SiteMap site) {
@@ -182,7 +236,7 @@ final class ArchiveClient {
 
   /** Like {@link #findChanges}, for every version above {@code version}. */
   List<ArchiveKey> listLaterChanges(int partitionId, long version) {
-    return sitesByKey.keySet().stream()
+    return readersByKey.keySet().stream()
         .filter(key ->
             key.version() > version
                 && key.kind() == ArchiveKey.Kind.EDITS
@@ -228,11 +282,11 @@ final class ArchiveClient {
 
   private CompletableFuture<List<byte[]>> readRecords(Predicate<ArchiveKey> filter) {
     return AdminClient.runForEach(
-        sitesByKey.keySet().stream()
+        readersByKey.keySet().stream()
             .filter(filter)
             .sorted(Comparator.comparingInt(ArchiveKey::position))
             .toList(),
-        key -> readRecord(Objects.requireNonNull(sitesByKey.get(key)), key));
+        key -> Objects.requireNonNull(readersByKey.get(key)).get());
   }
 
   private CompletableFuture<byte[]> readRecord(SiteMap site, ArchiveKey key) {

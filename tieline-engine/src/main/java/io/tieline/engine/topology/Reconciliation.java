@@ -112,6 +112,8 @@ final class Reconciliation {
   private CompletableFuture<Set<Integer>> planAndCommit() {
     return archive
         .listRecords(listAnsweringSites())
+        .thenCompose(
+            ignored -> archive.listRetainedExports(partitions, List.copyOf(progress.keySet())))
         .thenCompose(ignored -> {
           brokenChanges = UnfinishedChanges.listBrokenChanges(progress, archive);
           return readTopology(false);

@@ -2,6 +2,7 @@ package io.tieline.engine.topology;
 
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
@@ -61,6 +62,12 @@ public final class TopologyService {
   /** Request: a partition id. Reply: its {@link ChangeProgress}. */
   static final String PROGRESS_METHOD = "topology.progress";
 
+  /** Request: a partition id. Reply: the keys of its retained exports. */
+  static final String LIST_EXPORTS_METHOD = "topology.list-exports";
+
+  /** Request: a partition id, a key. Reply: that retained export; empty if it has been released. */
+  static final String READ_EXPORT_METHOD = "topology.read-export";
+
   /** Request: a partition id, a site index. Succeeds if this node reaches that site. */
   static final String PROBE_METHOD = "topology.probe";
 
@@ -86,6 +93,7 @@ public final class TopologyService {
   private final Reconciler reconciler;
   private final PartitionVerifier verifier;
   private final ArchiveCopier archiveCopier;
+  private final ExportReleaser exportReleaser;
   private final ChangeWatchdog watchdog;
   private final MapSizeLimiter mapSizeLimiter;
   private final PhaseWaiter phaseWaiter;
@@ -113,6 +121,7 @@ public final class TopologyService {
     reconciler = new Reconciler(loop, directory, server, host, partitions);
     verifier = new PartitionVerifier(loop, directory, host, admin);
     archiveCopier = new ArchiveCopier(loop, directory, host, probingAdmin);
+    exportReleaser = new ExportReleaser(loop, host, partitions);
     watchdog = new ChangeWatchdog(loop, directory, host, probingAdmin);
     mapSizeLimiter = new MapSizeLimiter(directory, host, admin);
     host.setTopologyProblemFinder(this::findProblem);
@@ -137,6 +146,21 @@ public final class TopologyService {
         server,
         PROGRESS_METHOD,
         (partitionId, state, request, reply) -> state.getChange().getProgress().write(reply));
+    registerMethod(
+        server,
+        LIST_EXPORTS_METHOD,
+        (partitionId, state, request, reply) ->
+            reply.writeList(
+                state.getChange().getRetainedExports().listKeys(),
+                (writer, key) -> key.write(writer)));
+    registerMethod(
+        server,
+        READ_EXPORT_METHOD,
+        (partitionId, state, request, reply) ->
+            reply.writeBytes(
+                Objects.requireNonNullElse(
+                    state.getChange().getRetainedExports().findRecord(ArchiveKey.read(request)),
+                    new byte[0])));
     registerMethod(server, READ_METHOD, TopologyService::writeTopology);
     registerMethod(server, ANCESTORS_METHOD, TopologyService::writeAncestors);
     registerMethod(
@@ -324,6 +348,7 @@ public final class TopologyService {
     reconciler.checkPartitions();
     verifier.checkPartitions();
     archiveCopier.checkSites();
+    exportReleaser.scheduleCheck();
     watchdog.checkPartitions();
     mapSizeLimiter.checkMap();
     phaseWaiter.checkRequests();

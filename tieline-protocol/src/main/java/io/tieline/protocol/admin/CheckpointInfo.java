@@ -1,6 +1,7 @@
 package io.tieline.protocol.admin;
 
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HexFormat;
@@ -16,6 +17,7 @@ import java.util.zip.CRC32C;
  * @param editVersion the last topology change that had edited or sealed the partition
  * @param changing whether the partition was in a topology change, or lacked one
  * @param term the term of its last entry; 0 if unknown, as after {@link #read}
+ * @param releasedVersions by destination, the last change whose moved actors it no longer retains
  */
 public record CheckpointInfo(
     int groupId,
@@ -24,17 +26,24 @@ public record CheckpointInfo(
     int checksum,
     long editVersion,
     boolean changing,
-    long term) {
+    long term,
+    PartitionVersions releasedVersions) {
+  private static final int CHANGING_FLAG = 1;
+
+  /** The fields of disk format 4 follow. */
+  private static final int EXTENDED_FLAG = 2;
+
   /** Matches the results of {@link #getFileName}. Its group is the copy id. */
   public static final Pattern FILE_NAME = Pattern.compile("checkpoint-([0-9a-f]{16})-[0-9]+");
 
   public CheckpointInfo(
       int groupId, long index, int length, int checksum, long editVersion, boolean changing) {
-    this(groupId, index, length, checksum, editVersion, changing, 0);
+    this(groupId, index, length, checksum, editVersion, changing, 0, PartitionVersions.EMPTY);
   }
 
   public CheckpointInfo withTerm(long newTerm) {
-    return new CheckpointInfo(groupId, index, length, checksum, editVersion, changing, newTerm);
+    return new CheckpointInfo(
+        groupId, index, length, checksum, editVersion, changing, newTerm, releasedVersions);
   }
 
   public static int computeChecksum(byte[] bytes, int length) {
@@ -64,11 +73,8 @@ public record CheckpointInfo(
     return PartitionInfo.isCatalog(groupId);
   }
 
-  /**
-   * Returns whether a copy stays consistent with {@code other}, of the same group and epoch,
-   * instead of this checkpoint. That needs the same actors in both. A copy can have any archive.
-   */
-  public boolean isInterchangeableWith(CheckpointInfo other) {
+  /** Returns whether {@code other}, of the same group and epoch, has the same actors. */
+  boolean hasSameActorsAs(CheckpointInfo other) {
     return equals(other)
         || (editVersion == other.editVersion
             && !(index <= other.index ? changing : other.changing));
@@ -79,22 +85,31 @@ public record CheckpointInfo(
   }
 
   public WireWriter write(WireWriter output) {
-    return output
-        .writeVarLong(groupId)
-        .writeVarLong(index)
-        .writeVarLong(length)
-        .writeInt(checksum)
-        .writeVarLong(editVersion)
-        .writeBoolean(changing);
+    return releasedVersions.write(
+        output
+            .writeVarLong(groupId)
+            .writeVarLong(index)
+            .writeVarLong(length)
+            .writeInt(checksum)
+            .writeVarLong(editVersion)
+            .writeByte(EXTENDED_FLAG | (changing ? CHANGING_FLAG : 0)));
   }
 
   public static CheckpointInfo read(WireReader input) {
+    int groupId = input.readVarInt();
+    long index = input.readVarLong();
+    int length = input.readVarInt();
+    int checksum = input.readInt();
+    long editVersion = input.readVarLong();
+    int flags = input.readByte();
     return new CheckpointInfo(
-        input.readVarInt(),
-        input.readVarLong(),
-        input.readVarInt(),
-        input.readInt(),
-        input.readVarLong(),
-        input.readBoolean());
+        groupId,
+        index,
+        length,
+        checksum,
+        editVersion,
+        (flags & CHANGING_FLAG) != 0,
+        0,
+        (flags & EXTENDED_FLAG) != 0 ? PartitionVersions.read(input) : PartitionVersions.EMPTY);
   }
 }

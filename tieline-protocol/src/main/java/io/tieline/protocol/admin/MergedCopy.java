@@ -71,7 +71,7 @@ public record MergedCopy(
               .filter(holder ->
                   holder
                       .findIntactCheckpoint(groupId)
-                      .filter(checkpoint::isInterchangeableWith)
+                      .filter(other -> base.requireCopy().canReplace(checkpoint, other))
                       .isPresent())
               .reduce((first, second) ->
                   second.hasNewerCheckpointThan(first, groupId) ? second : first);

@@ -1,5 +1,6 @@
 package io.tieline.protocol.admin;
 
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
@@ -7,9 +8,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * One checkpoint of each partition of a site. Every actor that was moving within the site is in at
- * least one of them. One further checkpoint, under the catalog's id, has its archive of topology
- * changes.
+ * One checkpoint of each partition of a site. Every actor that has moved within the site is owned
+ * or retained in at least one of them. One further checkpoint, under the catalog's id, has its
+ * archive of topology changes.
  *
  * @param id a random number that names the checkpoints
  * @param completeUnixMs every event that was acknowledged before this time is included
@@ -47,6 +48,31 @@ public record SiteCopy(
         completeUnixMs,
         Stream.concat(listPartitionCheckpoints().stream(), archive.stream()).toList(),
         partialUnixMs);
+  }
+
+  /** Returns 0 for a partition without a checkpoint. */
+  public long getEditVersion(int partitionId) {
+    return findCheckpoint(partitionId).map(CheckpointInfo::editVersion).orElse(0L);
+  }
+
+  /**
+   * Returns whether the destinations in this copy have the actors that {@code origin} has released.
+   */
+  public boolean hasReleasedActorsOf(CheckpointInfo origin) {
+    int siteIndex = PartitionInfo.getSiteIndex(origin.groupId());
+    return origin.releasedVersions().versions().entrySet().stream()
+        .filter(entry -> PartitionInfo.getSiteIndex(entry.getKey()) == siteIndex)
+        .allMatch(entry -> getEditVersion(entry.getKey()) >= entry.getValue());
+  }
+
+  /**
+   * Returns whether this copy keeps its topology and all states with {@code other}, of the same
+   * group and epoch, instead of {@code checkpoint}. A copy can have any archive.
+   */
+  public boolean canReplace(CheckpointInfo checkpoint, CheckpointInfo other) {
+    return checkpoint.hasSameActorsAs(other)
+        && (checkpoint.releasedVersions().equals(other.releasedVersions())
+            || hasReleasedActorsOf(other));
   }
 
   long sumIndexes() {

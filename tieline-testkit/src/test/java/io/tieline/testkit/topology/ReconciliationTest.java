@@ -304,7 +304,7 @@ final class ReconciliationTest {
       topology.draft.transformers[0] = transformer;
       topology.applyDraft();
     }
-    fixture.world.runFor(1_000 * MS);
+    fixture.waitUntilExportsAreReleased();
     fixture.destroySite("a");
     evictExports();
 
@@ -454,10 +454,26 @@ final class ReconciliationTest {
   }
 
   @Test
+  void anOriginRetainsAnEvictedStateUntilTheStandbyHasItsDestination() {
+    topology.draft.transformers[21] = 1;
+    topology.applyDraft();
+    fixture.destroySite("a");
+    evictExports();
+    fixture.world.runFor(10_000 * MS);
+
+    takeOverSite();
+
+    fixture.waitUntilFresh(15_000);
+    fixture.waitUntilExportsAreReleased();
+    fixture.checkExactAfterReplay(backup.getCompleteUnixMs());
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).isEmpty();
+  }
+
+  @Test
   void anEvictedStateIsReportedAsALoss() {
     topology.draft.transformers[21] = 1;
     topology.applyDraft();
-    fixture.world.runFor(1_000 * MS);
+    fixture.waitUntilExportsAreReleased();
     fixture.destroySite("a");
     evictExports();
 

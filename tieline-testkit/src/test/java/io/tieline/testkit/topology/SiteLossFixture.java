@@ -62,6 +62,18 @@ final class SiteLossFixture {
         .forEach(node -> node.getNode().getReplicationHost().discardReplica(partitionId));
   }
 
+  void waitUntilExportsAreReleased() {
+    cluster.waitUntil(
+        "no partition retains an export",
+        30_000 * MS,
+        () ->
+            getMap().getSites().stream()
+                .flatMap(site -> site.partitions().stream())
+                .map(partition -> topology.findState(partition.id()))
+                .allMatch(state ->
+                    state != null && state.getChange().getRetainedExports().listKeys().isEmpty()));
+  }
+
   /** Returns the report of {@code node} about site a. */
   StandbyReport getStandbyReport(SimulatedNode node) {
     return cluster

@@ -14,7 +14,6 @@ import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.raft.storage.AtomicFile;
 import io.tieline.runtime.wire.WireWriter;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
@@ -151,9 +150,9 @@ final class StandbyFaultTest {
     long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
     fixture.waitUntilFresh(30_000);
     fixture.checkExactAfterReplay(completeUnixMs);
-    KnownIssue.expectFailure(
-        "the id of the last copy",
-        () -> assertThat(last.id()).as("the id of the last copy").isNotEqualTo(former.id()));
+    assertThat(last.listPartitionCheckpoints().getFirst().editVersion())
+        .isGreaterThan(last.listPartitionCheckpoints().getLast().editVersion());
+    assertThat(last.id()).as("the id of the last copy").isNotEqualTo(former.id());
   }
 
   @ParameterizedTest
@@ -386,7 +385,7 @@ final class StandbyFaultTest {
   /** To a holder that starts, a later time in its file is the same as a slow clock. */
   private void restartHolderWithSlowClock() {
     SimulatedLoop loop = cluster.addClient("b").getLoop();
-    AtomicFile file = new AtomicFile(loop, holder.getDisk().attach(loop), "standby-0", 2);
+    AtomicFile file = new AtomicFile(loop, holder.getDisk().attach(loop), "standby-0", 3);
     SiteCopy copy = SiteCopy.read(Objects.requireNonNull(file.read()));
     file.write(
         new SiteCopy(copy.id(), copy.epoch(), copy.completeUnixMs() + 60_000, copy.checkpoints())

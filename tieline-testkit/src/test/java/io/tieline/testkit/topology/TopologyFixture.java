@@ -203,10 +203,14 @@ final class TopologyFixture {
 
   /** Returns the status in a partition's owner; null while it has none. */
   @Nullable ChangeStatus findStatus(int partitionId) {
-    SimulatedNode owner = cluster.findOwner(partitionId);
-    PartitionState state =
-        owner == null ? null : owner.getNode().getPartitionHost().findOwnedState(partitionId);
+    PartitionState state = findState(partitionId);
     return state == null ? null : state.getChange().getStatus();
+  }
+
+  /** Returns the state in a partition's owner; null while it has none. */
+  @Nullable PartitionState findState(int partitionId) {
+    SimulatedNode owner = cluster.findOwner(partitionId);
+    return owner == null ? null : owner.getNode().getPartitionHost().findOwnedState(partitionId);
   }
 
   /** Returns the action that restarts the site from its present disks. */

@@ -20,6 +20,11 @@ public record ArchiveKey(
     RULES
   }
 
+  /** Requires the key of an export. */
+  public int getDestinationId() {
+    return partitionIds.getFirst();
+  }
+
   public boolean isSameChange(ArchiveKey other) {
     return version == other.version && changeId == other.changeId;
   }

@@ -2,6 +2,7 @@ package io.tieline.engine.partition.change;
 
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.state.EntryType;
+import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -42,7 +43,9 @@ public final class ChangeCommands {
     /**
      * Like {@link #IMPORT}, whose ages refer to the logged time, with the owner time of the export.
      */
-    IMPORT_WITH_TIME
+    IMPORT_WITH_TIME,
+    /** Drops retained exports that the destinations' standbys have. It belongs to no change. */
+    RELEASE_EXPORTS
   }
 
   private ChangeCommands() {}
@@ -78,6 +81,13 @@ public final class ChangeCommands {
     }
     ChangeStatus.read(command);
     return EpochState.read(command);
+  }
+
+  /** Drops the retained exports to each partition up to its version in {@code versions}. */
+  public static byte[] encodeExportRelease(PartitionVersions versions) {
+    return versions
+        .write(startCommand(Operation.RELEASE_EXPORTS, ChangeStatus.INITIAL))
+        .toByteArray();
   }
 
   /** Returns the commands that stage {@code edit} in a locked partition and then validate it. */

@@ -13,6 +13,7 @@ import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.rule.RuleBook;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -36,6 +37,7 @@ public final class ChangeState {
   private static final int MAX_SMALL_EDIT_BYTES = 16 << 10;
 
   private final StagedImports imports = new StagedImports();
+  private final RetainedExports retainedExports = new RetainedExports();
   private EditVersions versions = EditVersions.INITIAL;
   private EpochState epoch = EpochState.INITIAL;
   private ChangeStatus status = ChangeStatus.INITIAL;
@@ -68,6 +70,10 @@ public final class ChangeState {
   /** Changes replicated state, so call it only for a log entry or a forced recovery. */
   public void requestVerification(Verification target) {
     verification = verification.getSuccessor(target);
+  }
+
+  public RetainedExports getRetainedExports() {
+    return retainedExports;
   }
 
   public EpochState getEpoch() {
@@ -170,6 +176,8 @@ public final class ChangeState {
         rules.forgetActions(index, graph.getHistory().getId(), loss.wallClockMs());
       }
       epoch = next;
+    } else if (operation == ChangeCommands.Operation.RELEASE_EXPORTS) {
+      retainedExports.releaseExports(PartitionVersions.read(input));
     } else if (!status.isSameChange(change)) {
       // A later change can have locked the partition only after a committed one finished here.
       boolean finished =
@@ -327,6 +335,7 @@ public final class ChangeState {
       return graph;
     }
     ActorGraph edited = graph;
+    retainedExports.retainDepartures(status, getEdit(), graph, rules);
     RecoverySteps.importArchivedRules(graph, getEdit(), rules);
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
@@ -398,6 +407,7 @@ public final class ChangeState {
     imports.writeSnapshot(output);
     epoch.write(versions.write(output.writeList(siteLinks, SiteLink::write)));
     output.writeVarLong(verification.ordinal());
+    retainedExports.writeSnapshot(output);
   }
 
   void restoreSnapshot(WireReader input, int formatVersion) {
@@ -411,5 +421,6 @@ public final class ChangeState {
     epoch = formatVersion > 1 ? EpochState.read(input) : EpochState.INITIAL;
     verification =
         formatVersion > 2 ? input.readEnum(Verification.values()) : Verification.VERIFIED;
+    retainedExports.restoreSnapshot(input, formatVersion);
   }
 }

@@ -25,7 +25,7 @@ public record Backup(Storage storage, ClusterMap map, List<SiteCopy> copies) {
   /** It is written last, so a backup that has it is complete. */
   public static final String MANIFEST_NAME = "manifest";
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /**
    * Reads the manifest and checks every file. Throws {@link IllegalArgumentException} if one is
