@@ -23,8 +23,16 @@ public record Query(
     ToLongFunction<QueryRow> severity,
     ToLongFunction<QueryRow> sinceUnixMs,
     List<Column> columns) {
-  /** One member of a match's {@code value}. */
-  public record Column(String name, ToLongFunction<QueryRow> value) {}
+  /** One member of a match's {@code value}: an integer, or else a boolean that is false for 0. */
+  public record Column(String name, ToLongFunction<QueryRow> value, boolean isBoolean) {
+    public Column(String name, ToLongFunction<QueryRow> value) {
+      this(name, value, false);
+    }
+
+    public static Column createBoolean(String name, Predicate<QueryRow> value) {
+      return new Column(name, row -> value.test(row) ? 1 : 0, true);
+    }
+  }
 
   public Query {
     columns = List.copyOf(columns);

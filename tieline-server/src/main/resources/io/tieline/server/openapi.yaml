@@ -381,7 +381,7 @@ components:
               since_unix_ms: {type: [integer, "null"], format: int64}
               value:
                 type: object
-                additionalProperties: {type: [integer, "null"], format: int64}
+                additionalProperties: {type: [integer, boolean, "null"], format: int64}
         total_count: {type: integer, format: int64}
         next_cursor: {type: [string, "null"]}
         topology_changing: {type: boolean}

@@ -9,7 +9,7 @@ import java.util.List;
 /** A substation, a region or a site's part of a region. Links any mix of the grid's views. */
 final class AreaType extends GridViewType {
   AreaType(String name, double degradedPercent) {
-    super(name, LinkPriority.HIGH, Aggregation.SUM, List.of(), List.of(), degradedPercent);
+    super(name, LinkPriority.HIGH, Aggregation.SUM, List.of(), degradedPercent);
   }
 
   /** The two stale fields describe direct inputs only. All others are inherited. */

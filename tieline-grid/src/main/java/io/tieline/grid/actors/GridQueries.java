@@ -13,7 +13,10 @@ import io.tieline.api.Input;
 import io.tieline.api.Query;
 import io.tieline.api.Query.Column;
 import io.tieline.api.QueryRow;
+import io.tieline.api.Row;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The lists of transformers and meters that a dispatcher asks for. */
 final class GridQueries {
@@ -33,40 +36,54 @@ final class GridQueries {
           new Column("power_w", meter -> meter.get(MeterType.POWER_W)),
           new Column("voltage_mv", meter -> meter.get(MeterType.VOLTAGE_MV)));
 
-  static final List<Query> QUERIES =
-      List.of(
-          new Query(
-              "outages",
-              TransformerType::isOut,
-              null,
-              transformer -> transformer.get(METER_COUNT),
-              GridQueries::computeOutageStartMs,
-              TRANSFORMER_COLUMNS),
-          new Query(
-              "overloads",
-              transformer -> transformer.get(OVERLOADED_TRANSFORMER_COUNT) > 0,
-              null,
-              transformer -> computeLoad(transformer, 1_000_000),
-              transformer -> getTimeMs(transformer, TransformerType.OVERLOAD_START_UNIX_MS),
-              TRANSFORMER_COLUMNS),
-          new Query(
-              "unreachable_transformers",
-              transformer -> transformer.get(UNREACHABLE_METER_COUNT) > 0,
-              null,
-              transformer -> transformer.get(UNREACHABLE_METER_COUNT),
-              QueryRow::getFeedLossUnixMs,
-              TRANSFORMER_COLUMNS),
-          new Query(
-              "missing_meters",
-              transformer -> transformer.get(HELD_METER_COUNT) > 0,
-              Input::isHeld,
-              meter -> hasReported(meter) ? Math.abs(meter.get(MeterType.POWER_W)) : -1,
-              meter -> hasReported(meter) ? meter.getLastEventUnixMs() : NULL,
-              METER_COLUMNS),
-          new Query("transformers", row -> true, null, row -> 0, row -> NULL, TRANSFORMER_COLUMNS),
-          new Query("meters", row -> true, meter -> true, row -> 0, row -> NULL, METER_COLUMNS));
+  private static final List<Column> OUTAGE_COLUMNS =
+      Stream.concat(
+              Stream.of(
+                  createViewColumn(GridViewType.DARK_METER_COUNT),
+                  Column.createBoolean("is_partial", row -> !TransformerType.isTotalOutage(row)),
+                  Column.createBoolean(
+                      "is_confirmed",
+                      row -> row.get(TransformerType.CONFIRMED_DARK_METER_COUNT) > 0)),
+              TRANSFORMER_COLUMNS.stream())
+          .toList();
 
   private GridQueries() {}
+
+  static List<Query> createQueries(Predicate<Row> outageFilter) {
+    return List.of(
+        new Query(
+            "outages",
+            outageFilter,
+            null,
+            transformer -> transformer.get(GridViewType.DARK_METER_COUNT),
+            GridQueries::computeOutageStartMs,
+            OUTAGE_COLUMNS),
+        new Query(
+            "overloads",
+            transformer ->
+                transformer.get(OVERLOADED_TRANSFORMER_COUNT) > 0
+                    && !TransformerType.isTotalOutage(transformer),
+            null,
+            transformer -> computeLoad(transformer, 1_000_000),
+            transformer -> getTimeMs(transformer, TransformerType.OVERLOAD_START_UNIX_MS),
+            TRANSFORMER_COLUMNS),
+        new Query(
+            "unreachable_transformers",
+            transformer -> transformer.get(UNREACHABLE_METER_COUNT) > 0,
+            null,
+            transformer -> transformer.get(UNREACHABLE_METER_COUNT),
+            QueryRow::getFeedLossUnixMs,
+            TRANSFORMER_COLUMNS),
+        new Query(
+            "missing_meters",
+            transformer -> transformer.get(HELD_METER_COUNT) > 0,
+            Input::isHeld,
+            meter -> hasReported(meter) ? Math.abs(meter.get(MeterType.POWER_W)) : -1,
+            meter -> hasReported(meter) ? meter.getLastEventUnixMs() : NULL,
+            METER_COLUMNS),
+        new Query("transformers", row -> true, null, row -> 0, row -> NULL, TRANSFORMER_COLUMNS),
+        new Query("meters", row -> true, meter -> true, row -> 0, row -> NULL, METER_COLUMNS));
+  }
 
   private static Column createViewColumn(int field) {
     return new Column(GridViewType.FIELDS.get(field), row -> row.get(field));
@@ -98,10 +115,13 @@ final class GridQueries {
    * have readings after the detection. The earlier time is the start in both cases.
    */
   private static long computeOutageStartMs(QueryRow transformer) {
-    return transformer.get(GridViewType.READING_COUNT) == 0
-        ? NULL
-        : Math.min(
+    if (transformer.get(GridViewType.READING_COUNT) == 0) {
+      return NULL;
+    }
+    return TransformerType.isTotalOutage(transformer)
+        ? Math.min(
             transformer.getLastEventUnixMs(),
-            getTimeMs(transformer, TransformerType.OUTAGE_DETECTION_UNIX_MS));
+            getTimeMs(transformer, TransformerType.OUTAGE_DETECTION_UNIX_MS))
+        : getTimeMs(transformer, TransformerType.PARTIAL_OUTAGE_DETECTION_UNIX_MS);
   }
 }

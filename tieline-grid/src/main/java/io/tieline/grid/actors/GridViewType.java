@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 
 /** The row that all of the grid's views share. The fields that each reading changes come first. */
 abstract class GridViewType implements ViewType {
+  record OwnField(String name, Aggregation aggregation) {}
+
   static final int METER_COUNT = 0;
   static final int READING_COUNT = 1;
   static final int POWER_W = 2;
@@ -62,16 +64,15 @@ abstract class GridViewType implements ViewType {
   private final List<Aggregation> aggregations;
   private final double degradedPercent;
 
-  /** {@code derivedFields} follow the shared fields, and {@code summedFields} follow those. */
+  /** {@code ownFields} follow the shared fields. */
   GridViewType(
       String name,
       LinkPriority priority,
       Aggregation overloadAggregation,
-      List<String> derivedFields,
-      List<String> summedFields,
+      List<OwnField> ownFields,
       double degradedPercent) {
     List<String> fields =
-        Stream.of(FIELDS, derivedFields, summedFields).flatMap(List::stream).toList();
+        Stream.concat(FIELDS.stream(), ownFields.stream().map(OwnField::name)).toList();
     schema = new ActorSchema(name, fields, priority, priority == LinkPriority.HIGH, null);
     List<Aggregation> byField =
         new ArrayList<>(Collections.nCopies(FIELDS.size(), Aggregation.SUM));
@@ -79,8 +80,7 @@ abstract class GridViewType implements ViewType {
     byField.set(MAX_VOLTAGE_MV, Aggregation.MAXIMUM);
     byField.set(OVERLOADED_TRANSFORMER_COUNT, overloadAggregation);
     byField.set(OVERLOAD_COUNT, overloadAggregation);
-    byField.addAll(Collections.nCopies(derivedFields.size(), Aggregation.DERIVED));
-    byField.addAll(Collections.nCopies(summedFields.size(), Aggregation.SUM));
+    ownFields.forEach(field -> byField.add(field.aggregation()));
     aggregations = List.copyOf(byField);
     this.degradedPercent = degradedPercent;
   }
@@ -114,6 +114,10 @@ abstract class GridViewType implements ViewType {
 
   @Override
   public final boolean isDegraded(Row row) {
-    return 100.0 * row.get(HELD_METER_COUNT) > degradedPercent * row.get(METER_COUNT);
+    return exceedsDegradedShare(row.get(HELD_METER_COUNT), row);
+  }
+
+  final boolean exceedsDegradedShare(long meterCount, Row row) {
+    return 100.0 * meterCount > degradedPercent * row.get(METER_COUNT);
   }
 }

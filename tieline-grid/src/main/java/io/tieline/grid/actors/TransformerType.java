@@ -23,13 +23,23 @@ final class TransformerType extends GridViewType {
   /** The silent meters that would be dark if their feeds were not lost. */
   private static final int POSSIBLY_DARK_METER_COUNT = 21;
 
+  /** The dark meters whose newest reading has 0 V. */
+  static final int CONFIRMED_DARK_METER_COUNT = 22;
+
+  /** Since when there is an outage of at least some meters; 0 without one. */
+  static final int PARTIAL_OUTAGE_DETECTION_UNIX_MS = 23;
+
   TransformerType(double degradedPercent) {
     super(
         GridTypes.TRANSFORMER,
         LinkPriority.NORMAL,
         Aggregation.DERIVED,
-        List.of("overload_start_unix_ms", "outage_detection_unix_ms"),
-        List.of("possibly_dark_meter_count"),
+        List.of(
+            new OwnField("overload_start_unix_ms", Aggregation.DERIVED),
+            new OwnField("outage_detection_unix_ms", Aggregation.DERIVED),
+            new OwnField("possibly_dark_meter_count", Aggregation.SUM),
+            new OwnField("confirmed_dark_meter_count", Aggregation.SUM),
+            new OwnField("partial_outage_detection_unix_ms", Aggregation.DERIVED)),
         degradedPercent);
   }
 
@@ -42,8 +52,7 @@ final class TransformerType extends GridViewType {
     accumulator.addToSum(POWER_W, powerW);
     accumulator.addToSum(ENERGY_WH, meter.get(MeterType.ENERGY_WH));
     if (voltageMv == MeterType.LAST_GASP_VOLTAGE_MV) {
-      accumulator.addToSum(DEENERGIZED_METER_COUNT, 1);
-      accumulator.addToSum(DARK_METER_COUNT, meter.isHeld() ? 0 : 1);
+      addMeterAtZeroVolts(meter, powerW, accumulator);
     } else if (!meter.isHeld() && MeterType.VOLTAGE.isCurrent(meter)) {
       accumulator.addToMinimum(MIN_VOLTAGE_MV, voltageMv);
       accumulator.addToMaximum(MAX_VOLTAGE_MV, voltageMv);
@@ -67,12 +76,26 @@ final class TransformerType extends GridViewType {
       accumulator.addToSum(STALE_INPUT_COUNT, 1);
       accumulator.addToSum(STALE_POWER_W, powerW);
     }
-    if (meter.get(MeterType.VOLTAGE_MV) == MeterType.LAST_GASP_VOLTAGE_MV) {
-      // Without a lost feed, a reporting meter is held because of readings that may follow its 0 V.
-      accumulator.addToSum(DARK_METER_COUNT, meter.isReporting() && !meter.isUnreachable() ? 0 : 1);
-    } else if (!meter.isReporting()) {
+    if (!meter.isReporting() && meter.get(MeterType.VOLTAGE_MV) != MeterType.LAST_GASP_VOLTAGE_MV) {
       accumulator.addToSum(meter.isUnreachable() ? POSSIBLY_DARK_METER_COUNT : DARK_METER_COUNT, 1);
     }
+  }
+
+  /**
+   * 0 V with power is a faulty sensor while the meter reports. Once it stops, that was a last gasp
+   * with the power of its last interval.
+   */
+  private static void addMeterAtZeroVolts(Input meter, long powerW, Accumulator accumulator) {
+    boolean stopped = !meter.isReporting();
+    // Without a lost feed, a reporting meter is held because of readings that may follow its 0 V.
+    boolean dark =
+        powerW == 0
+            ? stopped || !meter.isHeld() || meter.isUnreachable()
+            : stopped && !meter.isUnreachable();
+    accumulator.addToSum(DEENERGIZED_METER_COUNT, 1);
+    accumulator.addToSum(DARK_METER_COUNT, dark ? 1 : 0);
+    accumulator.addToSum(CONFIRMED_DARK_METER_COUNT, dark ? 1 : 0);
+    accumulator.addToSum(POSSIBLY_DARK_METER_COUNT, stopped && !dark ? 1 : 0);
   }
 
   @Override
@@ -84,24 +107,42 @@ final class TransformerType extends GridViewType {
       row.set(OVERLOAD_COUNT, row.get(OVERLOAD_COUNT) + overloaded);
       row.set(OVERLOAD_START_UNIX_MS, overloaded * unixMs);
     }
-    // A call of isOut might stay in the loop over events.
-    boolean detected = row.get(OUTAGE_DETECTION_UNIX_MS) != 0;
-    boolean out =
-        row.get(DARK_METER_COUNT) + (detected ? row.get(POSSIBLY_DARK_METER_COUNT) : 0)
-            == row.get(METER_COUNT);
-    if (out != detected) {
-      row.set(OUTAGE_DETECTION_UNIX_MS, out ? unixMs : 0);
+    if ((row.get(DARK_METER_COUNT)
+            | row.get(OUTAGE_DETECTION_UNIX_MS)
+            | row.get(PARTIAL_OUTAGE_DETECTION_UNIX_MS))
+        != 0) {
+      deriveOutageTimes(row, unixMs);
     }
   }
 
-  /** A meter is dark if it has reported 0 V, or is not reporting while its feed is not lost. */
-  static boolean isOut(Row transformer) {
+  /** A lost feed ends no detected outage. */
+  private void deriveOutageTimes(MutableRow row, long unixMs) {
+    long darkCount = row.get(DARK_METER_COUNT);
+    long maxDarkCount = darkCount + row.get(POSSIBLY_DARK_METER_COUNT);
+    boolean wasTotal = row.get(OUTAGE_DETECTION_UNIX_MS) != 0;
+    if (wasTotal != ((wasTotal ? maxDarkCount : darkCount) == row.get(METER_COUNT))) {
+      row.set(OUTAGE_DETECTION_UNIX_MS, wasTotal ? 0 : unixMs);
+    }
+    boolean wasOutage = row.get(PARTIAL_OUTAGE_DETECTION_UNIX_MS) != 0;
+    if (wasOutage != isOutage(wasOutage ? maxDarkCount : darkCount, row)) {
+      row.set(PARTIAL_OUTAGE_DETECTION_UNIX_MS, wasOutage ? 0 : unixMs);
+    }
+  }
+
+  /** A few meters that stop without a last gasp have more likely lost their radio link. */
+  private boolean isOutage(long darkCount, Row row) {
+    return row.get(CONFIRMED_DARK_METER_COUNT) > 0
+        || exceedsDegradedShare(darkCount, row)
+        || darkCount == row.get(METER_COUNT);
+  }
+
+  static boolean isTotalOutage(Row transformer) {
     return transformer.get(DARK_METER_COUNT) == transformer.get(METER_COUNT);
   }
 
   @Override
   public List<Query> getQueries() {
-    return GridQueries.QUERIES;
+    return GridQueries.createQueries(row -> isOutage(row.get(DARK_METER_COUNT), row));
   }
 
   @Override

@@ -42,7 +42,7 @@ record QueryHandler(NodeBridge node, QueryService service, PartitionHost partiti
             : queryView(map, pageRequest, ViewHandler.parseAddress(view, map));
     return result.compose(page ->
         Responses.sendObject(
-            request.response(), json -> writePage(json, map, pageRequest.columnNames(), page)));
+            request.response(), json -> writePage(json, map, query.columns(), page)));
   }
 
   private Future<QueryPage> queryView(ClusterMap map, QueryRequest request, ActorAddress view) {
@@ -110,7 +110,7 @@ record QueryHandler(NodeBridge node, QueryService service, PartitionHost partiti
   }
 
   private static void writePage(
-      JsonGenerator json, ClusterMap map, List<String> columnNames, QueryPage page) {
+      JsonGenerator json, ClusterMap map, List<Query.Column> columns, QueryPage page) {
     json.writeArrayPropertyStart("matches");
     for (Match match : page.listMatches()) {
       json.writeStartObject()
@@ -120,8 +120,13 @@ record QueryHandler(NodeBridge node, QueryService service, PartitionHost partiti
           .writeStringProperty("lost_feed", match.lostFeed().isEmpty() ? null : match.lostFeed());
       ViewJson.writeField(json, "since_unix_ms", match.sinceUnixMs());
       json.writeObjectPropertyStart("value");
-      for (int column = 0; column < columnNames.size(); column++) {
-        ViewJson.writeField(json, columnNames.get(column), match.values().get(column));
+      for (int index = 0; index < columns.size(); index++) {
+        Query.Column column = columns.get(index);
+        if (column.isBoolean()) {
+          json.writeBooleanProperty(column.name(), match.values().get(index) != 0);
+        } else {
+          ViewJson.writeField(json, column.name(), match.values().get(index));
+        }
       }
       json.writeEndObject().writeEndObject();
     }

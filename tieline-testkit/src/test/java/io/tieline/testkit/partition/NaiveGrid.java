@@ -101,6 +101,9 @@ final class NaiveGrid {
         inputs.stream()
             .filter(input -> 10 * input.stream().filter(feedLost).count() > input.size())
             .toList();
+    Predicate<Meter> lastGasp = meter -> meter.voltageMv == 0 && meter.powerW == 0;
+    Predicate<Meter> dark =
+        silent.and(feedLost.negate()).or(lastGasp.and(silent.or(feedLost).or(held.negate())));
     Map<String, Long> value = new HashMap<>();
     value.put("meter_count", (long) all.size());
     value.put("reading_count", sum(all, meter -> meter.readingsBySequence.size()));
@@ -110,15 +113,13 @@ final class NaiveGrid {
     value.put("silent_power_w", sum(all, meter -> silent.test(meter) ? meter.powerW : 0));
     value.put("unreachable_meter_count", all.stream().filter(feedLost).count());
     value.put("deenergized_meter_count", sum(all, meter -> meter.voltageMv == 0 ? 1 : 0));
-    value.put(
-        "dark_meter_count",
-        all.stream()
-            .filter(silent.and(feedLost.negate()).or(meter -> meter.voltageMv == 0))
-            .count());
+    value.put("dark_meter_count", all.stream().filter(dark).count());
     if (view.address().type().equals("transformer")) {
       value.put(
-          "possibly_dark_meter_count",
-          all.stream().filter(silent.and(feedLost).and(meter -> meter.voltageMv != 0)).count());
+          "confirmed_dark_meter_count",
+          all.stream().filter(dark.and(meter -> meter.voltageMv == 0)).count());
+      value.put(
+          "possibly_dark_meter_count", all.stream().filter(silent.and(dark.negate())).count());
     }
     value.put("min_voltage_mv", voltages.isEmpty() ? NULL : voltages.getFirst());
     value.put("max_voltage_mv", voltages.isEmpty() ? NULL : voltages.getLast());

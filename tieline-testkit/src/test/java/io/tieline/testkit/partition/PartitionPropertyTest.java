@@ -190,6 +190,18 @@ class PartitionPropertyTest {
           assertThat(Objects.requireNonNull(actual.remove("overload_start_unix_ms")) != 0)
               .as("overload_start_unix_ms of %s", address)
               .isEqualTo(expected.getOrDefault("overloaded_transformer_count", 0L) > 0);
+          boolean hasPartialTime =
+              Objects.requireNonNull(actual.remove("partial_outage_detection_unix_ms")) != 0;
+          long listedCount =
+              expected.getOrDefault("dark_meter_count", 0L)
+                  + (hasPartialTime ? expected.getOrDefault("possibly_dark_meter_count", 0L) : 0);
+          if (hasPartialTime || expected.getOrDefault("reading_count", 0L) > 0) {
+            assertThat(hasPartialTime)
+                .as("partial_outage_detection_unix_ms of %s", address)
+                .isEqualTo(
+                    10 * listedCount > meterCount
+                        || expected.getOrDefault("confirmed_dark_meter_count", 0L) > 0);
+          }
           long detectionUnixMs = Objects.requireNonNull(actual.remove("outage_detection_unix_ms"));
           long darkCount = expected.getOrDefault("dark_meter_count", 0L);
           // A lost feed ends no detected outage.

@@ -51,6 +51,10 @@ final class QueryFixture {
   final long[] powersW = new long[METER_COUNT];
   final BitSet silentMeters = new BitSet();
   final BitSet deenergizedMeters = new BitSet();
+
+  /** These report 0 V together with their power. */
+  final BitSet zeroVoltageMeters = new BitSet();
+
   final BitSet stoppedGateways = new BitSet();
   final BitSet backfillingGateways = new BitSet();
   final SimulatedCluster cluster;
@@ -102,8 +106,11 @@ final class QueryFixture {
   private void sendReadings(SimulatedClient client, int gateway, long sequence) {
     EventBuffer events = new EventBuffer(3);
     for (int meter = 10 * gateway; meter < 10 * gateway + 10; meter++) {
+      boolean deenergized = deenergizedMeters.get(meter);
       long[] fields = {
-        powersW[meter], deenergizedMeters.get(meter) ? 0 : 230_000, ActorSchema.NULL
+        deenergized ? 0 : powersW[meter],
+        deenergized || zeroVoltageMeters.get(meter) ? 0 : 230_000,
+        ActorSchema.NULL
       };
       if (!silentMeters.get(meter)) {
         events.addEvent("M" + meter, 0, sequence, client.getLoop().getWallClockMs(), fields, 0);

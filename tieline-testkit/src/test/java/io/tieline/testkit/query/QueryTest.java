@@ -49,13 +49,68 @@ class QueryTest {
     assertThat(listIds(fixture.runQuery("overloads", "meter/M10"))).isEmpty();
   }
 
+  /** Returns the id, dark_meter_count, is_partial and is_confirmed of each outage. */
+  private static List<String> describeOutages(QueryFixture fixture) {
+    return fixture.listMatches("outages").stream()
+        .map(match -> match.rank().id() + match.values().subList(0, 3))
+        .toList();
+  }
+
+  @Test
+  void outagesSayWhetherTheyArePartialAndConfirmed() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    long startMs = fixture.getWallClockMs();
+    fixture.silentMeters.set(0);
+    fixture.deenergizedMeters.set(10);
+    fixture.silentMeters.set(20, 23);
+    fixture.deenergizedMeters.set(30, 39);
+    fixture.silentMeters.set(40, 50);
+    fixture.deenergizedMeters.set(50, 60);
+    fixture.runForMs(8_000);
+    assertThat(describeOutages(fixture))
+        .containsExactly(
+            "T4[10, 0, 0]", "T5[10, 0, 1]", "T3[9, 1, 1]", "T2[3, 1, 0]", "T1[1, 1, 1]");
+
+    fixture.silentMeters.clear();
+    fixture.deenergizedMeters.clear(50, 55);
+    fixture.sites[3] = "b";
+    fixture.applyTopology();
+    fixture.getOwner("transformer/T5").kill();
+    fixture.runForMs(4_000);
+    checkMatches(fixture.runQuery("outages", ""), startMs, List.of("T3", "T5", "T1"));
+  }
+
+  @Test
+  void zeroVoltsWithPowerAreAnOutageOnlyOnceTheMeterStops() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    fixture.zeroVoltageMeters.set(0, 20);
+    fixture.runForMs(8_000);
+    assertThat(describeOutages(fixture)).isEmpty();
+
+    fixture.silentMeters.set(0, 10);
+    fixture.stoppedGateways.set(1);
+    fixture.runForMs(8_000);
+    assertThat(describeOutages(fixture)).containsExactly("T0[10, 0, 1]");
+  }
+
+  @Test
+  void aTransformerWithoutSupplyIsNoOverload() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+    fixture.powersW[0] = 20_000;
+    assertThat(listIds(fixture.startGateways().runQuery("overloads", ""))).containsExactly("T0");
+    fixture.silentMeters.set(0, 10);
+    fixture.runForMs(8_000);
+    assertThat(fixture.listMatches("overloads")).isEmpty();
+  }
+
   @Test
   void startTimesSurviveAMoveAndAFailover() {
     QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
     long startMs = fixture.getWallClockMs();
     // T1 becomes silent, T2 keeps reporting 0 V, and T3 sends a last gasp before its silence.
     fixture.silentMeters.set(10, 20);
-    fixture.deenergizedMeters.set(20, 40);
+    fixture.deenergizedMeters.set(20, 30);
+    fixture.zeroVoltageMeters.set(30, 40);
     fixture.stoppedGateways.set(4);
     fixture.powersW[50] = 20_000;
     fixture.runForMs(250);
@@ -75,6 +130,7 @@ class QueryTest {
 
     fixture.silentMeters.clear();
     fixture.deenergizedMeters.clear();
+    fixture.zeroVoltageMeters.clear();
     fixture.stoppedGateways.clear();
     fixture.powersW[50] = 100;
     fixture.runForMs(2_000);
