@@ -143,11 +143,16 @@ public final class SimulatedDisk {
   public String flipRandomBit() {
     String name = pickFileName();
     if (!name.isEmpty()) {
-      SimulatedFile file = directory.getFile(name);
-      file.flipBit(
-          (int) (file.getLength() * Math.pow(random.nextDouble(), 2)), random.nextInt(Byte.SIZE));
+      flipRandomBit(name);
     }
     return name;
+  }
+
+  /** Like {@link #flipRandomBit()}, in a given file that is not empty. */
+  public void flipRandomBit(String name) {
+    SimulatedFile file = directory.getFile(name);
+    file.flipBit(
+        (int) (file.getLength() * Math.pow(random.nextDouble(), 2)), random.nextInt(Byte.SIZE));
   }
 
   /** Deletes a random file and returns its name. Crash the process first. */
