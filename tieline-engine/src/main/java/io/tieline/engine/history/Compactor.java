@@ -20,7 +20,6 @@ final class Compactor {
   private static final long INTERVAL_NS = 1_000_000_000;
   private static final int FAN_IN = 8;
   private static final int MAX_EXPIRING_COUNT = 32;
-  private static final long MIN_SEGMENT_LIMIT_BYTES = 4 << 10;
   private static final long USUAL_SEGMENT_LIMIT_BYTES = 32 << 20;
   private static final long MAX_SEGMENT_LIMIT_BYTES = 1 << 30;
 
@@ -125,9 +124,8 @@ final class Compactor {
     long totalBytes = catalog.segments().stream().mapToLong(Segment::byteCount).sum();
     long shareBytes = files.getInventory().getLimitBytes() / service.getReplicaCount();
     long maxBytes =
-        Math.clamp(
+        Math.min(
             shareBytes / MIN_SEGMENTS_PER_SHARE,
-            MIN_SEGMENT_LIMIT_BYTES,
             Math.clamp(
                 2 * totalBytes / TARGET_SEGMENT_COUNT,
                 USUAL_SEGMENT_LIMIT_BYTES,

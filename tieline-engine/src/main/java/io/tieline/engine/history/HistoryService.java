@@ -153,7 +153,7 @@ public final class HistoryService {
             reply.onSuccess(
                 new WireWriter()
                     .writeVarLong(history.countMissingBytes())
-                    .writeSignedVarLong(files.getInventory().getExpiryCutoffMs()));
+                    .writeSignedVarLong(history.computeExpiryCutoffMs()));
           }
         });
   }

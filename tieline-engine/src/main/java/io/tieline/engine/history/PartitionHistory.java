@@ -136,6 +136,10 @@ public final class PartitionHistory {
     return repairer.countMissingBytes();
   }
 
+  long computeExpiryCutoffMs() {
+    return repairer.computeExpiryCutoffMs();
+  }
+
   long getLastMissingBytes() {
     return repairer.getLastMissingBytes();
   }

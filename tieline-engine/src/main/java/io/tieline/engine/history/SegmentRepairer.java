@@ -71,20 +71,30 @@ final class SegmentRepairer {
    * Fetches a segment at once and at full speed, even if the node must evict another one for it.
    */
   void demandSegment(Segment segment) {
+    fetchUrgently(segment, () -> {});
+  }
+
+  private void fetchUrgently(Segment segment, Runnable callback) {
     SegmentName name = segment.getName();
     if (!closed
         && catalogSupplier.get().containsFile(name)
         && isFetchDue(segment)
         && demandedNames.size() < MAX_DEMAND_COUNT
         && demandedNames.add(name)) {
-      fetchSegment(segment, true, () -> demandedNames.remove(name));
+      fetchSegment(
+          segment,
+          true,
+          () -> {
+            demandedNames.remove(name);
+            callback.run();
+          });
     }
   }
 
   /** Returns the size of the listed segments that this node lacks, and has room for. */
   long countMissingBytes() {
     return catalogSupplier.get().segments().stream()
-        .filter(segment -> !segment.lost() && hasRoom(segment) && !files.hasFile(segment))
+        .filter(segment -> !segment.lost() && !files.hasFile(segment) && hasRoom(segment))
         .mapToLong(Segment::byteCount)
         .sum();
   }
@@ -94,8 +104,19 @@ final class SegmentRepairer {
     return lastMissingBytes;
   }
 
+  /**
+   * Returns the latest saved time of the segments for which this node has no room, whether or not
+   * it has them.
+   */
+  long computeExpiryCutoffMs() {
+    return catalogSupplier.get().segments().stream()
+        .filter(segment -> !segment.lost() && !files.hasFile(segment) && !hasRoom(segment))
+        .mapToLong(Segment::maxSavedMs)
+        .reduce(files.getInventory().getExpiryCutoffMs(), Math::max);
+  }
+
   private boolean hasRoom(Segment segment) {
-    return segment.getName().maxSavedMs() > files.getInventory().getExpiryCutoffMs();
+    return files.getInventory().hasRoomFor(segment);
   }
 
   private boolean isFetchDue(Segment segment) {
@@ -119,20 +140,27 @@ final class SegmentRepairer {
     failures.keySet().removeIf(name -> !catalog.containsFile(name));
     List<Segment> dueSegments =
         catalog.segments().reversed().stream()
-            .filter(segment -> hasRoom(segment) && isFetchDue(segment))
+            .filter(segment -> isFetchDue(segment) && hasRoom(segment))
             .sorted(Comparator.comparingLong(this::getRetryNs))
             .toList();
     long recentFromMs = loop.getWallClockMs() - loop.varyConstant((int) RECENT_MS, 1_000, 10_000);
     dueSegments.stream()
         .filter(segment -> !segment.lost() && segment.getName().maxSavedMs() >= recentFromMs)
-        .forEach(this::demandSegment);
+        .forEach(segment ->
+            fetchUrgently(segment, () -> files.getInventory().unpinFile(segment.getName())));
     if (!fetching && demandedNames.stream().allMatch(failures::containsKey)) {
       dueSegments.stream()
           .filter(segment -> !demandedNames.contains(segment.getName()))
           .findFirst()
           .ifPresent(segment -> {
             fetching = true;
-            fetchSegment(segment, false, () -> fetching = false);
+            fetchSegment(
+                segment,
+                false,
+                () -> {
+                  fetching = false;
+                  files.getInventory().unpinFile(segment.getName());
+                });
           });
     }
   }

@@ -4,6 +4,7 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.store.CorruptSegmentException;
+import io.tieline.store.Segment;
 import io.tieline.store.SegmentName;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,7 +32,12 @@ public final class SegmentInventory {
   private static final int MAX_FILES_PER_SWEEP = 512;
   private static final int GRACE_PERIOD_MS = 10_000;
   private static final long PIN_DURATION_NS = 30_000_000_000L;
-  private static final int EXPIRY_THRESHOLD_PERCENT = 85;
+
+  /**
+   * The rest of the limit holds the outputs of merges, and what is sealed until an expiry is
+   * logged.
+   */
+  private static final int EXPIRY_THRESHOLD_PERCENT = 80;
 
   /** The free space that history leaves to the log and the snapshots. */
   private static final long RESERVED_BYTES = 4L << 30;
@@ -105,6 +111,17 @@ public final class SegmentInventory {
    */
   public long getExpiryCutoffMs() {
     return expiryCutoffMs;
+  }
+
+  /**
+   * Returns whether a missing {@code segment} would be kept: it fits, or an older file would give
+   * way.
+   */
+  public boolean hasRoomFor(Segment segment) {
+    SegmentName name = segment.getName();
+    return !isExpirable(name)
+        || (name.maxSavedMs() > expiryCutoffMs
+            && (computeExcessBytes() + segment.byteCount() <= 0 || files.lowerKey(name) != null));
   }
 
   public long getTotalBytes() {
@@ -260,9 +277,12 @@ public final class SegmentInventory {
     }
   }
 
+  private long computeExcessBytes() {
+    return totalBytes - unneededBytes - getLimitBytes() * EXPIRY_THRESHOLD_PERCENT / 100;
+  }
+
   private void updateExpiryCutoff() {
-    long excessBytes =
-        totalBytes - unneededBytes - getLimitBytes() * EXPIRY_THRESHOLD_PERCENT / 100;
+    long excessBytes = computeExcessBytes();
     expiryCutoffMs = NO_CUTOFF;
     int remaining = MAX_FILES_PER_SWEEP;
     for (Map.Entry<SegmentName, LocalFile> entry : files.entrySet()) {

@@ -43,6 +43,7 @@ public final class Harness implements AutoCloseable {
   private final @Nullable LocalTestbed testbed;
   private final ClusterAccess access;
   private final List<NodeInfo> nodes;
+  private final MetricsReader metrics;
   private final ServerProbe probe;
   private final LoadCheck check;
   private final MarkerPlan markers;
@@ -89,11 +90,11 @@ public final class Harness implements AutoCloseable {
     try (TielineClient client = access.connect(sites.getFirst())) {
       nodes = client.getMap().listNodes();
     }
+    metrics = new MetricsReader(nodes, access.credentials());
     check = new LoadCheck(access, load, CHECK_TIMEOUT);
     if (testbed == null) {
       check.readInitialCounts();
-      probe =
-          load.shard().index() == 0 ? ServerProbe.forMetrics(nodes, access.credentials()) : Map::of;
+      probe = load.shard().index() == 0 ? ServerProbe.forMetrics(metrics) : Map::of;
     } else {
       probe = ServerProbe.forProcesses(testbed.getCluster());
     }
@@ -224,6 +225,10 @@ public final class Harness implements AutoCloseable {
 
   public LoadCheck getCheck() {
     return check;
+  }
+
+  public HistorySample readHistory() {
+    return HistorySample.read(metrics);
   }
 
   public LoadDriver getDriver() {

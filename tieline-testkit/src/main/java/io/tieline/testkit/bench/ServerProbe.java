@@ -1,22 +1,15 @@
 package io.tieline.testkit.bench;
 
-import io.tieline.client.transport.Credentials;
+import static io.tieline.testkit.bench.MetricsReader.findNumber;
+
 import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.local.LocalNode;
-import io.tieline.protocol.cluster.NodeInfo;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads the operating system's accounting of each server process that can be reached. */
@@ -57,37 +50,22 @@ interface ServerProbe {
   }
 
   /** Each node reports its own process through {@code /metrics}. */
-  static ServerProbe forMetrics(List<NodeInfo> nodes, Credentials credentials) {
-    HttpClient http = credentials.createHttpClient();
+  static ServerProbe forMetrics(MetricsReader reader) {
     return () -> {
       Map<String, Sample> samples = new ConcurrentHashMap<>();
-      List<CompletableFuture<Void>> requests =
-          nodes.stream()
-              .map(node ->
-                  http.sendAsync(
-                          credentials
-                              .createRequest(URI.create(node.httpUrl() + "/metrics"))
-                              .timeout(Duration.ofSeconds(5))
-                              .build(),
-                          HttpResponse.BodyHandlers.ofString())
-                      .thenAccept(response -> {
-                        String text = response.body();
-                        double cpuSeconds = findNumber(text, "process_cpu_seconds_total");
-                        if (!Double.isNaN(cpuSeconds)) {
-                          samples.put(
-                              node.name() + findNumber(text, "process_start_time_seconds"),
-                              new Sample(
-                                  node.name(),
-                                  cpuSeconds,
-                                  Double.NaN,
-                                  findNumber(text, "process_resident_memory_bytes"),
-                                  System.nanoTime()));
-                        }
-                      })
-                      // A node that is down has no sample, and the result says how many had one.
-                      .exceptionally(failure -> null))
-              .toList();
-      requests.forEach(CompletableFuture::join);
+      reader.readTexts((nodeName, text) -> {
+        double cpuSeconds = findNumber(text, "process_cpu_seconds_total");
+        if (!Double.isNaN(cpuSeconds)) {
+          samples.put(
+              nodeName + findNumber(text, "process_start_time_seconds"),
+              new Sample(
+                  nodeName,
+                  cpuSeconds,
+                  Double.NaN,
+                  findNumber(text, "process_resident_memory_bytes"),
+                  System.nanoTime()));
+        }
+      });
       return samples;
     };
   }
@@ -115,12 +93,5 @@ interface ServerProbe {
     } catch (IOException exception) {
       return Double.NaN;
     }
-  }
-
-  /** Returns the first value of {@code name}, after any labels in braces, or NaN. */
-  private static double findNumber(String text, String name) {
-    Matcher matcher =
-        Pattern.compile("(?m)^" + name + "(?:\\{.*\\})?\\s+([0-9][0-9.eE+-]*)").matcher(text);
-    return matcher.find() ? Double.parseDouble(matcher.group(1)) : Double.NaN;
   }
 }

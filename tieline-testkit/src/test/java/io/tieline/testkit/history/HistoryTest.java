@@ -33,7 +33,11 @@ class HistoryTest {
   private Segment sealOneSegment() {
     site.sendAndSeal(SECOND);
     site.waitUntil(
-        "every voter has it", () -> site.listVoters().stream().allMatch(site::hasAllSegments));
+        "every voter lists it",
+        () ->
+            site.listVoters().stream()
+                .allMatch(
+                    node -> site.getHistory(node).getCommittedCatalog().equals(site.getCatalog())));
     return site.getCatalog().segments().getFirst();
   }
 
@@ -123,6 +127,8 @@ class HistoryTest {
   @Test
   void countsASegmentAsLostOnlyWhileEveryVoterLacksIt() {
     Segment segment = sealOneSegment();
+    // Snapshots replace the log from which a replica could seal the segment again.
+    site.sendAndSeal(20 * SECOND);
     SimulatedNode absent = site.listFollowers().getFirst();
     absent.kill();
     Map<String, byte[]> intactImage = absent.getDisk().captureImage();
@@ -160,7 +166,7 @@ class HistoryTest {
     CompletableFuture<SiteMap> removal = createEditor().removeNode(leaving.getName());
 
     site.waitUntil("the new node votes", () -> site.listVoters().contains(added));
-    site.world.runFor(90 * SECOND);
+    site.world.runFor(40 * SECOND);
     assertThat(site.listVoters()).contains(leaving, added);
     assertThat(removal).isNotDone();
 

@@ -3,6 +3,7 @@ package io.tieline.testkit.bench.scenario;
 import io.tieline.devtools.process.Polling;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Harness;
+import io.tieline.testkit.bench.HistorySample;
 import io.tieline.testkit.bench.Measurement;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Window;
@@ -31,18 +32,24 @@ final class CapacityScenario implements Scenario {
   private static final Duration SETTLE_DURATION = Duration.ofSeconds(1);
   private static final Duration STEP_MARKER_TIMEOUT = Duration.ofMillis(1_500);
 
+  private record Step(
+      Measurement measurement, HistorySample firstHistory, HistorySample lastHistory) {}
+
   @Override
   public Report run(BenchOptions options) throws IOException, InterruptedException {
     try (Harness harness = startHarness(options, "capacity")) {
       double rate = searchRate(harness, options);
-      Measurement measurement = measureRate(harness, options, rate, options.duration());
-      for (int count = 1; count < MAX_WINDOW_COUNT && !isSustained(measurement, rate); count++) {
+      Step step = measureRate(harness, options, rate, options.duration());
+      for (int count = 1;
+          count < MAX_WINDOW_COUNT && !isSustained(step.measurement(), rate);
+          count++) {
         rate *= BACKOFF_FACTOR;
-        measurement = measureRate(harness, options, rate, options.duration());
+        step = measureRate(harness, options, rate, options.duration());
       }
       harness.getDriver().changeRate(Math.min(rate, options.readingsPerSecond()));
-      return harness
-          .finish(measurement)
+      Measurement measurement = step.measurement();
+      return step.lastHistory()
+          .addFigures(step.firstHistory(), harness.finish(measurement))
           .putNumber("offered_readings_per_s", rate)
           .addErrors(
               isSustained(measurement, rate)
@@ -91,7 +98,7 @@ final class CapacityScenario implements Scenario {
   private static boolean tryRate(Harness harness, BenchOptions options, double rate)
       throws IOException, InterruptedException {
     for (int attempt = 0; attempt < 2; attempt++) {
-      if (isSustained(measureRate(harness, options, rate, STEP_DURATION), rate)) {
+      if (isSustained(measureRate(harness, options, rate, STEP_DURATION).measurement(), rate)) {
         return true;
       }
     }
@@ -99,7 +106,7 @@ final class CapacityScenario implements Scenario {
   }
 
   /** Lets the previous step's backlog drain at a low rate, and then measures {@code rate}. */
-  private static Measurement measureRate(
+  private static Step measureRate(
       Harness harness, BenchOptions options, double rate, Duration duration)
       throws IOException, InterruptedException {
     harness.getDriver().changeRate(Math.min(rate, options.readingsPerSecond()));
@@ -108,8 +115,10 @@ final class CapacityScenario implements Scenario {
         () -> harness.getObservers().hasSeenMarkers(drainStartNs), Harness.MARKER_TIMEOUT);
     harness.getDriver().changeRate(rate);
     Thread.sleep(SETTLE_DURATION);
+    HistorySample firstHistory = harness.readHistory();
     Window window = harness.openWindow();
     window.waitUntilElapsed(duration);
+    HistorySample lastHistory = harness.readHistory();
     Measurement measurement = window.close(STEP_MARKER_TIMEOUT);
     options
         .progress()
@@ -122,7 +131,7 @@ final class CapacityScenario implements Scenario {
                 measurement.getLagMs(99),
                 measurement.servers().sumCores(),
                 measurement.generatorCores()));
-    return measurement;
+    return new Step(measurement, firstHistory, lastHistory);
   }
 
   private static boolean isSustained(Measurement measurement, double rate) {
