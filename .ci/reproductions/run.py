@@ -25,10 +25,13 @@ def list_scripts() -> list[str]:
     return [str(path.relative_to(SCRIPT_DIRECTORY)) for path in paths if path.stem not in imported_names]
 
 
+def read_lines(file_name: str) -> list[str]:
+    return [line for line in (SCRIPT_DIRECTORY / file_name).read_text().splitlines() if line and not line.startswith("#")]
+
+
 def read_known_issues() -> dict[str, str]:
     """Returns the pattern of each expected failure's last line, by command."""
-    lines = (SCRIPT_DIRECTORY / "known-issues.txt").read_text().splitlines()
-    return dict(line.split(": ", 1) for line in lines if line and not line.startswith("#"))
+    return dict(line.split(": ", 1) for line in read_lines("known-issues.txt"))
 
 
 def run_script(command: str, failure_pattern: str | None) -> bool:
@@ -55,11 +58,11 @@ def run_script(command: str, failure_pattern: str | None) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("commands", nargs="*", help="scripts, such as 'clients/revoked_token.py --websocket'; all by default")
-    parser.add_argument("--known-issues", action="store_true", help="run only the expected failures")
+    parser.add_argument("--ci", action="store_true", help="run only the scripts in known-issues.txt and regressions.txt")
     parser.add_argument("--jobs", type=int, default=4, help="scripts at a time; each needs about 3 cores")
     options = parser.parse_args()
     failure_patterns = read_known_issues()
-    commands = list(failure_patterns) if options.known_issues else options.commands or list_scripts()
+    commands = [*failure_patterns, *read_lines("regressions.txt")] if options.ci else options.commands or list_scripts()
     subprocess.run(["bin/tieline", "--version"], check=True)
     if any(command.startswith("connectors/") for command in commands):
         # Maven has no network in a script's namespace.

@@ -14,8 +14,13 @@ def start_hivemq(work_directory, port):
 <persistence><mode>in-memory</mode></persistence>
 <anonymous-usage-statistics><enabled>false</enabled></anonymous-usage-statistics>
 </hivemq>""")
+    main_file = home_directory / "Broker.java"
+    main_file.write_text("""void main(String[] arguments) throws Exception {
+  com.hivemq.embedded.EmbeddedHiveMQ.builder().withConfigurationFolder(Path.of(arguments[0])).build().start().join();
+  Thread.currentThread().join();
+}""")
     command = [run_tieline("--print-jdk").stdout.strip() + "/bin/java", "-Xmx512m", f"-Dhivemq.home={home_directory}",
-               "-cp", resolve_classpath("HIVEMQ_CLASSPATH"), "com.hivemq.HiveMQServer"]
+               "-cp", resolve_classpath("HIVEMQ_CLASSPATH"), main_file, home_directory / "conf"]
     with start_process(command, work_directory / "hivemq.log") as broker:
         wait_until(lambda: is_listening(port), 60, f"HiveMQ listens on port {port}")
         yield broker

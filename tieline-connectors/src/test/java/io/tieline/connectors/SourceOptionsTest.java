@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -24,6 +25,16 @@ final class SourceOptionsTest {
         .isNotEqualTo(createMqttFeedName("mqtt://127.0.0.1:1884", clientId))
         .isNotEqualTo(createMqttFeedName("mqtt://127.0.0.2", clientId))
         .isNotEqualTo(createMqttFeedName("mqtt://127.0.0.1", clientId + "d"));
+  }
+
+  @Test
+  void anInvalidLoginConfigurationIsRefusedWithoutItsPassword() {
+    Map<String, String> properties =
+        Map.of("sasl.jaas.config", "Module required username=\"u\" password=\"a\"Suffix77\";");
+    assertThatThrownBy(() -> new KafkaSource.Options("", "readings", List.of(), "g", properties))
+        .hasMessageContaining("sasl.jaas.config is invalid")
+        .hasMessageNotContaining("Suffix77")
+        .hasNoCause();
   }
 
   @Test
