@@ -11,8 +11,7 @@ messages still came back, so the feed confirmed them. After a burst of 10,000 re
 | Detect skipped packet ids | The protocol does not make them consecutive, and a broker that drops before sending has assigned none. Not built |
 | Count the messages of two successive intervals between marks | Omits unacknowledged messages, which a broker may count toward its limit. They wait for up to 2 s while a site is unreachable. Not built |
 | **Messages received, minus those acknowledged before the last returned mark was published** | Chosen. It holds whether or not the broker counts messages in flight |
-| Confirm each mark at its return | Wrong for a broker that drops its oldest message: a burst behind the mark displaces messages before it, and the mark returns with a low count |
-| **Confirm a mark when one that was published after its return comes back** | Chosen. It adds one interval to the feed's age, so the interval fell from 100 to 40 ms |
+| Confirm a mark only when the next one has come back too, with marks every 40 ms | Built for brokers that drop their oldest message, and removed: the model test refuted it. Messages behind the second mark can displace those between the two, and so on for any number of marks. No count is exact for such a broker. The bound reaches the limit once its queue drains, and a lost mark now counts as a full queue |
 | Raise the limit to a depth that the broker has delivered | Unsound, so not built. The count includes what socket buffers hold, which depends on the message size, and a burst that was cut off looks like one that was delivered |
 
 `QueueDepthBoundTest` runs the bound against four model brokers. `mqtt_queue_limit.py` runs it against mosquitto and HiveMQ with their defaults.

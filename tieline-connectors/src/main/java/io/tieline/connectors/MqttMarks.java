@@ -23,7 +23,7 @@ final class MqttMarks {
   record Mark(Buffer payload, boolean retained) {}
 
   private static final String TOPIC_PREFIX = "tieline/marks/";
-  private static final long MARK_INTERVAL_NS = 40_000_000L;
+  private static final long MARK_INTERVAL_NS = 100_000_000L;
   private static final long LOST_MARK_INTERVAL_NS = 500_000_000L;
 
   /** Processes that compete for a session reconnect more often than this. */
@@ -122,12 +122,16 @@ final class MqttMarks {
   private void countMessage() {
     messageCountSinceMark++;
     if (queueDepth.recordMessage() >= queueLimit) {
-      sink.reportPossibleLoss(
-          Warning.QUEUE_LIMIT,
-          () ->
-              "the broker's queue for '%s' may have reached its limit of %d messages and dropped some, so the feed stays behind; raise the broker's limit, and declare it with --broker-queue-limit"
-                  .formatted(clientId, queueLimit));
+      reportFullQueue();
     }
+  }
+
+  private void reportFullQueue() {
+    sink.reportPossibleLoss(
+        Warning.QUEUE_LIMIT,
+        () ->
+            "the broker's queue for '%s' may have reached its limit of %d messages and dropped some, so the feed stays behind; raise the broker's limit, and declare it with --broker-queue-limit"
+                .formatted(clientId, queueLimit));
   }
 
   /** Records a message that is not a mark. A retained one is {@code outOfOrder}. */
@@ -188,13 +192,12 @@ final class MqttMarks {
       lastCurrentMark = EventWriter.createFeedMark();
       sink.delayFeed(lastCurrentMark);
     }
-    queueDepth
-        .recordReturn(mark)
-        .ifPresent(verifiedMark -> {
-          if (!inheritedEventsPossible || verifiedMark >= startMark + silentAfterNs) {
-            sink.advanceFeed(verifiedMark);
-          }
-        });
+    if (queueDepth.recordReturn(mark)) {
+      reportFullQueue();
+    }
+    if (!inheritedEventsPossible || receivedMark >= startMark + silentAfterNs) {
+      sink.advanceFeed(receivedMark);
+    }
   }
 
   /**

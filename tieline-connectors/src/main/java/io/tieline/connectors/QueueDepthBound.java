@@ -1,7 +1,6 @@
 package io.tieline.connectors;
 
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
 
 /**
  * An upper bound on the depth of a session's queue at an MQTT broker, which drops messages from a
@@ -11,17 +10,17 @@ import java.util.OptionalLong;
  * until it gets the next mark, the queue holds at most the messages that arrive before that next
  * mark, minus those acknowledged ones.
  *
- * <p>Some brokers drop the oldest message, so a burst behind a mark can displace a message before
- * it. A mark is therefore <i>verified</i> only by one that was published after its return.
+ * <p>If the broker drops the newest message, the bound reaches the limit before a later mark
+ * returns. If it drops the oldest, the bound does so once the queue has drained, and until then
+ * only a dropped mark is a sign.
  */
 final class QueueDepthBound {
   /** A mark that returns after this many later ones were published is ignored. */
   private static final int MAX_PENDING_MARK_COUNT = 1_024;
 
-  private record Publication(long mark, long acknowledgedCount, OptionalLong returnedMark) {}
+  private record Publication(long mark, long acknowledgedCount) {}
 
   private final ArrayDeque<Publication> publications = new ArrayDeque<>();
-  private OptionalLong returnedMark = OptionalLong.empty();
   private long receivedCount;
 
   /** The messages of earlier connections. The broker sends the unacknowledged ones again. */
@@ -32,6 +31,7 @@ final class QueueDepthBound {
 
   void startConnection() {
     formerConnectionsCount = receivedCount;
+    publications.clear();
   }
 
   /** Records any message, also a mark, and returns the bound. */
@@ -49,21 +49,20 @@ final class QueueDepthBound {
     if (publications.size() == MAX_PENDING_MARK_COUNT) {
       publications.remove();
     }
-    publications.add(
-        new Publication(mark, formerConnectionsCount + acknowledgedCount, returnedMark));
+    publications.add(new Publication(mark, formerConnectionsCount + acknowledgedCount));
   }
 
-  /** Records the return of {@code mark}, and returns the earlier mark that this verifies. */
-  OptionalLong recordReturn(long mark) {
-    while (!publications.isEmpty() && publications.element().mark() < mark) {
-      publications.remove();
+  /**
+   * Records the return of {@code mark}, and returns whether this connection has lost an earlier
+   * one.
+   */
+  boolean recordReturn(long mark) {
+    boolean markLost = false;
+    while (!publications.isEmpty() && publications.element().mark() <= mark) {
+      Publication publication = publications.remove();
+      markLost |= publication.mark() < mark;
+      dequeuedCount = publication.acknowledgedCount();
     }
-    if (publications.isEmpty() || publications.element().mark() != mark) {
-      return OptionalLong.empty();
-    }
-    Publication publication = publications.remove();
-    dequeuedCount = publication.acknowledgedCount();
-    returnedMark = OptionalLong.of(mark);
-    return publication.returnedMark();
+    return markLost;
   }
 }

@@ -3,7 +3,6 @@ package io.tieline.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +19,7 @@ class QueueDepthBoundTest {
     final ArrayDeque<Message> queue = new ArrayDeque<>();
     final ArrayDeque<Message> toSource = new ArrayDeque<>();
     final ArrayDeque<Runnable> toBroker = new ArrayDeque<>();
+    final ArrayDeque<Long> lostMarks = new ArrayDeque<>();
     boolean dropsOldest;
     boolean countsInFlight;
     int inFlightCount;
@@ -35,6 +35,9 @@ class QueueDepthBoundTest {
       if (queue.size() + (countsInFlight ? inFlightCount : 0) > QUEUE_LIMIT) {
         Message dropped = dropsOldest ? queue.removeFirst() : queue.removeLast();
         dropCount++;
+        if (dropped.isMark()) {
+          lostMarks.add(dropped.publicationTime());
+        }
         if (dropped.publicationTime() > limitTime) {
           unreportedDropTime = Math.min(unreportedDropTime, dropped.publicationTime());
         }
@@ -63,11 +66,13 @@ class QueueDepthBoundTest {
         limitTime = time;
         unreportedDropTime = Long.MAX_VALUE;
       }
-      OptionalLong verifiedMark =
-          message.isMark() ? bound.recordReturn(message.publicationTime()) : OptionalLong.empty();
-      if (verifiedMark.isPresent()) {
+      if (message.isMark()) {
+        assertThat(bound.recordReturn(message.publicationTime()))
+            .isEqualTo(lostMarks.removeIf(mark -> mark < message.publicationTime()));
+      }
+      if (message.isMark() && (!dropsOldest || (queue.isEmpty() && toSource.isEmpty()))) {
         verifiedCount++;
-        assertThat(verifiedMark.getAsLong()).isLessThan(unreportedDropTime);
+        assertThat(unreportedDropTime).isGreaterThan(message.publicationTime());
       }
     }
 
@@ -87,7 +92,7 @@ class QueueDepthBoundTest {
 
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void verifiesNoMarkAfterAnUnreportedDrop(boolean dropsOldest, boolean countsInFlight) {
+  void reachesTheLimitAfterEachDrop(boolean dropsOldest, boolean countsInFlight) {
     Session session = new Session();
     session.dropsOldest = dropsOldest;
     session.countsInFlight = countsInFlight;
