@@ -45,7 +45,7 @@ class RuleTest(ClusterTest):
         self.start_gateway(range(1, 2000), 100)
         self.wait_until(self.arm_rule(150_000, hold_ms=4000).copy, ["shed"], 20)
 
-    def test_last_gasps_after_a_shed_allow_the_restore(self):
+    def test_last_gasps_after_a_shed_count_with_their_former_power(self):
         small, large = self.start_grid(5, "small")
         actions = self.arm_rule(39_000, 37_000)
         self.wait_until(actions.copy, ["shed"])
@@ -53,6 +53,8 @@ class RuleTest(ClusterTest):
         self.set_power(small, None)
         self.wait_until(self.read_power, ("degraded", 38_500))
         self.set_power(large, 1000)
+        self.assert_constant(actions.copy, ["shed"], 5)
+        self.set_power(large, 900)
         self.wait_until(actions.copy, ["shed", "restore"])
 
     def test_dark_meters_do_not_block_a_justified_shed(self):

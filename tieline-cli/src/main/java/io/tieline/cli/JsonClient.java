@@ -52,6 +52,7 @@ public final class JsonClient {
             connection,
             "GET",
             "/v1/cluster",
+            "",
             body ->
                 body.hasNonNull("cluster_id")
                     ? ""
@@ -78,7 +79,13 @@ public final class JsonClient {
   /** Like {@link #fetchJson}, with any idempotent {@code method} that takes no body. */
   public static JsonNode sendRequest(ConnectionOptions connection, String method, String path)
       throws IOException, InterruptedException {
-    return sendRequest(connection, method, path, body -> "");
+    return sendRequest(connection, method, path, "", body -> "");
+  }
+
+  /** Like {@link #fetchJson}, for a request that a node refuses if it was already executed. */
+  public static JsonNode postJson(ConnectionOptions connection, String path, JsonNode requestBody)
+      throws IOException, InterruptedException {
+    return sendRequest(connection, "POST", path, requestBody.toString(), body -> "");
   }
 
   /** {@code problemFinder} returns why the next node must be asked instead, or an empty string. */
@@ -86,6 +93,7 @@ public final class JsonClient {
       ConnectionOptions connection,
       String method,
       String path,
+      String requestBody,
       Function<JsonNode, String> problemFinder)
       throws IOException, InterruptedException {
     Credentials credentials = connection.getCredentials();
@@ -97,7 +105,11 @@ public final class JsonClient {
               http.send(
                   credentials
                       .createRequest(URI.create(url + path))
-                      .method(method, HttpRequest.BodyPublishers.noBody())
+                      .method(
+                          method,
+                          requestBody.isEmpty()
+                              ? HttpRequest.BodyPublishers.noBody()
+                              : HttpRequest.BodyPublishers.ofString(requestBody))
                       .timeout(TIMEOUT)
                       .build(),
                   HttpResponse.BodyHandlers.ofString());

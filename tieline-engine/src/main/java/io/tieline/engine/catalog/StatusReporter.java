@@ -172,6 +172,6 @@ final class StatusReporter {
         index == null ? 0 : index.getSourceCount(),
         index == null ? 0 : index.getAppliedEventCount(),
         index == null ? 0 : index.getLossWallClockMs(),
-        rules == null ? 0 : rules.countSuspendedRules());
+        rules == null ? List.of() : rules.listProblems());
   }
 }

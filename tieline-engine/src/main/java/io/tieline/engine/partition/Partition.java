@@ -265,7 +265,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       }
       return;
     }
-    if (type == EntryType.RULE_HOLDS || type == EntryType.HISTORY_EDIT) {
+    if (RuleBook.isHoldEntry(type) || type == EntryType.HISTORY_EDIT) {
       return;
     }
     lossEntryPending &= type != EntryType.VERIFICATION;

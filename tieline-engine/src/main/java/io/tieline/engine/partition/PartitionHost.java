@@ -15,6 +15,7 @@ import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleEvaluator;
+import io.tieline.engine.rule.RuleRestorer;
 import io.tieline.engine.rule.ScanService;
 import io.tieline.engine.rule.WebhookSender;
 import io.tieline.protocol.cluster.AcceptedSettings;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -351,16 +353,17 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     server.register(
         RuleAdministration.LIST_METHOD,
         Role.VIEWER,
-        (request, reply) -> {
-          int partitionId = request.readVarInt();
-          RuleEvaluator evaluator = findRuleEvaluator(partitionId);
-          if (evaluator == null || !isProvenOwner(partitionId)) {
-            reply.onFailure("not the owner");
-          } else {
-            reply.onSuccess(
-                evaluator.writeStatuses(createCoverage(partitionId).write(new WireWriter())));
-          }
-        });
+        (request, reply) ->
+            callRuleEvaluator(
+                request.readVarInt(),
+                reply,
+                (id, rules) -> rules.writeStatuses(createCoverage(id).write(new WireWriter()))));
+    server.register(
+        RuleRestorer.PREPARE_METHOD,
+        Role.ADMIN,
+        (request, reply) ->
+            callRuleEvaluator(
+                request.readVarInt(), reply, (id, rules) -> rules.prepareRestore(request)));
     server.register(
         SUBMIT_METHOD,
         Role.ADMIN,
@@ -499,6 +502,18 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   @Override
   public void addOwnershipListener(IntConsumer listener) {
     ownershipListeners.add(listener);
+  }
+
+  private void callRuleEvaluator(
+      int partitionId,
+      ControlCallback reply,
+      BiFunction<Integer, RuleEvaluator, WireWriter> handler) {
+    RuleEvaluator evaluator = findRuleEvaluator(partitionId);
+    if (evaluator == null || !isProvenOwner(partitionId)) {
+      reply.onFailure("not the owner");
+    } else {
+      reply.onSuccess(handler.apply(partitionId, evaluator));
+    }
   }
 
   /** Returns the rules of a partition, if this node owns it. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest decisions of a partition, and every pending one. */
 final class AuditLog {
-  private static final int MAX_DECISION_COUNT = 4_000;
+  static final int MAX_DECISION_COUNT = 4_000;
 
   /** A command that arrives with a moved rule can have the sequence of another rule's decision. */
   private record Key(long sequence, String rule) {}
@@ -49,11 +49,25 @@ final class AuditLog {
   }
 
   /** Gives the pending command of {@code state}, if any, its final outcome. */
-  void endDelivery(RuleState state, Outcome outcome) {
+  void endDelivery(RuleState state, Outcome outcome, Delivery delivery) {
     decisions.computeIfPresent(
         new Key(state.pendingSequence, state.rule.name()),
-        (key, decision) -> decision.withOutcome(outcome));
+        (key, decision) -> decision.withOutcome(outcome, delivery));
     state.pendingSequence = 0;
+  }
+
+  boolean hasDecision(DecisionProposal proposal) {
+    String suffix = proposal.formatIdSuffix();
+    return decisions.values().stream().anyMatch(decision -> decision.id().endsWith(suffix));
+  }
+
+  /** Returns when the newest expired command expired; 0 if there is none. */
+  long getLastExpiryUnixMs() {
+    return decisions.values().stream()
+        .filter(decision -> decision.outcome() == Outcome.EXPIRED)
+        .mapToLong(Decision::getExpiresUnixMs)
+        .max()
+        .orElse(0);
   }
 
   List<Decision> listNewestDecisions(int limit) {

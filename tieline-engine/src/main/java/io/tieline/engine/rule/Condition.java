@@ -17,9 +17,16 @@ import io.tieline.runtime.wire.WireWriter;
  *     otherwise {@code field}
  * @param above whether the value must be above {@code threshold}, or else below it
  * @param maxClockLagMs see {@link Rule}
+ * @param acceptsUnproven see {@link Rule#acceptUnproven}
  */
 record Condition(
-    Kind kind, int field, int heldField, boolean above, long threshold, long maxClockLagMs) {
+    Kind kind,
+    int field,
+    int heldField,
+    boolean above,
+    long threshold,
+    long maxClockLagMs,
+    boolean acceptsUnproven) {
   /** How held sources affect the field. Ordinals are sent on the wire. */
   enum Kind {
     /** The row states their positive and negative parts. */
@@ -34,7 +41,7 @@ record Condition(
 
   static Condition create(Rule rule, Action action, ActorType type) {
     int field = type.getSchema().fields().indexOf(rule.field());
-    boolean above = (rule.threshold() > rule.restoreThreshold()) == (action == Action.SHED);
+    boolean above = rule.shedsAbove() == (action == Action.SHED);
     long threshold = action == Action.SHED ? rule.threshold() : rule.restoreThreshold();
     Kind kind = Kind.BLOCKED_BY_HELD;
     if (type instanceof ViewType viewType) {
@@ -42,7 +49,13 @@ record Condition(
         if (sums.field() == field) {
           int heldField = above ? sums.positiveField() : sums.negativeField();
           return new Condition(
-              Kind.HELD_SUMS, field, heldField, above, threshold, rule.maxClockLagMs());
+              Kind.HELD_SUMS,
+              field,
+              heldField,
+              above,
+              threshold,
+              rule.maxClockLagMs(),
+              rule.acceptUnproven());
         }
       }
       if ((viewType.getLiveFieldMask() >>> field & 1) != 0) {
@@ -51,7 +64,8 @@ record Condition(
         kind = extreme ? Kind.LIVE_EXTREME : Kind.LIVE;
       }
     }
-    return new Condition(kind, field, field, above, threshold, rule.maxClockLagMs());
+    return new Condition(
+        kind, field, field, above, threshold, rule.maxClockLagMs(), rule.acceptUnproven());
   }
 
   boolean isOnSum() {
@@ -60,7 +74,8 @@ record Condition(
 
   /** Returns a condition with the same weights. Only those of an extreme need the threshold. */
   Condition withoutSumThreshold() {
-    return new Condition(kind, field, heldField, above, isOnSum() ? 0 : threshold, maxClockLagMs);
+    return new Condition(
+        kind, field, heldField, above, isOnSum() ? 0 : threshold, maxClockLagMs, acceptsUnproven);
   }
 
   boolean isMetBy(long value) {
@@ -78,12 +93,12 @@ record Condition(
   }
 
   /**
-   * Returns the {@linkplain SourceWeigher weight} that {@code row}, whose live value meets the
-   * condition, can lose and still meet it. An extreme does not show how many sources meet the
-   * condition, so its margin is 0 until a scan has counted them.
+   * Returns the {@linkplain SourceWeigher weight} that {@code value}, which meets the condition,
+   * can lose and still meet it. An extreme does not show how many sources meet the condition, so
+   * its margin is 0 until a scan has counted them.
    */
-  long computeWeightMargin(long[] row) {
-    long distance = above ? getLiveValue(row) - threshold : threshold - getLiveValue(row);
+  long computeWeightMargin(long value) {
+    long distance = above ? value - threshold : threshold - value;
     if (kind == Kind.LIVE_EXTREME) {
       return 0;
     }
@@ -100,14 +115,46 @@ record Condition(
 
   /** Returns how many more sources of {@code row} may be held; negative if too many are. */
   long computeCountMargin(long[] row, int maxHeldPercent) {
-    long limit =
-        kind == Kind.BLOCKED_BY_HELD ? 0 : row[RowLayout.SOURCE_COUNT] * maxHeldPercent / 100;
-    return limit - row[RowLayout.HELD_COUNT];
+    return computeCountMargin(
+        row[RowLayout.SOURCE_COUNT], row[RowLayout.HELD_COUNT], maxHeldPercent);
+  }
+
+  long computeCountMargin(long sourceCount, long heldCount, int maxHeldPercent) {
+    return (kind == Kind.BLOCKED_BY_HELD ? 0 : sourceCount * maxHeldPercent / 100) - heldCount;
+  }
+
+  /** Returns how far {@code value}, as a part of a sum, favors the condition. */
+  long computeFavoringWeight(long value) {
+    return value == ActorSchema.NULL
+        ? 0
+        : Math.max(0, FrozenValues.clampWeight(above ? value : -value));
+  }
+
+  long computeOpposingWeight(long value) {
+    return value == ActorSchema.NULL ? 0 : computeFavoringWeight(-value);
+  }
+
+  /**
+   * Returns {@code value} without a favoring {@code weight}. As a part of an extreme, it then
+   * counts only if it opposes the condition.
+   */
+  long removeWeight(Aggregation aggregation, long value, long weight) {
+    if (value == ActorSchema.NULL || weight == 0) {
+      return value;
+    }
+    if (aggregation == Aggregation.SUM) {
+      return FrozenValues.clampWeight(value) - (above ? weight : -weight);
+    }
+    return isMetBy(value) ? ActorSchema.NULL : value;
   }
 
   WireWriter write(WireWriter output) {
     output.writeVarLong(kind.ordinal()).writeVarLong(field).writeVarLong(heldField);
-    return output.writeBoolean(above).writeSignedVarLong(threshold).writeVarLong(maxClockLagMs);
+    return output
+        .writeBoolean(above)
+        .writeSignedVarLong(threshold)
+        .writeVarLong(maxClockLagMs)
+        .writeBoolean(acceptsUnproven);
   }
 
   static Condition read(WireReader input) {
@@ -117,6 +164,7 @@ record Condition(
         input.readIndex(ActorSchema.MAX_FIELD_COUNT),
         input.readBoolean(),
         input.readSignedVarLong(),
-        input.readVarLong());
+        input.readVarLong(),
+        input.readBoolean());
   }
 }

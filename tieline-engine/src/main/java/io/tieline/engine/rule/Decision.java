@@ -1,9 +1,12 @@
 package io.tieline.engine.rule;
 
+import static io.tieline.api.ActorSchema.NULL;
+
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 
@@ -20,10 +23,15 @@ public record Decision(
     String rule,
     Action action,
     Evidence evidence,
+    Justification justification,
     long decidedUnixMs,
     long ownerTimeMs,
     long expiryMs,
-    Outcome outcome) {
+    Outcome outcome,
+    Delivery delivery) {
+  /** Added to the stored outcome, from format 4 on, if the justification and delivery follow. */
+  private static final int HAS_JUSTIFICATION = 16;
+
   /** Ordinals are stored. */
   public enum Outcome {
     BLOCKED,
@@ -32,10 +40,29 @@ public record Decision(
     ACKNOWLEDGED,
     EXPIRED,
     /** A later decision, or a change of the rule, ended the retries. */
-    SUPERSEDED
+    SUPERSEDED,
+    /** An operator has stated that the action is already in effect, so nothing was sent. */
+    RECORDED;
+
+    /** Returns what this outcome alone shows about the delivery. */
+    Delivery inferDelivery() {
+      return switch (this) {
+        case BLOCKED, SHADOW, RECORDED -> Delivery.NONE;
+        case PENDING, EXPIRED, SUPERSEDED -> Delivery.NOT_CONFIRMED;
+        case ACKNOWLEDGED -> Delivery.CONFIRMED;
+      };
+    }
   }
 
-  /** The read that a decision rests on. {@code ageMs} is -1 without a proof. */
+  /** What triggered a decision. Ordinals are stored. */
+  public enum Cause {
+    CONDITION,
+    /** The rule has awaited its restore for {@link Rule#restoreAfterMs}. */
+    RESTORE_AFTER,
+    OPERATOR
+  }
+
+  /** The view as the rule read it. {@code ageMs} is -1 without a proof. */
   public record Evidence(
       ActorAddress view, long version, ViewStatus status, long ageMs, String field, long value) {
     void write(WireWriter output) {
@@ -59,8 +86,49 @@ public record Decision(
     }
   }
 
+  /**
+   * Why a decision was made. Numbers that do not apply are {@code NULL}, and texts are empty.
+   *
+   * @param provenValue the value that was compared with {@code threshold}; see {@link ProvenValue}
+   * @param operator the name of the operator's token
+   */
+  public record Justification(
+      Cause cause, long threshold, long provenValue, String operator, String reason) {
+    /** That of the decisions of formats 1 to 3. */
+    static final Justification UNRECORDED = createForCondition(NULL, NULL);
+
+    static final Justification RESTORE_AFTER =
+        new Justification(Cause.RESTORE_AFTER, NULL, NULL, "", "");
+
+    public static Justification createForCondition(long threshold, long provenValue) {
+      return new Justification(Cause.CONDITION, threshold, provenValue, "", "");
+    }
+
+    static Justification createForOperator(String operator, String reason) {
+      return new Justification(Cause.OPERATOR, NULL, NULL, operator, reason);
+    }
+
+    void write(WireWriter output) {
+      output.writeVarLong(cause.ordinal()).writeSignedVarLong(threshold);
+      output.writeSignedVarLong(provenValue).writeString(operator).writeString(reason);
+    }
+
+    static Justification read(WireReader input) {
+      return new Justification(
+          input.readEnum(Cause.values()),
+          input.readSignedVarLong(),
+          input.readSignedVarLong(),
+          input.readString(),
+          input.readString());
+    }
+  }
+
   public long getExpiresUnixMs() {
     return decidedUnixMs + expiryMs;
+  }
+
+  RuleKey getKey() {
+    return new RuleKey(rule, evidence.view());
   }
 
   /**
@@ -71,40 +139,64 @@ public record Decision(
     return Math.max(ownerTimeMs, graph.getSources().getLastOutageEndMs());
   }
 
-  Decision withOutcome(Outcome newOutcome) {
-    return new Decision(
-        id, sequence, rule, action, evidence, decidedUnixMs, ownerTimeMs, expiryMs, newOutcome);
+  Decision withOutcome(Outcome newOutcome, Delivery newDelivery) {
+    return createCopy(ownerTimeMs, newOutcome, newDelivery);
   }
 
   Decision withOwnerTime(long timeMs) {
+    return createCopy(timeMs, outcome, delivery);
+  }
+
+  private Decision createCopy(long timeMs, Outcome newOutcome, Delivery newDelivery) {
     return new Decision(
-        id, sequence, rule, action, evidence, decidedUnixMs, timeMs, expiryMs, outcome);
+        id,
+        sequence,
+        rule,
+        action,
+        evidence,
+        justification,
+        decidedUnixMs,
+        timeMs,
+        expiryMs,
+        newOutcome,
+        newDelivery);
   }
 
   void write(WireWriter output) {
-    evidence.write(
-        output
-            .writeString(id)
-            .writeVarLong(sequence)
-            .writeString(rule)
-            .writeVarLong(action.ordinal()));
-    output
-        .writeVarLong(decidedUnixMs)
-        .writeVarLong(ownerTimeMs)
-        .writeVarLong(expiryMs)
-        .writeVarLong(outcome.ordinal());
+    output.writeString(id).writeVarLong(sequence).writeString(rule).writeVarLong(action.ordinal());
+    evidence.write(output);
+    output.writeVarLong(decidedUnixMs).writeVarLong(ownerTimeMs).writeVarLong(expiryMs);
+    justification.write(output.writeVarLong(outcome.ordinal() | HAS_JUSTIFICATION));
+    output.writeVarLong(delivery.ordinal());
   }
 
   static Decision read(WireReader input) {
+    String id = input.readString();
+    long sequence = input.readVarLong();
+    String rule = input.readString();
+    Action action = input.readEnum(Action.values());
+    Evidence evidence = Evidence.read(input);
+    long decidedUnixMs = input.readVarLong();
+    long ownerTimeMs = input.readVarLong();
+    long expiryMs = input.readVarLong();
+    int header = input.readVarInt();
+    int outcomeIndex = header & ~HAS_JUSTIFICATION;
+    if (outcomeIndex >= Outcome.values().length) {
+      throw new MalformedDataException("decision " + id + " has the invalid outcome " + header);
+    }
+    Outcome outcome = Outcome.values()[outcomeIndex];
+    boolean justified = header != outcomeIndex;
     return new Decision(
-        input.readString(),
-        input.readVarLong(),
-        input.readString(),
-        input.readEnum(Action.values()),
-        Evidence.read(input),
-        input.readVarLong(),
-        input.readVarLong(),
-        input.readVarLong(),
-        input.readEnum(Outcome.values()));
+        id,
+        sequence,
+        rule,
+        action,
+        evidence,
+        justified ? Justification.read(input) : Justification.UNRECORDED,
+        decidedUnixMs,
+        ownerTimeMs,
+        expiryMs,
+        outcome,
+        justified ? input.readEnum(Delivery.values()) : outcome.inferDelivery());
   }
 }

@@ -8,8 +8,9 @@ import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * The result of a {@link SourceScan}: the intervals in which sources counted as live although
- * nothing has confirmed their values since. Sources with the same interval are summed.
+ * The part of a {@link ScanReply} that confirms a hold: the intervals in which sources counted as
+ * live although nothing has confirmed their values since. Sources with the same interval are
+ * summed.
  */
 final class FrozenValues {
   /** Exceeds every margin. Sums of weights saturate here. */
@@ -54,27 +55,11 @@ final class FrozenValues {
    */
   int replacedAgeMs = -1;
 
-  /** The time since the last outage in which a partition may have lost values that had counted. */
+  /** The time since a partition may last have lost, or dated differently, values that counted. */
   long outageAgeMs = Long.MAX_VALUE / 2;
 
   /** The time since the newest of the scanned owners started. */
   long ownerAgeMs = Long.MAX_VALUE / 2;
-
-  /** The weight and number of the live sources whose watched value is, or may be, old. */
-  long oldWeight;
-
-  long oldCount;
-
-  /** The weight and number of the known zeros whose sources may be about to report again. */
-  long unverifiedWeight;
-
-  long unverifiedCount;
-
-  /** Whether {@link #oldWeight} has the fields of views instead of the weights of their sources. */
-  boolean hasOldViews;
-
-  /** Whether a live source is old because its timestamps exceed {@link Rule#maxClockLagMs}. */
-  boolean hasClockLag;
 
   /** The silence timeout of the partition that scanned first. */
   long silentAfterMs;
@@ -115,15 +100,6 @@ final class FrozenValues {
         .sum();
   }
 
-  boolean hasOldValues() {
-    return oldCount > 0 || hasOldViews;
-  }
-
-  /** Returns whether no live source is old or unverified. */
-  boolean hasOnlyCurrentValues() {
-    return !hasOldValues() && unverifiedCount == 0;
-  }
-
   long sumLiveWeights() {
     long weight = 0;
     for (Interval interval : getIntervals()) {
@@ -137,12 +113,6 @@ final class FrozenValues {
         .writeSignedVarLong(replacedAgeMs)
         .writeVarLong(outageAgeMs)
         .writeVarLong(ownerAgeMs)
-        .writeVarLong(oldWeight)
-        .writeVarLong(oldCount)
-        .writeVarLong(unverifiedWeight)
-        .writeVarLong(unverifiedCount)
-        .writeBoolean(hasOldViews)
-        .writeBoolean(hasClockLag)
         .writeVarLong(silentAfterMs)
         .writeList(histories, (writer, history) -> history.write(writer))
         .writeList(
@@ -164,16 +134,9 @@ final class FrozenValues {
     replacedAgeMs = Math.max(replacedAgeMs, (int) input.readSignedVarLong());
     outageAgeMs = Math.min(outageAgeMs, input.readVarLong());
     ownerAgeMs = Math.min(ownerAgeMs, input.readVarLong());
-    oldWeight = addWeights(oldWeight, input.readVarLong());
-    oldCount += input.readVarLong();
-    unverifiedWeight = addWeights(unverifiedWeight, input.readVarLong());
-    unverifiedCount += input.readVarLong();
-    hasOldViews |= input.readBoolean();
-    hasClockLag |= input.readBoolean();
     if (input.readVarLong() != silentAfterMs) {
       // One partition is about to change its timeout, and with it the times of its held sources.
-      oldWeight = MAX_WEIGHT;
-      oldCount++;
+      outageAgeMs = 0;
     }
     histories.addAll(input.readList(WeightHistory::read));
     for (int remaining = input.readCount(); remaining > 0; remaining--) {

@@ -219,27 +219,6 @@ final class Hold {
     return failureMs;
   }
 
-  /**
-   * Returns whether the last sample, or one that ends after {@code timeMs}, needs the old values.
-   */
-  boolean needsOldValues(FrozenValues values, long timeMs) {
-    return values.hasOldValues()
-        && samples.stream()
-            .anyMatch(sample ->
-                (sample.endMs > timeMs || sample == samples.getLast())
-                    && sample.needsSources(values.oldWeight, values.oldCount));
-  }
-
-  /** Returns whether the last sample needs the values that are old or unverified. */
-  boolean needsUnverifiedValues(FrozenValues values) {
-    return !samples.isEmpty()
-        && samples
-            .getLast()
-            .needsSources(
-                FrozenValues.addWeights(values.oldWeight, values.unverifiedWeight),
-                values.oldCount + values.unverifiedCount);
-  }
-
   /** Marks the samples that {@code records} confirm, because those end with their owners. */
   void markConfirmedSamples(RecordedWeights records) {
     for (Sample sample : samples) {
@@ -251,19 +230,27 @@ final class Hold {
   }
 
   /**
-   * Gives the samples that end after {@code timeMs} the old weight of the previous scan, and those
-   * that end after {@code includedMs} also {@code oldWeight}. Later scans find later values.
+   * Gives the samples that end after {@code previousMs} the old weight of the previous scan, and
+   * those that end after {@code includedMs} also that of {@code proven}. The hold restarts after
+   * the last of the latter that needs the old values, which may have hidden a dip between the
+   * scans.
    */
-  void recordOldWeight(long oldWeight, long timeMs, long includedMs) {
+  void recordOldValues(ProvenValue proven, long previousMs, long includedMs) {
+    long failureMs = Long.MIN_VALUE;
     for (Sample sample : samples) {
-      if (sample.endMs > timeMs) {
+      if (sample.endMs > previousMs) {
         sample.oldWeight = Math.max(sample.oldWeight, lastOldWeight);
       }
-      if (sample.endMs > includedMs) {
-        sample.oldWeight = Math.max(sample.oldWeight, oldWeight);
+      if (sample.endMs > includedMs && proven.hasOldValues) {
+        sample.oldWeight = Math.max(sample.oldWeight, proven.oldWeight);
+        failureMs =
+            sample.needsSources(proven.oldWeight, proven.oldCount) ? sample.endMs : failureMs;
       }
     }
-    lastOldWeight = oldWeight;
+    lastOldWeight = proven.oldWeight;
+    if (failureMs >= startMs) {
+      restartAt(failureMs);
+    }
   }
 
   /** Returns the held intervals of {@code values} that no earlier owner has subtracted. */
@@ -346,16 +333,13 @@ final class Hold {
    * Returns whether the condition was met throughout some {@code holdMs} without the sources that
    * nothing has confirmed since its end. Call {@link #subtractHeldSources} first.
    */
-  boolean isConfirmed(FrozenValues values, long scanMs, long holdMs) {
-    if (holdMs == 0) {
-      return !samples.isEmpty() && !needsUnverifiedValues(values);
-    }
+  boolean isConfirmed(ScanResult scan, long holdMs) {
     // A hold starts with a small margin, so a later start can need fewer confirmations.
     long candidateMs = startMs;
     for (Sample sample : samples) {
       long endMs =
           Math.max(sample.startMs, candidateMs + holdMs + (candidateMs < resumedMs ? pausedMs : 0));
-      if (endMs <= provenMs && isConfirmedBetween(values, scanMs, candidateMs, endMs)) {
+      if (endMs <= provenMs && isConfirmedBetween(scan, candidateMs, endMs)) {
         return true;
       }
       candidateMs = sample.endMs;
@@ -363,7 +347,9 @@ final class Hold {
     return false;
   }
 
-  private boolean isConfirmedBetween(FrozenValues values, long scanMs, long fromMs, long endMs) {
+  private boolean isConfirmedBetween(ScanResult scan, long fromMs, long endMs) {
+    FrozenValues values = scan.reply().frozen();
+    long scanMs = scan.startMs();
     long weight = 0;
     long sourceCount = 0;
     for (Interval interval : values.getIntervals()) {
@@ -376,7 +362,8 @@ final class Hold {
       if ((sample.endMs > fromMs || sample.startMs == fromMs)
           && sample.startMs <= endMs
           && sample.needsSources(
-              FrozenValues.addWeights(weight, Math.max(0, sample.oldWeight - values.oldWeight)),
+              FrozenValues.addWeights(
+                  weight, Math.max(0, sample.oldWeight - scan.reply().proven().oldWeight)),
               sourceCount)) {
         return false;
       }

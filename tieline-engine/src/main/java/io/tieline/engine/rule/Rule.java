@@ -12,8 +12,10 @@ import io.tieline.runtime.wire.WireWriter;
  *
  * @param armed false in shadow mode, which records decisions and sends nothing
  * @param maxHeldPercent the highest share of the view's sources that may be held
- * @param maxClockLagMs how far a source's clock may be behind. Older timestamps may be delayed
+ * @param maxClockLagMs a reading is proven if its time was within this of cluster time on arrival
  * @param webhookCa the certificates that the webhook must chain to, as PEM; empty for the JVM's
+ * @param acceptUnproven whether every live reading counts as proven
+ * @param restoreAfterMs how long the rule awaits its restore before it sends one
  */
 public record Rule(
     String name,
@@ -27,12 +29,18 @@ public record Rule(
     long expiryMs,
     int maxHeldPercent,
     long maxClockLagMs,
-    String webhookCa) {
+    String webhookCa,
+    boolean acceptUnproven,
+    long restoreAfterMs) {
   public static final int DEFAULT_MAX_HELD_PERCENT = 50;
   public static final long DEFAULT_MAX_CLOCK_LAG_MS = 6_000;
+  public static final int DEFAULT_RESTORE_AFTER_MS = 900_000;
 
   /** Set in the stored {@code maxHeldPercent} if {@code maxClockLagMs} follows. */
   private static final int HAS_MAX_CLOCK_LAG = 128;
+
+  /** Set there, from format 4 on, if {@code acceptUnproven} and {@code restoreAfterMs} follow. */
+  private static final int HAS_RESTORE_AFTER = 256;
 
   /** The format that is written. Version 1, of release 0.1.0, ends with {@code expiryMs}. */
   public static final int FORMAT_VERSION = 2;
@@ -66,6 +74,45 @@ public record Rule(
         "");
   }
 
+  /** Creates a rule that needs proven readings, with the default {@code restoreAfterMs}. */
+  public Rule(
+      String name,
+      ActorAddress view,
+      String field,
+      long threshold,
+      long restoreThreshold,
+      long holdMs,
+      boolean armed,
+      String webhookUrl,
+      long expiryMs,
+      int maxHeldPercent,
+      long maxClockLagMs,
+      String webhookCa) {
+    this(
+        name,
+        view,
+        field,
+        threshold,
+        restoreThreshold,
+        holdMs,
+        armed,
+        webhookUrl,
+        expiryMs,
+        maxHeldPercent,
+        maxClockLagMs,
+        webhookCa,
+        false,
+        DEFAULT_RESTORE_AFTER_MS);
+  }
+
+  public boolean shedsAbove() {
+    return threshold > restoreThreshold;
+  }
+
+  RuleKey getKey() {
+    return new RuleKey(name, view);
+  }
+
   /** Returns the rule as viewers may see it, since {@code webhookUrl} can hold a secret. */
   Rule withoutWebhook() {
     return withWebhook("", "");
@@ -84,7 +131,9 @@ public record Rule(
         expiryMs,
         maxHeldPercent,
         maxClockLagMs,
-        ca);
+        ca,
+        acceptUnproven,
+        restoreAfterMs);
   }
 
   void write(WireWriter output) {
@@ -97,12 +146,9 @@ public record Rule(
         .writeBoolean(armed)
         .writeString(webhookUrl)
         .writeVarLong(expiryMs);
-    if (maxClockLagMs == DEFAULT_MAX_CLOCK_LAG_MS) {
-      output.writeVarLong(maxHeldPercent);
-    } else {
-      output.writeVarLong(maxHeldPercent | HAS_MAX_CLOCK_LAG).writeVarLong(maxClockLagMs);
-    }
-    output.writeString(webhookCa);
+    output.writeVarLong(maxHeldPercent | HAS_MAX_CLOCK_LAG | HAS_RESTORE_AFTER);
+    output.writeVarLong(maxClockLagMs).writeString(webhookCa);
+    output.writeBoolean(acceptUnproven).writeVarLong(restoreAfterMs);
   }
 
   static Rule read(WireReader input, int formatVersion) {
@@ -116,7 +162,10 @@ public record Rule(
     String webhookUrl = input.readString();
     long expiryMs = input.readVarInt();
     int percentAndFlag =
-        formatVersion > 1 ? input.readIndex(HAS_MAX_CLOCK_LAG + 101) : DEFAULT_MAX_HELD_PERCENT;
+        formatVersion > 1
+            ? input.readIndex(HAS_RESTORE_AFTER + HAS_MAX_CLOCK_LAG + 101)
+            : DEFAULT_MAX_HELD_PERCENT;
+    boolean hasRestoreAfter = (percentAndFlag & HAS_RESTORE_AFTER) != 0;
     return new Rule(
         name,
         view,
@@ -127,8 +176,10 @@ public record Rule(
         armed,
         webhookUrl,
         expiryMs,
-        percentAndFlag & ~HAS_MAX_CLOCK_LAG,
-        percentAndFlag < HAS_MAX_CLOCK_LAG ? DEFAULT_MAX_CLOCK_LAG_MS : input.readVarLong(),
-        formatVersion > 1 ? input.readString() : "");
+        percentAndFlag % HAS_MAX_CLOCK_LAG,
+        (percentAndFlag & HAS_MAX_CLOCK_LAG) == 0 ? DEFAULT_MAX_CLOCK_LAG_MS : input.readVarLong(),
+        formatVersion > 1 ? input.readString() : "",
+        hasRestoreAfter && input.readBoolean(),
+        hasRestoreAfter ? input.readVarInt() : DEFAULT_RESTORE_AFTER_MS);
   }
 }

@@ -13,6 +13,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.RemoteDirectory;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,11 +39,20 @@ public final class RuleAdministration {
   /** The control method that lists the statuses of a partition's rules at its owner. */
   public static final String LIST_METHOD = "rule.list";
 
-  /** The rules by name. Those of {@code unreachableSites} may be missing. */
-  public record RuleList(List<RuleStatus> rules, List<String> unreachableSites) {}
+  /**
+   * The rules by name. Those of {@code unreachableSites} may be missing.
+   *
+   * @param removedRules those that were removed before their shed was restored
+   */
+  public record RuleList(
+      List<RuleStatus> rules, List<RuleStatus> removedRules, List<String> unreachableSites) {}
 
   /** The newest decisions first. Those of {@code unreachableSites} may be missing. */
-  public record Audit(int ruleCount, List<Decision> decisions, List<String> unreachableSites) {}
+  public record Audit(int ruleCount, List<Decision> decisions, List<String> unreachableSites) {
+    static Audit read(WireReader reply) {
+      return new Audit(reply.readVarInt(), reply.readList(Decision::read), List.of());
+    }
+  }
 
   private final AdminClient admin;
   private ClusterMap map;
@@ -151,8 +161,7 @@ public final class RuleAdministration {
       }
       partitionRules.add(rules.get(index));
     }
-    Set<Map.Entry<String, ActorAddress>> expected =
-        rules.stream().map(rule -> Map.entry(rule.name(), rule.view())).collect(Collectors.toSet());
+    Set<RuleKey> expected = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
     PartitionCoverage coverage = new PartitionCoverage();
     return AdminClient.runForEach(
             List.copyOf(rulesByPartition.entrySet()),
@@ -161,8 +170,8 @@ public final class RuleAdministration {
                     .thenCompose(names ->
                         partitions.submitCommand(
                             entry.getKey(),
-                            RuleEntries.encodeEdit(
-                                map.getSettings().clusterId(), entry.getValue(), names))))
+                            new RuleEdit(entry.getValue(), names, map.getSettings().clusterId())
+                                .encodeEntry())))
         .thenCompose(results ->
             AdminClient.runForEach(
                 List.copyOf(rulesByPartition.keySet()),
@@ -181,7 +190,7 @@ public final class RuleAdministration {
   private static CompletableFuture<List<String>> listObsoleteNames(
       PartitionClient partitions,
       int partitionId,
-      Set<Map.Entry<String, ActorAddress>> expected,
+      Set<RuleKey> expected,
       PartitionCoverage coverage) {
     return partitions.callOwner(
         partitionId,
@@ -189,8 +198,9 @@ public final class RuleAdministration {
         new WireWriter(0),
         reply ->
             coverage.addReply(reply).readList(RuleStatus::read).stream()
+                .filter(status -> !status.command().removed())
                 .map(RuleStatus::rule)
-                .filter(rule -> !expected.contains(Map.entry(rule.name(), rule.view())))
+                .filter(rule -> !expected.contains(rule.getKey()))
                 .map(Rule::name)
                 .toList());
   }
@@ -224,18 +234,22 @@ public final class RuleAdministration {
             new WireWriter(0),
             reply -> reply.readList(RuleStatus::read))
         .thenApply(broadcast -> {
-          Map<Rule, RuleStatus> statuses =
-              new TreeMap<>(
-                  Comparator.comparing(Rule::name).thenComparing(rule -> rule.view().toString()));
+          Map<RuleKey, RuleStatus> statuses = new TreeMap<>();
           broadcast.replies().stream()
               .flatMap(List::stream)
               .forEach(status ->
                   statuses.merge(
-                      status.rule(),
+                      status.rule().getKey(),
                       status,
                       (first, second) ->
                           first.reason() == RuleStatus.Reason.VIEW_MOVING ? second : first));
-          return new RuleList(List.copyOf(statuses.values()), broadcast.unreachableSites());
+          Map<Boolean, List<RuleStatus>> byRemoval =
+              statuses.values().stream()
+                  .collect(Collectors.partitioningBy(status -> status.command().removed()));
+          return new RuleList(
+              byRemoval.getOrDefault(false, List.of()),
+              byRemoval.getOrDefault(true, List.of()),
+              broadcast.unreachableSites());
         });
   }
 
@@ -247,7 +261,7 @@ public final class RuleAdministration {
             map,
             AUDIT_METHOD,
             new WireWriter().writeVarLong(limit),
-            reply -> new Audit(reply.readVarInt(), reply.readList(Decision::read), List.of()))
+            Audit::read)
         .thenApply(broadcast ->
             new Audit(
                 broadcast.replies().stream().mapToInt(Audit::ruleCount).sum(),

@@ -2,26 +2,22 @@ package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.rule.Decision.Evidence;
+import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.rule.Decision.Outcome;
-import io.tieline.protocol.link.ViewStatus;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated rules of a partition, what each last commanded, and the audit log. Entries with
- * {@code formatVersion} 1 have the outcomes that release 0.1.0 gave them.
+ * The replicated rules of a partition, what each last commanded, and the audit log.
  *
  * <p>A decision names the revision of the rule that it was made for, and is dropped if the rule has
  * changed or decided since. So one decision gets one id, whichever owners propose it. A rule whose
@@ -31,153 +27,126 @@ import org.jspecify.annotations.Nullable;
 public final class RuleBook {
   public static final int MAX_RULE_COUNT = 1_000;
 
-  /** Ends the refusal of an edit that can succeed once a topology change is complete. */
+  /** Ends the refusal of a command that can succeed once a topology change is complete. */
   static final String MOVING_MESSAGE = "is moving to another partition";
 
-  /** The rate at which the clock's lower bound on sequences rises, as for versions. */
-  private static final long SEQUENCES_PER_SECOND = 1 << 20;
+  final Map<RuleKey, RuleState> rules = new TreeMap<>();
+  final Map<RuleKey, RuleArrival> arrivals = new TreeMap<>();
+  final AuditLog audit = new AuditLog();
 
-  /** Exceeds the lead over the clock of the sequences of format version 2, which were versions. */
-  static final long SEQUENCE_OFFSET = 1L << 50;
-
-  /** An imported rule that waits for the activation, with the command that it is delivering. */
-  private record Arrival(RuleState state, @Nullable Decision command) {
-    void write(WireWriter output, long baseMs) {
-      state.write(output, baseMs);
-      output.writeBoolean(command != null);
-      if (command != null) {
-        command.write(output);
-        output.writeSignedVarLong(baseMs - command.ownerTimeMs());
-      }
-    }
-
-    static Arrival read(WireReader input, long baseMs) {
-      return new Arrival(
-          RuleState.read(input, Rule.FORMAT_VERSION, baseMs),
-          input.readBoolean()
-              ? Decision.read(input).withOwnerTime(Math.max(0, baseMs - input.readSignedVarLong()))
-              : null);
-    }
+  /** Returns whether {@link #applyCommand} applies entries of {@code type}. */
+  public static boolean isCommand(EntryType type) {
+    return type == EntryType.RULE_COMMAND
+        || type == EntryType.RULE_EDIT_V3
+        || type == EntryType.RULES_V1;
   }
 
-  private final TreeMap<String, RuleState> rules = new TreeMap<>();
-  private final TreeMap<String, Arrival> arrivals = new TreeMap<>();
-  private final AuditLog audit = new AuditLog();
+  /** Returns whether {@link #applyEvent} applies entries of {@code type}. */
+  public static boolean isEvent(EntryType type) {
+    return switch (type) {
+      case RULE_EVENT, RULE_DECISION_V1, RULE_DECISION_V3, RULE_DELIVERY_V1, RULE_DELIVERY_V3 ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether {@link #applyHolds} applies entries of {@code type}. */
+  public static boolean isHoldEntry(EntryType type) {
+    return type == EntryType.RULE_HOLDS || type == EntryType.RULE_HOLDS_V3;
+  }
 
   /**
-   * Applies {@link RuleEntries#encodeEdit}; version 1 removes every rule that it does not list. A
-   * rule keeps its state unless its view or mode changes.
+   * Applies an operator's entry. {@link RuleEditor#applyEdit} describes the two sets.
    *
-   * @param removedActors the actors that a topology change will take away without their rules
-   * @param movingActors the actors whose state another partition may have imported
-   * @throws IllegalArgumentException if the edit is invalid, and then nothing changes; or if it
-   *     would change the rules of {@code movingActors}, and then all its other parts are applied,
-   *     so that a stalled move does not keep other rules armed
+   * @throws IllegalArgumentException if the command is refused
    */
-  public void editRules(
+  public void applyCommand(
+      EntryType type,
       long index,
       WireReader input,
-      int formatVersion,
       ActorGraph graph,
       Set<ActorAddress> removedActors,
       Set<ActorAddress> movingActors) {
-    List<Rule> listedRules = input.readList(reader -> Rule.read(reader, formatVersion));
-    Set<String> removedNames =
-        new HashSet<>(formatVersion > 1 ? input.readList(WireReader::readString) : rules.keySet());
-    long namedClusterId = RuleState.NO_CLUSTER;
-    if (formatVersion > 1 && input.hasRemaining()) {
-      namedClusterId = input.readLong();
-      listedRules = RuleEntries.readWebhookCas(input, listedRules);
-    }
-    Set<String> names = new HashSet<>(rules.keySet());
-    names.removeAll(removedNames);
-    for (Rule rule : listedRules) {
-      validateRule(rule, graph);
-      checkRemovals(Map.of(rule.name(), rule.view()), removedActors);
-      names.add(rule.name());
-    }
-    // Arrivals can take a partition past the limit, and its rules must stay editable.
-    if (names.size() > Math.max(MAX_RULE_COUNT, rules.size())) {
-      throw new IllegalArgumentException(
-          "a partition takes " + MAX_RULE_COUNT + " rules, got " + names.size());
-    }
-    List<Rule> deferredRules = new ArrayList<>();
-    for (RuleState state : List.copyOf(rules.values())) {
-      if (state.clusterId == RuleState.NO_CLUSTER) {
-        state.clusterId = namedClusterId;
-      }
-      if (!names.contains(state.rule.name()) && state.moving) {
-        deferredRules.add(state.rule);
-      } else if (!names.contains(state.rule.name())) {
-        audit.endDelivery(state, Outcome.SUPERSEDED);
-        rules.remove(state.rule.name());
-      }
-    }
-    arrivals.keySet().removeAll(removedNames);
-    for (Rule rule : listedRules) {
-      RuleState state = rules.get(rule.name());
-      long formerClusterId = state == null ? RuleState.NO_CLUSTER : state.clusterId;
-      long clusterId = namedClusterId == RuleState.NO_CLUSTER ? formerClusterId : namedClusterId;
-      if (state != null && state.rule.equals(rule) && state.clusterId == clusterId) {
-        continue;
-      }
-      if (state != null && state.moving) {
-        deferredRules.add(state.rule);
-      } else if (movingActors.contains(rule.view())) {
-        deferredRules.add(rule);
-      } else {
-        putRule(index, rule, state, clusterId);
-      }
-    }
-    if (!deferredRules.isEmpty()) {
-      throw createMovingException(deferredRules.getFirst());
+    if (type != EntryType.RULE_COMMAND) {
+      RuleEdit edit =
+          new FormerRuleEntries(this, type == EntryType.RULES_V1 ? 1 : 2).readEdit(input);
+      new RuleEditor(this, index, graph, false).applyEdit(edit, removedActors, movingActors);
+    } else if (input.readEnum(RuleEntries.Command.values()) == RuleEntries.Command.EDIT) {
+      new RuleEditor(this, index, graph, true)
+          .applyEdit(RuleEdit.read(input), removedActors, movingActors);
+    } else {
+      applyOperatorDecision(index, DecisionProposal.read(input), graph);
     }
   }
 
-  private static void validateRule(Rule rule, ActorGraph graph) {
-    int typeIndex = graph.getSettings().findTypeIndex(rule.view().type());
-    if (graph.findHandle(typeIndex, rule.view().id()) < 0) {
-      // The sender has just located the view in this partition.
-      throw createMovingException(rule);
-    }
-    if (!graph.getSettings().schemas().get(typeIndex).fields().contains(rule.field())) {
+  private void applyOperatorDecision(long index, DecisionProposal proposal, ActorGraph graph) {
+    if (proposal.action() != Action.RESTORE
+        || (proposal.outcome() != Outcome.PENDING && proposal.outcome() != Outcome.RECORDED)) {
       throw new IllegalArgumentException(
-          "rule " + rule.name() + ": " + rule.view() + " has no field " + rule.field());
+          "an operator cannot decide " + proposal.action() + " with outcome " + proposal.outcome());
+    }
+    // A retry whose first attempt was applied finds its own decision.
+    if (!applyDecision(index, proposal, null, graph) && !audit.hasDecision(proposal)) {
+      throw new IllegalArgumentException(
+          "rule "
+              + proposal.rule()
+              + " has changed, decided or started to move meanwhile; check its state and repeat the command");
     }
   }
 
-  private static IllegalArgumentException createMovingException(Rule rule) {
+  /** Applies an entry that an owner proposed. {@code version} is that of the entry. */
+  public void applyEvent(
+      EntryType type, long index, long version, WireReader input, ActorGraph graph) {
+    switch (type) {
+      case RULE_DECISION_V1 ->
+          new FormerRuleEntries(this, 1).applyDecision(index, version, input, graph);
+      case RULE_DECISION_V3 ->
+          new FormerRuleEntries(this, 2).applyDecision(index, version, input, graph);
+      case RULE_DELIVERY_V1 -> new FormerRuleEntries(this, 1).applyDelivery(index, input);
+      case RULE_DELIVERY_V3 -> new FormerRuleEntries(this, 2).applyDelivery(index, input);
+      default -> applyCurrentEvent(index, input, graph);
+    }
+  }
+
+  private void applyCurrentEvent(long index, WireReader input, ActorGraph graph) {
+    switch (input.readEnum(RuleEntries.Event.values())) {
+      case DECISION ->
+          applyDecision(
+              index, DecisionProposal.read(input), ShedBaseline.readOptional(input), graph);
+      case DELIVERY -> {
+        RuleState state = rules.get(RuleKey.read(input));
+        if (state != null) {
+          endDelivery(index, state, input.readVarLong(), input.readEnum(Delivery.values()));
+        }
+      }
+      case AWAITING_RESTORE -> {
+        RuleState state = rules.get(RuleKey.read(input));
+        if (state != null && state.revision == input.readVarLong() && !state.moving) {
+          state.awaitingSinceMs = input.readSignedVarLong();
+        }
+      }
+    }
+  }
+
+  static IllegalArgumentException createMovingException(Rule rule) {
     return new IllegalArgumentException(
         "rule " + rule.name() + ": " + rule.view() + " " + MOVING_MESSAGE);
   }
 
-  private void putRule(long index, Rule rule, @Nullable RuleState state, long clusterId) {
-    if (state != null
-        && state.rule.armed() == rule.armed()
-        && state.rule.view().equals(rule.view())) {
-      if (state.clusterId != clusterId) {
-        audit.endDelivery(state, Outcome.SUPERSEDED);
-        state.clusterId = clusterId;
-      }
-      state.rule = rule;
-      state.startRevision(index);
-      return;
-    }
-    if (state != null) {
-      audit.endDelivery(state, Outcome.SUPERSEDED);
-    }
-    rules.put(rule.name(), new RuleState(rule, index, clusterId));
-  }
-
   /** Returns an edit that only gives {@code clusterId} to the rules that have no cluster id. */
   public static byte[] encodeClusterAssignment(long clusterId) {
-    return RuleEntries.encodeEdit(clusterId, List.of(), List.of());
+    return new RuleEdit(List.of(), List.of(), clusterId).encodeEntry();
   }
 
-  /** Returns the actor of each rule, by the rule's name. */
+  /** Returns the actor of each rule, by the rule's name and, for a removed rule, its view. */
   public Map<String, ActorAddress> listRuleActors() {
     Map<String, ActorAddress> actors = new TreeMap<>();
-    rules.forEach((name, state) -> actors.put(name, state.rule.view()));
+    rules.forEach((key, state) ->
+        actors.put(
+            state.removed
+                ? key.name() + " (removed, but " + key.view() + " awaits 'tieline rules restore')"
+                : key.name(),
+            key.view()));
     return actors;
   }
 
@@ -196,84 +165,100 @@ public final class RuleBook {
     });
   }
 
-  /** Applies {@link RuleEntries#encodeDecision}. {@code version} is that of the entry. */
-  public void applyDecision(
-      long index, long version, WireReader input, int formatVersion, ActorGraph graph) {
-    RuleState state = rules.get(input.readString());
-    if (state == null || state.revision != input.readVarLong() || state.moving) {
-      return;
+  /** Returns false if the decision is dropped. */
+  private boolean applyDecision(
+      long index, DecisionProposal proposal, @Nullable ShedBaseline baseline, ActorGraph graph) {
+    RuleState state = rules.get(proposal.getKey());
+    if (state == null || state.revision != proposal.revision() || state.moving) {
+      return false;
     }
-    Rule rule = state.rule;
-    String idPrefix =
-        HexFormat.of().toHexDigits(graph.getSettings().clusterId())
-            + "-"
-            + input.readVarInt()
-            + "-";
-    Action action = input.readEnum(Action.values());
-    long wallClockMs = input.readVarLong();
-    Evidence evidence = Evidence.read(input);
-    boolean blocked = evidence.status() != ViewStatus.FRESH;
-    long sequence = index;
-    String id = idPrefix + index;
-    if (formatVersion > 1) {
-      blocked = input.readBoolean();
-      long nonce = input.readLong();
-      // Only the clock outlasts lost entries, and a rule's removal and addition in another
-      // partition.
-      long clockSequence = wallClockMs * SEQUENCES_PER_SECOND / 1_000;
-      sequence =
-          Math.max(
-              input.hasRemaining()
-                  ? clockSequence + input.readVarLong()
-                  : Math.max(version, clockSequence),
-              audit.getLastSequence() + 1);
-      id = idPrefix + sequence + "-" + HexFormat.of().toHexDigits(nonce);
+    if (baseline != null) {
+      state.baseline = state.baseline == null ? baseline : state.baseline.mergeWith(baseline);
+      state.awaitingSinceMs = RuleState.NOT_AWAITING;
     }
-    Outcome outcome = blocked ? Outcome.BLOCKED : rule.armed() ? Outcome.PENDING : Outcome.SHADOW;
-    if (!blocked) {
-      audit.endDelivery(state, Outcome.SUPERSEDED);
+    recordDecision(
+        index,
+        state,
+        proposal,
+        proposal.getClockSequence() + DecisionProposal.SEQUENCE_OFFSET,
+        graph);
+    return true;
+  }
+
+  void recordDecision(
+      long index, RuleState state, DecisionProposal proposal, long minSequence, ActorGraph graph) {
+    long sequence = Math.max(minSequence, audit.getLastSequence() + 1);
+    String id =
+        proposal.formatIdPrefix(graph.getSettings().clusterId(), sequence)
+            + proposal.formatIdSuffix();
+    addDecision(index, state, proposal, id, sequence, graph);
+  }
+
+  void addDecision(
+      long index,
+      RuleState state,
+      DecisionProposal proposal,
+      String id,
+      long sequence,
+      ActorGraph graph) {
+    Rule rule = state.getCommandRule();
+    Outcome outcome =
+        proposal.outcome() == Outcome.PENDING && !rule.armed()
+            ? Outcome.SHADOW
+            : proposal.outcome();
+    if (outcome != Outcome.BLOCKED) {
+      audit.endDelivery(state, Outcome.SUPERSEDED, Delivery.NOT_CONFIRMED);
       state.startRevision(index);
-      state.lastAction = action;
-      state.expiredAction = Action.NONE;
-      state.historyId = formatVersion > 1 ? graph.getHistory().getId() : 0;
-      // A version 1 snapshot lacks the time, and replicas must agree wherever their snapshots end.
-      state.lastActionUnixMs = formatVersion > 1 ? wallClockMs : 0;
-      state.pendingSequence = rule.armed() ? sequence : 0;
+      state.lastAction = proposal.action();
+      state.unconfirmedAction = Action.NONE;
+      state.delivery = Delivery.NONE;
+      state.historyId = graph.getHistory().getId();
+      state.lastActionUnixMs = proposal.wallClockMs();
+      state.pendingSequence = outcome == Outcome.PENDING ? sequence : 0;
+      completeRestore(state);
     }
     audit.addDecision(
         new Decision(
             id,
             sequence,
-            rule.name(),
-            action,
-            evidence,
-            wallClockMs,
+            proposal.rule(),
+            proposal.action(),
+            proposal.evidence(),
+            proposal.justification(),
+            proposal.wallClockMs(),
             graph.getTimeMs(),
             rule.expiryMs(),
-            outcome));
+            outcome,
+            outcome.inferDelivery()));
   }
 
-  /** Applies {@link RuleEntries#encodeDelivery}; version 1 does not name the rule. */
-  public void applyDelivery(long index, WireReader input, int formatVersion) {
-    long sequence = input.readVarLong();
-    Outcome outcome = input.readEnum(Outcome.values());
-    RuleState state =
-        formatVersion > 1
-            ? rules.get(input.readString())
-            : rules.values().stream()
-                .filter(candidate -> candidate.pendingSequence == sequence)
-                .findFirst()
-                .orElse(null);
-    Decision command = state == null ? null : audit.findPendingCommand(state);
-    if (state == null || command == null || command.sequence() != sequence) {
-      return;
+  /** Ends the retries of the command with {@code sequence}. Returns false if it is not pending. */
+  boolean endDelivery(long index, RuleState state, long sequence, Delivery delivery) {
+    Decision command = audit.findPendingCommand(state);
+    if (command == null || command.sequence() != sequence) {
+      return false;
     }
-    audit.endDelivery(state, outcome);
-    if (outcome == Outcome.EXPIRED) {
-      state.startRevision(index);
-      state.lastAction = Action.NONE;
-      state.lastActionUnixMs = formatVersion > 1 ? command.getExpiresUnixMs() : 0;
-      state.expiredAction = formatVersion > 1 ? command.action() : Action.NONE;
+    state.delivery = delivery;
+    if (delivery == Delivery.CONFIRMED) {
+      audit.endDelivery(state, Outcome.ACKNOWLEDGED, delivery);
+      completeRestore(state);
+    } else {
+      audit.endDelivery(state, Outcome.EXPIRED, delivery);
+      state.forgetAction(index, command.getExpiresUnixMs());
+      state.unconfirmedAction = command.action();
+    }
+    return true;
+  }
+
+  /** Discards what {@code state} keeps of its shed, if its last decision is a final restore. */
+  private void completeRestore(RuleState state) {
+    if (state.lastAction == Action.RESTORE && state.pendingSequence == 0) {
+      state.forgetShed();
+      state.formerRule = null;
+      // The rules of an export must keep their positions.
+      if (state.removed && !state.moving) {
+        rules.remove(state.getKey());
+      }
     }
   }
 
@@ -283,20 +268,24 @@ public final class RuleBook {
    */
   public void forgetActions(long index, long historyId, long wallClockMs) {
     for (RuleState state : rules.values()) {
-      if (state.historyId != historyId && state.lastAction != Action.NONE) {
-        state.startRevision(index);
-        state.lastAction = Action.NONE;
-        state.lastActionUnixMs = wallClockMs;
+      if (state.historyId != historyId) {
+        state.forgetShed();
+        if (state.lastAction != Action.NONE) {
+          state.forgetAction(index, wallClockMs);
+        }
       }
     }
   }
 
   /** Applies {@link RuleEntries#encodeHolds}. */
-  public void applyHolds(WireReader input) {
+  public void applyHolds(EntryType type, WireReader input) {
     rules.values().forEach(state -> state.hold = null);
     long timeMs = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      RuleState state = rules.get(input.readString());
+      RuleState state =
+          type == EntryType.RULE_HOLDS
+              ? rules.get(RuleKey.read(input))
+              : new FormerRuleEntries(this, 2).findState(input.readString());
       long revision = input.readVarLong();
       Hold hold = Hold.read(input, timeMs);
       if (state != null && state.revision == revision) {
@@ -317,7 +306,7 @@ public final class RuleBook {
       if (actors.contains(state.rule.view())) {
         WireWriter output = new WireWriter().writeVarLong(audit.getLastSequence());
         Decision command = audit.findPendingCommand(state);
-        new Arrival(
+        new RuleArrival(
                 state,
                 command == null ? null : command.withOwnerTime(command.getValidityStartMs(graph)))
             .write(output, graph.getTimeMs());
@@ -329,18 +318,18 @@ public final class RuleBook {
 
   /** Stages concatenated results of {@link #exportRules}, or throws and changes nothing. */
   public void importRules(WireReader input, Predicate<ActorAddress> isArriving, long timeMs) {
-    List<Arrival> imports = new ArrayList<>();
+    List<RuleArrival> imports = new ArrayList<>();
     long lastSequence = 0;
     while (input.hasRemaining()) {
       lastSequence = Math.max(lastSequence, input.readVarLong());
-      imports.add(Arrival.read(input, timeMs));
+      imports.add(RuleArrival.read(input, timeMs));
       ActorAddress view = imports.getLast().state().rule.view();
       if (!isArriving.test(view)) {
         throw new IllegalArgumentException("the edit does not import " + view);
       }
     }
     audit.raiseLastSequence(lastSequence);
-    imports.forEach(arrival -> arrivals.putIfAbsent(arrival.state().rule.name(), arrival));
+    imports.forEach(arrival -> arrivals.putIfAbsent(arrival.state().getKey(), arrival));
   }
 
   /**
@@ -348,15 +337,21 @@ public final class RuleBook {
    * activation of an edit.
    */
   public void completeMoves(long index, Predicate<ActorAddress> isOwned) {
-    arrivals.values().removeIf(arrival -> !isOwned.test(arrival.state().rule.view()));
+    arrivals.keySet().removeIf(key -> !isOwned.test(key.view()));
     rules.values().stream().filter(state -> state.moving).forEach(audit::removePendingCommand);
     rules.values().removeIf(state -> state.moving);
-    arrivals.forEach((name, arrival) -> {
-      arrival.state().moving = false;
-      arrival.state().revision = index;
+    Set<String> activeNames = Set.copyOf(listActiveNames());
+    arrivals.forEach((key, arrival) -> {
+      RuleState state = arrival.state();
+      state.moving = false;
+      state.revision = index;
       // A rule of this name is here only if an edit has given it another view since the export.
-      if (rules.putIfAbsent(name, arrival.state()) == null && arrival.command() != null) {
-        audit.addDecision(arrival.command());
+      state.removed |= activeNames.contains(key.name());
+      Decision command = arrival.findPendingCommand();
+      if ((!state.removed || state.isUnrestored())
+          && rules.putIfAbsent(key, state) == null
+          && command != null) {
+        audit.addDecision(command);
       }
     });
     arrivals.clear();
@@ -366,52 +361,32 @@ public final class RuleBook {
     return rules.values();
   }
 
+  /** Returns the names of the rules that are not removed. */
+  List<String> listActiveNames() {
+    return rules.values().stream()
+        .filter(state -> !state.removed)
+        .map(state -> state.rule.name())
+        .toList();
+  }
+
   List<RuleState> listArrivingRules() {
-    return arrivals.values().stream().map(Arrival::state).toList();
+    return arrivals.values().stream().map(RuleArrival::state).toList();
+  }
+
+  long countUnrestoredRules() {
+    return Stream.concat(rules.values().stream(), listArrivingRules().stream())
+        .filter(RuleState::isUnrestored)
+        .count();
   }
 
   @Nullable Decision findPendingCommand(RuleState state) {
     return audit.findPendingCommand(state);
   }
 
-  /** Returns, by rule name, the action of each last command that is pending or has expired. */
-  Map<String, Action> listUndeliveredActions() {
-    Map<String, Action> actions = new HashMap<>();
-    rules.forEach((name, state) -> {
-      Decision command = audit.findPendingCommand(state);
-      Action action = command == null ? state.expiredAction : command.action();
-      if (action != Action.NONE) {
-        actions.put(name, action);
-      }
-    });
-    return actions;
-  }
-
-  /** A snapshot of format version 2 has them only in the audit log. */
-  private void restoreExpiredActions() {
-    for (Decision decision : audit.listNewestDecisions(Integer.MAX_VALUE)) {
-      RuleState state = rules.get(decision.rule());
-      if (state != null
-          && decision.outcome() == Outcome.EXPIRED
-          && state.lastAction == Action.NONE
-          && state.lastActionUnixMs == decision.getExpiresUnixMs()) {
-        state.expiredAction = decision.action();
-      }
-    }
-  }
-
-  long getLastExpiryUnixMs() {
-    return audit.listNewestDecisions(Integer.MAX_VALUE).stream()
-        .filter(decision -> decision.outcome() == Decision.Outcome.EXPIRED)
-        .mapToLong(Decision::getExpiresUnixMs)
-        .max()
-        .orElse(0);
-  }
-
   /** Writes the number of rules and the newest {@code limit} decisions. */
   public WireWriter writeAudit(WireWriter output, int limit) {
     return output
-        .writeVarLong(rules.size())
+        .writeVarLong(listActiveNames().size())
         .writeList(audit.listNewestDecisions(limit), (writer, decision) -> decision.write(writer));
   }
 
@@ -426,15 +401,15 @@ public final class RuleBook {
     arrivals.clear();
     input
         .readList(reader -> RuleState.read(reader, formatVersion, 0))
-        .forEach(state -> rules.put(state.rule.name(), state));
+        .forEach(state -> rules.put(state.getKey(), state));
     audit.restoreSnapshot(input, formatVersion);
     if (formatVersion == 2) {
-      restoreExpiredActions();
+      new FormerRuleEntries(this, formatVersion).restoreExpiredActions();
     }
     if (formatVersion > 1) {
       input
-          .readList(reader -> Arrival.read(reader, 0))
-          .forEach(arrival -> arrivals.put(arrival.state().rule.name(), arrival));
+          .readList(reader -> RuleArrival.read(reader, 0))
+          .forEach(arrival -> arrivals.put(arrival.state().getKey(), arrival));
     }
   }
 }

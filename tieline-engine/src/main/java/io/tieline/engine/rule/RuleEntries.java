@@ -1,85 +1,58 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.EntryType;
-import io.tieline.engine.rule.Decision.Evidence;
-import io.tieline.engine.rule.Decision.Outcome;
-import io.tieline.raft.Replica;
-import io.tieline.runtime.wire.MalformedDataException;
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes the log entries that {@link RuleBook} applies. */
+/** Encodes the log entries that {@link RuleBook} applies. See docs/formats/partition.md. */
 final class RuleEntries {
+  /** What an operator asks for in an {@link EntryType#RULE_COMMAND}. Ordinals are stored. */
+  enum Command {
+    EDIT,
+    DECISION
+  }
+
+  /** What an owner records in an {@link EntryType#RULE_EVENT}. Ordinals are stored. */
+  enum Event {
+    DECISION,
+    DELIVERY,
+    AWAITING_RESTORE
+  }
+
   private RuleEntries() {}
 
-  /** Adds or replaces {@code rules}, after removing those named in {@code removedNames}. */
-  static byte[] encodeEdit(long clusterId, List<Rule> rules, List<String> removedNames) {
-    List<String> webhookCas = rules.stream().map(Rule::webhookCa).distinct().toList();
-    byte[] entry =
-        startEntry(EntryType.RULE_EDIT)
-            .writeList(
-                rules, (output, rule) -> rule.withWebhook(rule.webhookUrl(), "").write(output))
-            .writeList(removedNames, WireWriter::writeString)
-            .writeLong(clusterId)
-            .writeList(webhookCas, WireWriter::writeString)
-            .writeList(
-                rules, (output, rule) -> output.writeVarLong(webhookCas.indexOf(rule.webhookCa())))
-            .toByteArray();
-    if (entry.length > Replica.MAX_COMMAND_BYTES) {
-      throw new IllegalArgumentException(
-          "the "
-              + rules.size()
-              + " rules of one partition take "
-              + entry.length
-              + " bytes; the limit is "
-              + Replica.MAX_COMMAND_BYTES);
-    }
-    return entry;
+  static WireWriter startCommand(Command command) {
+    return startEntry(EntryType.RULE_COMMAND).writeVarLong(command.ordinal());
   }
 
-  /** Returns {@code rules} with their CA files, each of which {@link #encodeEdit} stores once. */
-  static List<Rule> readWebhookCas(WireReader input, List<Rule> rules) {
-    List<String> webhookCas = input.readList(WireReader::readString);
-    List<Integer> indexes = input.readList(reader -> reader.readIndex(webhookCas.size()));
-    if (indexes.size() != rules.size()) {
-      throw new MalformedDataException(
-          "an edit has " + indexes.size() + " CA indexes for " + rules.size() + " rules");
-    }
-    return IntStream.range(0, rules.size())
-        .mapToObj(index ->
-            rules
-                .get(index)
-                .withWebhook(rules.get(index).webhookUrl(), webhookCas.get(indexes.get(index))))
-        .toList();
+  static byte[] encodeOperatorDecision(DecisionProposal proposal) {
+    return proposal.write(startCommand(Command.DECISION)).toByteArray();
   }
 
-  /** {@code nonce} is random, so that a history that was rolled back repeats no command id. */
-  static byte[] encodeDecision(
-      int partitionId,
-      RuleState state,
-      Action action,
-      Evidence evidence,
-      long wallClockMs,
-      boolean blocked,
-      long nonce) {
-    WireWriter output = startEntry(EntryType.RULE_DECISION).writeString(state.rule.name());
-    output.writeVarLong(state.revision).writeVarLong(partitionId);
-    evidence.write(output.writeVarLong(action.ordinal()).writeVarLong(wallClockMs));
-    return output
-        .writeBoolean(blocked)
-        .writeLong(nonce)
-        .writeVarLong(RuleBook.SEQUENCE_OFFSET)
+  /** Only a shed has a {@code baseline}. */
+  static byte[] encodeDecision(DecisionProposal proposal, @Nullable ShedBaseline baseline) {
+    return ShedBaseline.writeOptional(proposal.write(startEvent(Event.DECISION)), baseline)
         .toByteArray();
   }
 
-  static byte[] encodeDelivery(Decision command, Outcome outcome) {
-    return startEntry(EntryType.RULE_DELIVERY)
+  /** Ends the retries of {@code command}. It has expired unless {@code delivery} confirms it. */
+  static byte[] encodeDelivery(Decision command, Delivery delivery) {
+    return command
+        .getKey()
+        .write(startEvent(Event.DELIVERY))
         .writeVarLong(command.sequence())
-        .writeVarLong(outcome.ordinal())
-        .writeString(command.rule())
+        .writeVarLong(delivery.ordinal())
+        .toByteArray();
+  }
+
+  /** Sets {@link RuleState#awaitingSinceMs}. */
+  static byte[] encodeAwaitingRestore(RuleState state, long sinceMs) {
+    return state
+        .getKey()
+        .write(startEvent(Event.AWAITING_RESTORE))
+        .writeVarLong(state.revision)
+        .writeSignedVarLong(sinceMs)
         .toByteArray();
   }
 
@@ -88,8 +61,12 @@ final class RuleEntries {
     WireWriter output =
         startEntry(EntryType.RULE_HOLDS).writeVarLong(timeMs).writeVarLong(holds.size());
     holds.forEach((state, hold) ->
-        hold.write(output.writeString(state.rule.name()).writeVarLong(state.revision), timeMs));
+        hold.write(state.getKey().write(output).writeVarLong(state.revision), timeMs));
     return output.toByteArray();
+  }
+
+  private static WireWriter startEvent(Event event) {
+    return startEntry(EntryType.RULE_EVENT).writeVarLong(event.ordinal());
   }
 
   private static WireWriter startEntry(EntryType type) {

@@ -4,17 +4,30 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state of one rule. Only {@link RuleBook} changes it. */
+/**
+ * The replicated state of one rule on one view. Only applied log entries change it.
+ *
+ * <p>Invariant: once {@link #isUnrestored} is true, only a restore that the receiver confirms, or
+ * that an operator records, makes it false or deletes the state.
+ */
 final class RuleState {
   static final long NO_CLUSTER = 0;
+  static final long NOT_AWAITING = Long.MIN_VALUE;
 
-  /** The stored flags. Format version 2 has only the first. */
+  /** The stored flags. Format version 2 has only the first, and version 3 lacks the last. */
   private static final int MOVING = 1;
 
   private static final int HAS_CLUSTER_ID = 2;
-  private static final int HAS_EXPIRED_ACTION = 4;
+  private static final int HAS_UNCONFIRMED_ACTION = 4;
+  private static final int HAS_SHED = 8;
 
   Rule rule;
+
+  /** The last armed definition of an unrestored rule that has been disarmed; otherwise null. */
+  @Nullable Rule formerRule;
+
+  /** Whether the rule has been removed, and is kept only until it is restored. */
+  boolean removed;
 
   /** The cluster in which an operator last applied the rule. Format versions 1 and 2 have none. */
   long clusterId;
@@ -25,8 +38,11 @@ final class RuleState {
   /** {@link Action#NONE} if the receiver may be in either state. */
   Action lastAction = Action.RESTORE;
 
-  /** The action of the last command if that has expired; otherwise {@link Action#NONE}. */
-  Action expiredAction = Action.NONE;
+  /** The action of the last command if its retries ended unconfirmed; otherwise NONE. */
+  Action unconfirmedAction = Action.NONE;
+
+  /** The result of the last command whose retries have ended. */
+  Delivery delivery = Delivery.NONE;
 
   /** When {@link #lastAction} was set; 0 before the first decision. */
   long lastActionUnixMs;
@@ -43,20 +59,62 @@ final class RuleState {
   /** The hold as the owner last logged it. */
   @Nullable Hold hold;
 
+  /** That of the sheds since the last restore; null if there is none, or if it is unknown. */
+  @Nullable ShedBaseline baseline;
+
+  /** The owner time since which the sources cannot show whether the shed is still needed. */
+  long awaitingSinceMs = NOT_AWAITING;
+
   RuleState(Rule rule, long revision, long clusterId) {
     this.rule = rule;
     this.revision = revision;
     this.clusterId = clusterId;
   }
 
+  RuleKey getKey() {
+    return rule.getKey();
+  }
+
+  /** Returns the definition that has the webhook and the expiry of the rule's commands. */
+  Rule getCommandRule() {
+    return formerRule == null ? rule : formerRule;
+  }
+
+  /** Returns whether a receiver may have executed a shed and no later restore. */
+  boolean isUnrestored() {
+    return getCommandRule().armed() && (lastAction != Action.RESTORE || pendingSequence != 0);
+  }
+
+  /** Returns whether the rule was disarmed or removed while unrestored, and so decides nothing. */
+  boolean isDisarmed() {
+    return removed || formerRule != null;
+  }
+
+  /** Returns whether only an operator, or {@link Rule#restoreAfterMs}, will end the shed. */
+  boolean isAwaitingRestore() {
+    return lastAction != Action.RESTORE && (isDisarmed() || awaitingSinceMs != NOT_AWAITING);
+  }
+
   /** Returns whether the rule was armed in another cluster, from whose backup it has come. */
   boolean isSuspended(long runningClusterId) {
-    return rule.armed() && clusterId != NO_CLUSTER && clusterId != runningClusterId;
+    return getCommandRule().armed() && clusterId != NO_CLUSTER && clusterId != runningClusterId;
   }
 
   void startRevision(long index) {
     revision = index;
     hold = null;
+  }
+
+  /** Lets either action follow. */
+  void forgetAction(long index, long wallClockMs) {
+    startRevision(index);
+    lastAction = Action.NONE;
+    lastActionUnixMs = wallClockMs;
+  }
+
+  void forgetShed() {
+    baseline = null;
+    awaitingSinceMs = NOT_AWAITING;
   }
 
   /** Writes the state with owner times relative to {@code baseMs}. */
@@ -66,12 +124,24 @@ final class RuleState {
     output
         .writeLong(historyId)
         .writeVarLong(lastActionUnixMs)
-        .writeByte((moving ? MOVING : 0) | HAS_CLUSTER_ID | HAS_EXPIRED_ACTION)
+        .writeByte((moving ? MOVING : 0) | HAS_CLUSTER_ID | HAS_UNCONFIRMED_ACTION | HAS_SHED)
         .writeLong(clusterId)
-        .writeVarLong(expiredAction.ordinal())
+        .writeVarLong(unconfirmedAction.ordinal())
         .writeBoolean(hold != null);
     if (hold != null) {
       hold.write(output, baseMs);
+    }
+    writeShed(output, baseMs);
+  }
+
+  private void writeShed(WireWriter output, long baseMs) {
+    output.writeVarLong(delivery.ordinal()).writeBoolean(removed).writeBoolean(formerRule != null);
+    if (formerRule != null) {
+      formerRule.write(output);
+    }
+    ShedBaseline.writeOptional(output, baseline).writeBoolean(awaitingSinceMs != NOT_AWAITING);
+    if (awaitingSinceMs != NOT_AWAITING) {
+      output.writeSignedVarLong(baseMs - awaitingSinceMs);
     }
   }
 
@@ -83,13 +153,24 @@ final class RuleState {
     if (formatVersion > 1) {
       state.historyId = input.readLong();
       state.lastActionUnixMs = input.readVarLong();
-      int flags = input.readIndex(2 * HAS_EXPIRED_ACTION);
+      int flags = input.readIndex(2 * HAS_SHED);
       state.moving = (flags & MOVING) != 0;
       state.clusterId = (flags & HAS_CLUSTER_ID) == 0 ? NO_CLUSTER : input.readLong();
-      state.expiredAction =
-          (flags & HAS_EXPIRED_ACTION) == 0 ? Action.NONE : input.readEnum(Action.values());
+      state.unconfirmedAction =
+          (flags & HAS_UNCONFIRMED_ACTION) == 0 ? Action.NONE : input.readEnum(Action.values());
       state.hold = input.readBoolean() ? Hold.read(input, baseMs) : null;
+      if ((flags & HAS_SHED) != 0) {
+        state.readShed(input, baseMs);
+      }
     }
     return state;
+  }
+
+  private void readShed(WireReader input, long baseMs) {
+    delivery = input.readEnum(Delivery.values());
+    removed = input.readBoolean();
+    formerRule = input.readBoolean() ? Rule.read(input, Rule.FORMAT_VERSION) : null;
+    baseline = ShedBaseline.readOptional(input);
+    awaitingSinceMs = input.readBoolean() ? baseMs - input.readSignedVarLong() : NOT_AWAITING;
   }
 }

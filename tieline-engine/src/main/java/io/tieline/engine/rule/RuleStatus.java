@@ -7,17 +7,14 @@ import io.tieline.runtime.wire.WireWriter;
  * What a rule is doing, as its owner sees it.
  *
  * @param rule without its webhook
- * @param lastAction {@link Action#NONE} if the receiver may be in either state
- * @param lastActionUnixMs when {@code lastAction} was set; 0 before the first decision
  * @param sinceUnixMs when the phase began, or this owner first saw it
  * @param value the field, held contributions included
- * @param undeliveredAction that of the last command if it is pending or has expired; otherwise
- *     {@link Action#NONE}
+ * @param unprovenSourceCount as of the last scan; -1 before the first
  */
 public record RuleStatus(
     Rule rule,
-    Action lastAction,
-    long lastActionUnixMs,
+    int partitionId,
+    CommandStatus command,
     Phase phase,
     Reason reason,
     long sinceUnixMs,
@@ -25,7 +22,7 @@ public record RuleStatus(
     long value,
     long sourceCount,
     long heldSourceCount,
-    Action undeliveredAction) {
+    long unprovenSourceCount) {
   /** Ordinals are sent on the wire. */
   public enum Phase {
     /** The value is not past the threshold of the next action. */
@@ -54,26 +51,30 @@ public record RuleStatus(
      * The condition needs values of live sources that are old, or known zeros that may have ended.
      */
     DEPENDS_ON_OLD,
-    /** It needs sources whose timestamps are over {@link Rule#maxClockLagMs} behind. */
-    CLOCK_LAG
+    /** It needs sources whose clock lag exceeds {@link Rule#maxClockLagMs}. */
+    CLOCK_LAG,
+    /** The restore condition fails with the load that the shed may have disconnected. */
+    DEPENDS_ON_SHED,
+    /** The rule was disarmed or removed before its shed was restored. */
+    DISARMED
   }
 
   void write(WireWriter output) {
     rule.write(output);
-    output.writeVarLong(lastAction.ordinal()).writeVarLong(lastActionUnixMs);
+    command.write(output.writeVarLong(partitionId));
     output.writeVarLong(phase.ordinal()).writeVarLong(reason.ordinal()).writeVarLong(sinceUnixMs);
     output.writeVarLong(holdElapsedMs).writeSignedVarLong(value);
     output
         .writeVarLong(sourceCount)
         .writeVarLong(heldSourceCount)
-        .writeVarLong(undeliveredAction.ordinal());
+        .writeSignedVarLong(unprovenSourceCount);
   }
 
   static RuleStatus read(WireReader input) {
     return new RuleStatus(
         Rule.read(input, Rule.FORMAT_VERSION),
-        input.readEnum(Action.values()),
-        input.readVarLong(),
+        input.readVarInt(),
+        CommandStatus.read(input),
         input.readEnum(Phase.values()),
         input.readEnum(Reason.values()),
         input.readVarLong(),
@@ -81,6 +82,6 @@ public record RuleStatus(
         input.readSignedVarLong(),
         input.readVarLong(),
         input.readVarLong(),
-        input.readEnum(Action.values()));
+        input.readSignedVarLong());
   }
 }

@@ -61,13 +61,12 @@ public final class ScanService {
   private void handleRequest(WireReader request, ControlCallback reply) {
     scanActors(
             request.readVarInt(),
-            Condition.read(request),
+            ScanRequest.read(request),
             request.readList(WireReader::readVarInt),
-            request.readList(MapCodec::readAddress),
-            request.readBoolean())
-        .whenComplete((values, failure) -> {
+            request.readList(MapCodec::readAddress))
+        .whenComplete((result, failure) -> {
           if (failure == null) {
-            reply.onSuccess(values.write(new WireWriter()));
+            reply.onSuccess(result.write(new WireWriter()));
           } else {
             reply.onFailure(AdminClient.unwrapFailure(failure).toString());
           }
@@ -79,26 +78,25 @@ public final class ScanService {
    * are relative to some time after the call.
    *
    * @param path the type indexes of the views above {@code actors}, from the rule's view down
-   * @param visitsSources false only starts or prolongs the recording of their weights
    */
-  CompletableFuture<FrozenValues> scanActors(
-      int partitionId,
-      Condition condition,
-      List<Integer> path,
-      List<ActorAddress> actors,
-      boolean visitsSources) {
+  CompletableFuture<ScanReply> scanActors(
+      int partitionId, ScanRequest request, List<Integer> path, List<ActorAddress> actors) {
     PartitionOwner owner = owners.apply(partitionId);
     if (owner != null) {
-      SourceScan scan = new SourceScan(owner, condition, visitsSources);
+      SourceScan scan = new SourceScan(owner, request);
       GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
       if (actors.stream().allMatch(actor -> walk.addActor(actor, path))) {
         return walk.runSlices(loop, () -> owners.apply(partitionId) == owner)
             .thenCompose(complete -> {
-              addHistory(
-                  new RecorderKey(owner, condition.withoutSumThreshold(), path, actors), scan);
-              return scanRemoteInputs(partitionId, walk, condition, scan.values, visitsSources);
+              scan.completeReply();
+              if (request.scope().startsRecording()) {
+                addHistory(
+                    new RecorderKey(owner, request.condition().withoutSumThreshold(), path, actors),
+                    scan);
+              }
+              return scanRemoteInputs(partitionId, walk, request, scan.reply);
             })
-            .thenApply(replies -> scan.values);
+            .thenApply(replies -> scan.reply);
       }
     }
     return CompletableFuture.failedFuture(
@@ -108,12 +106,12 @@ public final class ScanService {
 
   private void addHistory(RecorderKey key, SourceScan scan) {
     if (!scan.recordable) {
-      scan.values.histories.add(new WeightHistory(0));
+      scan.reply.frozen().histories.add(new WeightHistory(0));
     } else if (!scan.leafViews.isEmpty()) {
       WeightRecorder recorder = recorders.computeIfAbsent(key, _ -> startRecorder(key, scan));
       recorder.expiryNs = loop.getNowNs() + RECORDING_TIMEOUT_NS;
       recorder.recordScan(scan);
-      scan.values.histories.add(recorder.readHistory(scan));
+      scan.reply.frozen().histories.add(recorder.readHistory(scan));
     }
   }
 
@@ -140,33 +138,29 @@ public final class ScanService {
     loop.createTimer(task).scheduleBy(deadlineNs);
   }
 
-  private CompletableFuture<List<FrozenValues>> scanRemoteInputs(
-      int partitionId,
-      GraphWalk walk,
-      Condition condition,
-      FrozenValues values,
-      boolean visitsSources) {
-    List<CompletableFuture<FrozenValues>> replies = new ArrayList<>();
-    byte[] probe = encodeArguments(condition, List.of(), List.of(), false);
+  private CompletableFuture<List<ScanReply>> scanRemoteInputs(
+      int partitionId, GraphWalk walk, ScanRequest request, ScanReply result) {
+    List<CompletableFuture<ScanReply>> replies = new ArrayList<>();
+    ScanRequest probe =
+        new ScanRequest(ScanRequest.Scope.RECORDING, request.action(), request.condition(), null);
     walk.forEachRemoteBatch((destination, actors) ->
         replies.add(
             router
                 .sendRequest(
                     partitionId,
                     destination.partitionId(),
-                    encodeArguments(condition, destination.path(), actors, visitsSources),
-                    probe)
-                .thenApply(reply -> values.addReply(new WireReader(reply)))));
+                    encodeArguments(request, destination.path(), actors),
+                    encodeArguments(probe, List.of(), List.of()))
+                .thenApply(reply -> result.addReply(new WireReader(reply)))));
     return AdminClient.runForEach(replies, reply -> reply);
   }
 
   private static byte[] encodeArguments(
-      Condition condition, List<Integer> path, List<ActorAddress> actors, boolean visitsSources) {
-    return condition
+      ScanRequest request, List<Integer> path, List<ActorAddress> actors) {
+    return request
         .write(new WireWriter())
         .writeList(path, (writer, typeIndex) -> writer.writeVarLong(typeIndex))
         .writeList(actors, MapCodec::writeAddress)
-        .writeBoolean(visitsSources)
         .toByteArray();
   }
 }

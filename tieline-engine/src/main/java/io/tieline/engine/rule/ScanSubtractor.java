@@ -5,9 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Removes the frozen values that one rule's scans find from the samples of its hold. */
 final class ScanSubtractor {
-  /** {@code change} has the changes of the held sources since the previous scan, if any. */
-  record ScanResult(FrozenValues values, long startMs, long endMs, @Nullable HeldChange change) {}
-
   private final ClusterSettings settings;
   private long lastScanMs;
   private long lastLiveWeight;
@@ -20,10 +17,14 @@ final class ScanSubtractor {
     lastLiveWeight = 0;
   }
 
-  /** Returns the last time at which the condition may have rested on a frozen value. */
-  long subtractScan(Hold current, Condition condition, HeldDeltas deltas, ScanResult scan) {
-    FrozenValues values = scan.values();
-    HeldChange change = scan.change();
+  /**
+   * Returns the last time at which the condition may have rested on a frozen value. {@code change}
+   * has the changes of the held sources since the previous scan, if any.
+   */
+  long subtractScan(Hold current, HeldDeltas deltas, ScanResult scan, @Nullable HeldChange change) {
+    Condition condition = scan.request().condition();
+    FrozenValues values = scan.reply().frozen();
+    ProvenValue proven = scan.reply().proven();
     long scanMs = scan.startMs();
     long nowMs = scan.endMs();
     FrozenValues heldValues = current.removeInheritedSources(values, scanMs);
@@ -49,7 +50,7 @@ final class ScanSubtractor {
         new RecordedWeights(condition, settings, values.histories, scanMs, nowMs);
     long failureMs =
         current.subtractHeldSources(heldValues, scanMs, pending, change != null, replaced, records);
-    if (condition.isOnSum() && values.hasOnlyCurrentValues()) {
+    if (condition.isOnSum() && !proven.hasOldValues && proven.unverifiedCount == 0) {
       current.markConfirmedSamples(records);
     }
     current.subtractedSources = SubtractedSources.create(scan, settings);

@@ -6,6 +6,7 @@ import io.tieline.api.Accumulator;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Aggregation;
 import io.tieline.api.CarriedField;
+import io.tieline.api.HeldSums;
 import io.tieline.api.Input;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
@@ -25,6 +26,9 @@ final class SourceWeigher {
   /** From the source's view up to the last one that does not inherit the field. */
   private final List<PartialRow> rows = new ArrayList<>();
 
+  private final Aggregation aggregation;
+  private final boolean decomposable;
+
   /** {@code path} has the types from the rule's view down to the source's view. */
   SourceWeigher(Condition condition, List<ViewType> path) {
     this.condition = condition;
@@ -34,6 +38,66 @@ final class SourceWeigher {
       depth++;
     }
     path.subList(depth, path.size()).reversed().forEach(type -> rows.add(new PartialRow(type)));
+    List<Aggregation> aggregations =
+        path.stream()
+            .limit(depth + 1L)
+            .map(type -> type.getAggregations().get(condition.field()))
+            .toList();
+    aggregation =
+        aggregations.isEmpty() || aggregations.getFirst() == Aggregation.DERIVED
+            ? Aggregation.SUM
+            : aggregations.getFirst();
+    decomposable =
+        (rows.size() <= 1 || condition.kind() == Condition.Kind.HELD_SUMS)
+            && aggregations.stream()
+                .limit(readsView() ? depth : depth + 1L)
+                .allMatch(aggregation::equals);
+  }
+
+  /** Returns how the rule's view combines the contributions: as a sum, minimum or maximum. */
+  Aggregation getAggregation() {
+    return aggregation;
+  }
+
+  /** Returns whether the field is the {@link #getAggregation} of independent contributions. */
+  boolean isDecomposable() {
+    return decomposable;
+  }
+
+  /**
+   * Returns whether a contribution is the field of the sources' view, not {@link #computeValue}.
+   */
+  boolean readsView() {
+    return rows.size() == 1
+        && (condition.kind() == Condition.Kind.BLOCKED_BY_HELD
+            || rows.getFirst().isDerived(condition.field()));
+  }
+
+  /** Returns whether a source's former contribution can replace its present one in the field. */
+  boolean isAdditive() {
+    return rows.isEmpty() || condition.kind() == Condition.Kind.HELD_SUMS;
+  }
+
+  /** Returns the contribution of {@code source}, with its present status, to the field. */
+  long computeValue(Input source) {
+    return aggregateSource(source).get(condition.field());
+  }
+
+  /**
+   * Returns false for a known zero, and for a source that contributes 0: to the field if that is
+   * additive, and otherwise to each field of its view that has held sums.
+   */
+  boolean hasLoad(SourceType type, long[] row) {
+    Input source = new InputRow(type.getSchema(), row, false, false, false);
+    if (type.isKnownZero(source)) {
+      return false;
+    }
+    if (isAdditive()) {
+      return computeValue(source) != 0;
+    }
+    Input view = rows.getFirst().aggregateInput(source, false);
+    List<HeldSums> sums = rows.getFirst().type.getHeldSums();
+    return sums.isEmpty() || sums.stream().anyMatch(sum -> view.get(sum.field()) != 0);
   }
 
   /** {@code row} is the source's row in {@link RowLayout}. */
@@ -137,11 +201,15 @@ final class SourceWeigher {
   }
 
   private long computeContribution(Input source) {
+    return aggregateSource(source).get(condition.heldField());
+  }
+
+  private Input aggregateSource(Input source) {
     Input input = source;
     for (int index = 0; index < rows.size(); index++) {
       input = rows.get(index).aggregateInput(input, index > 0);
     }
-    return input.get(condition.heldField());
+    return input;
   }
 
   /**

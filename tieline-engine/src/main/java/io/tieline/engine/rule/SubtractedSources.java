@@ -21,13 +21,13 @@ record SubtractedSources(
   /** The staleness timeout divided by this covers the rounding of ages and a new owner's time. */
   private static final int TOLERANCE_DIVISOR = 4;
 
-  static SubtractedSources create(ScanSubtractor.ScanResult scan, ClusterSettings settings) {
+  static SubtractedSources create(ScanResult scan, ClusterSettings settings) {
     long toleranceMs = scan.endMs() - scan.startMs() + settings.staleAfterMs() / TOLERANCE_DIVISOR;
     // An owner marks a source as held some time after its timeout.
     long completeMs = scan.startMs() - settings.staleAfterMs();
     long weight = 0;
     long sourceCount = 0;
-    for (Interval interval : scan.values().getIntervals()) {
+    for (Interval interval : scan.reply().frozen().getIntervals()) {
       if (interval.heldAgeMs != FrozenValues.LIVE
           && scan.startMs() - interval.heldAgeMs >= completeMs - toleranceMs) {
         weight = FrozenValues.addWeights(weight, interval.weight);

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 /** The inference that a hold depends on while the sources' owners have no record. */
 class HeldDeltasTest {
   private static final Condition CONDITION =
-      new Condition(Condition.Kind.HELD_SUMS, 0, 1, true, 1_000, Rule.DEFAULT_MAX_CLOCK_LAG_MS);
+      new Condition(
+          Condition.Kind.HELD_SUMS, 0, 1, true, 1_000, Rule.DEFAULT_MAX_CLOCK_LAG_MS, false);
 
   private final HeldDeltas deltas = new HeldDeltas();
 

@@ -291,11 +291,8 @@ public record ClusterStatus(
       if (!problem.isEmpty()) {
         problems.add(name + ": " + problem);
       }
-      if (replica != null && replica.suspendedRuleCount() > 0) {
-        problems.add(
-            "armed rules from a backup ("
-                + replica.suspendedRuleCount()
-                + ") send no commands until 'tieline rules apply'");
+      if (replica != null) {
+        problems.addAll(replica.ruleProblems());
       }
     }
     return new Group(

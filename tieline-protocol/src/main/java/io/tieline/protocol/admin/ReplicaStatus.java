@@ -16,7 +16,7 @@ import java.util.List;
  * @param sourceCount the number of sources in the partition
  * @param eventCount the events that this process has applied; its rate is the partition's load
  * @param lossWallClockMs when an unacknowledged loss of committed entries was detected; otherwise 0
- * @param suspendedRuleCount at the owner, the armed rules that were not applied since a restore
+ * @param ruleProblems at the owner, why armed rules cannot act
  */
 public record ReplicaStatus(
     int groupId,
@@ -30,7 +30,7 @@ public record ReplicaStatus(
     long sourceCount,
     long eventCount,
     long lossWallClockMs,
-    long suspendedRuleCount) {
+    List<String> ruleProblems) {
   static ReplicaStatus read(WireReader input) {
     return new ReplicaStatus(
         input.readVarInt(),
@@ -44,7 +44,7 @@ public record ReplicaStatus(
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
-        input.readVarLong());
+        input.readList(WireReader::readString));
   }
 
   void write(WireWriter output) {
@@ -60,6 +60,6 @@ public record ReplicaStatus(
         .writeVarLong(sourceCount)
         .writeVarLong(eventCount)
         .writeVarLong(lossWallClockMs)
-        .writeVarLong(suspendedRuleCount);
+        .writeList(ruleProblems, WireWriter::writeString);
   }
 }

@@ -92,6 +92,10 @@ final class IngestHandler {
     bodies = new BodyReader(node.getLoop().getHeapBudget());
   }
 
+  BodyReader getBodyReader() {
+    return bodies;
+  }
+
   void onListening() {
     startupEndNs = NettyLoop.readClockNs() + STARTUP_DURATION_NS;
   }

@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.tieline.csv.CsvException;
 import io.tieline.runtime.Role;
 import io.tieline.server.http.Route.Access;
+import io.tieline.server.security.TokenFile;
 import io.tieline.transport.ClientAdmission.Authenticator;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -83,6 +84,11 @@ final class RequestGuard {
   /** Returns the role of a request that needed a token. */
   static Role getRole(RoutingContext routing) {
     return routing.get(ROLE_KEY);
+  }
+
+  /** Returns the name of the request's token; empty on a node without tokens. */
+  String getTokenName(RoutingContext routing) {
+    return authenticator instanceof TokenFile tokens ? tokens.findName(getToken(routing)) : "";
   }
 
   /** Returns whether a token that was accepted earlier still has {@code access}. */

@@ -72,6 +72,13 @@ final class Routes {
             views);
     RuleHandler rules =
         new RuleHandler(bridge, new AdminClient(bridge.getLoop(), node.getControlClient(), 0));
+    RestoreHandler restores =
+        new RestoreHandler(
+            bridge,
+            new AdminClient(
+                bridge.getLoop(), node.getControlClient(), RestoreHandler.RETRY_TIMEOUT_NS),
+            guard,
+            ingest.getBodyReader());
     SiteLinkProbe probe =
         new SiteLinkProbe(
             bridge.getLoop(), self.site(), node.getDirectory(), node.getControlClient());
@@ -85,6 +92,7 @@ final class Routes {
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
         createGet("/v1/queries/{id}", Access.VIEWER, queries::runQuery),
         createGet("/v1/rules", Access.VIEWER, rules::listRules),
+        new Route(HttpMethod.POST, "/v1/rules/{name}/restore", Access.ADMIN, restores::restoreRule),
         createGet("/v1/decisions", Access.VIEWER, rules::listDecisions),
         createGet("/v1/feeds", Access.VIEWER, feeds::listFeeds),
         new Route(HttpMethod.DELETE, "/v1/feeds/{id}", Access.ADMIN, feeds::retireFeed),

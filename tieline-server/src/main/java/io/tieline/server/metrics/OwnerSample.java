@@ -30,6 +30,7 @@ final class OwnerSample {
   long sourceCount;
   long unreachableSourceCount;
   long maxFeedAgeMs;
+  long awaitingRestoreCount;
   long lastCommandExpiryUnixMs;
 
   private final Map<String, Double> lagSecondsByFeed = new HashMap<>();
@@ -43,7 +44,7 @@ final class OwnerSample {
         sourceCount += owner.getGraph().getSourceCount();
         addFeeds(owner);
         addViews(loop, owner);
-        rules.listStatuses().forEach(status -> incrementCount(ruleCountsByPhase, status.phase()));
+        rules.listStatuses().forEach(this::addRule);
         lastCommandExpiryUnixMs = Math.max(lastCommandExpiryUnixMs, rules.getLastExpiryUnixMs());
       }
     }
@@ -55,6 +56,14 @@ final class OwnerSample {
         .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
         .limit(MAX_NAMED_FEED_COUNT)
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private void addRule(RuleStatus status) {
+    incrementCount(ruleCountsByPhase, status.phase());
+    if (status.command().awaitingRestore()
+        && (status.rule().armed() || status.command().disarmed())) {
+      awaitingRestoreCount++;
+    }
   }
 
   private void addFeeds(PartitionOwner owner) {

@@ -57,7 +57,9 @@ public final class RuleFile {
         "webhook_ca_file",
         "expiry_ms",
         "max_held_percent",
-        "max_clock_lag_ms");
+        "max_clock_lag_ms",
+        "accept_unproven",
+        "restore_after_ms");
     long threshold = section.getValue(shedKey, RuleFile::parseInteger);
     long restoreThreshold = section.getValue(restoreKey, RuleFile::parseInteger);
     if (shedsAbove ? restoreThreshold >= threshold : restoreThreshold <= threshold) {
@@ -80,7 +82,10 @@ public final class RuleFile {
         section.getValue("max_held_percent", RuleFile::parsePercent, Rule.DEFAULT_MAX_HELD_PERCENT),
         section.getValue(
             "max_clock_lag_ms", RuleFile::parseClockLag, Rule.DEFAULT_MAX_CLOCK_LAG_MS),
-        section.hasValue("webhook_ca_file") ? readWebhookCa(section) : "");
+        section.hasValue("webhook_ca_file") ? readWebhookCa(section) : "",
+        section.getValue("accept_unproven", RuleFile::parseBoolean, false),
+        section.getValue(
+            "restore_after_ms", text -> parseDuration(text, 1_000), Rule.DEFAULT_RESTORE_AFTER_MS));
   }
 
   private static String readWebhookCa(YamlSection section) {
@@ -131,6 +136,14 @@ public final class RuleFile {
           "expected " + minimumMs + " to " + MAX_DURATION_MS + " ms, got " + durationMs);
     }
     return (int) durationMs;
+  }
+
+  private static boolean parseBoolean(String text) {
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new IllegalArgumentException(
+          "expected true or false, got " + CsvException.quoteText(text));
+    }
+    return text.equals("true");
   }
 
   private static boolean parseMode(String text) {

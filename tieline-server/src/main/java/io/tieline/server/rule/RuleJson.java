@@ -2,11 +2,12 @@ package io.tieline.server.rule;
 
 import static io.tieline.server.http.ViewJson.formatName;
 
-import io.tieline.api.ActorSchema;
 import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.CommandStatus;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleStatus;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,15 +20,18 @@ public final class RuleJson {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     ArrayNode rules = json.putArray("rules");
     list.rules().forEach(status -> rules.add(formatStatus(status)));
+    ArrayNode removedRules = json.putArray("removed_rules");
+    list.removedRules().forEach(status -> removedRules.add(formatStatus(status)));
     list.unreachableSites().forEach(json.putArray("unreachable_sites")::add);
     return json;
   }
 
   private static ObjectNode formatStatus(RuleStatus status) {
     Rule rule = status.rule();
-    boolean shedsAbove = rule.threshold() > rule.restoreThreshold();
+    boolean shedsAbove = rule.shedsAbove();
+    CommandStatus command = status.command();
     String state =
-        switch (status.lastAction()) {
+        switch (command.state()) {
           case SHED -> "shed";
           case RESTORE -> "restored";
           case NONE -> "unknown";
@@ -42,25 +46,35 @@ public final class RuleJson {
         .put("hold_ms", rule.holdMs())
         .put("max_held_percent", rule.maxHeldPercent())
         .put("max_clock_lag_ms", rule.maxClockLagMs())
-        .put("mode", rule.armed() ? "armed" : "shadow")
+        .put("accept_unproven", rule.acceptUnproven())
+        .put("restore_after_ms", rule.restoreAfterMs())
+        .put("mode", command.removed() ? "removed" : rule.armed() ? "armed" : "shadow")
         .put("expiry_ms", rule.expiryMs())
         .put("state", state)
-        .put(
-            "state_since_unix_ms",
-            status.lastActionUnixMs() == 0 ? null : Long.valueOf(status.lastActionUnixMs()))
+        .put("state_since_unix_ms", convertTime(command.sinceUnixMs()))
         .put(
             "undelivered_action",
-            status.undeliveredAction() == Action.NONE
+            command.unconfirmedAction() == Action.NONE
                 ? null
-                : formatName(status.undeliveredAction()))
+                : formatName(command.unconfirmedAction()))
+        .put("delivery", DecisionJson.formatDelivery(command.delivery()))
+        .put("awaiting_restore", command.awaitingRestore())
+        .put("restore_due_unix_ms", convertTime(command.restoreDueUnixMs()))
         .put("phase", formatName(status.phase()))
         .put("phase_since_unix_ms", status.sinceUnixMs())
         .put(
             "reason",
             status.reason() == RuleStatus.Reason.NONE ? null : formatName(status.reason()))
         .put("hold_elapsed_ms", status.holdElapsedMs())
-        .put("value", status.value() == ActorSchema.NULL ? null : Long.valueOf(status.value()))
+        .put("value", DecisionJson.convertNumber(status.value()))
         .put("source_count", status.sourceCount())
-        .put("held_source_count", status.heldSourceCount());
+        .put("held_source_count", status.heldSourceCount())
+        .put(
+            "unproven_source_count",
+            status.unprovenSourceCount() < 0 ? null : Long.valueOf(status.unprovenSourceCount()));
+  }
+
+  private static @Nullable Long convertTime(long unixMs) {
+    return unixMs == 0 ? null : unixMs;
   }
 }

@@ -51,6 +51,12 @@ public final class TokenFile implements ClientAdmission.Authenticator {
     return entry == null ? null : entry.role();
   }
 
+  /** Returns an empty string for an unknown token. */
+  public String findName(String token) {
+    Entry entry = entriesByDigest.get(computeDigest(token));
+    return entry == null ? "" : entry.name();
+  }
+
   /**
    * Reads the file again. If it is invalid, the previous tokens stay, so that an edit cannot lock
    * every gateway out.

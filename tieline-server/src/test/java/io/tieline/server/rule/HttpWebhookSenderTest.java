@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.Rule;
 import io.tieline.protocol.link.ViewStatus;
 import java.net.InetAddress;
@@ -27,10 +28,12 @@ class HttpWebhookSenderTest {
           Action.SHED,
           new Decision.Evidence(
               ActorAddress.parse("region/R1"), 1, ViewStatus.FRESH, 0, "power_w", 1),
+          Decision.Justification.createForCondition(0, 1),
           0,
           0,
           5_000,
-          Decision.Outcome.PENDING);
+          Decision.Outcome.PENDING,
+          Delivery.NOT_CONFIRMED);
 
   @ParameterizedTest
   @CsvSource(
@@ -49,7 +52,10 @@ class HttpWebhookSenderTest {
       Rule rule = createRule(webhook);
       CompletableFuture<Map.Entry<String, Long>> result = new CompletableFuture<>();
       new HttpWebhookSender(Runnable::run)
-          .send(rule, COMMAND, (failure, delayMs) -> result.complete(Map.entry(failure, delayMs)));
+          .send(
+              rule,
+              COMMAND,
+              (delivery, failure, delayMs) -> result.complete(Map.entry(failure, delayMs)));
       try (Socket socket = webhook.accept()) {
         socket.setSoTimeout(10_000);
         String head =
@@ -76,7 +82,10 @@ class HttpWebhookSenderTest {
       webhook.setSoTimeout(10_000);
       CompletableFuture<String> result = new CompletableFuture<>();
       new HttpWebhookSender(Runnable::run)
-          .send(createRule(webhook), COMMAND, (failure, delayMs) -> result.complete(failure));
+          .send(
+              createRule(webhook),
+              COMMAND,
+              (delivery, failure, delayMs) -> result.complete(failure));
       try (Socket socket = webhook.accept()) {
         socket.getOutputStream().write("POST /?key=secret HTTP/1.1\r\n\r\n".getBytes(UTF_8));
         assertThat(result.get(10, TimeUnit.SECONDS)).contains("Exception").doesNotContain("secret");

@@ -5,20 +5,18 @@ import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.rule.Rule;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** A clock's step back is its proven error, and must not count as a possible delay. */
+/** A clock's step back can hide a delay, so its readings are unproven, also after an upgrade. */
 class ProvenClockErrorTest {
   private final ScriptedCluster cluster =
       new ScriptedCluster(List.of(List.of(createTransformer("T", 10_000, "M1"))));
 
   /** The clock steps back after 5 of 30 readings. */
-  private long measurePossibleDelayMs(int version2ReadingCount) {
+  private long measureClockLagMs(int version2ReadingCount) {
     ScriptedPartition partition = cluster.getPartition(0);
     for (int sequence = 1; sequence <= 30; sequence++) {
       partition.logsVersion2Events = sequence <= version2ReadingCount;
@@ -29,18 +27,16 @@ class ProvenClockErrorTest {
     int partitionId = partition.getReplica().getGroupId();
     ActorGraph graph =
         Objects.requireNonNull(partition.getHost().findOwner(partitionId)).getGraph();
-    return graph.getSources().computePossibleDelayMs(0, graph.getWallClockMs() - graph.getTimeMs());
+    return graph.getSources().getClockLagMs(0);
   }
 
   @Test
-  void aStepBackIsNoPossibleDelay() {
-    assertThat(measurePossibleDelayMs(0)).isLessThan(Rule.DEFAULT_MAX_CLOCK_LAG_MS);
+  void aStepBackIsAClockLag() {
+    assertThat(measureClockLagMs(0)).isBetween(599_000L, 601_000L);
   }
 
   @Test
-  void aStepBackBeforeAnUpgradeIsNoPossibleDelay() {
-    long delayMs = measurePossibleDelayMs(20);
-    KnownIssue.expectFailure(
-        "to be less than", () -> assertThat(delayMs).isLessThan(Rule.DEFAULT_MAX_CLOCK_LAG_MS));
+  void aStepBackBeforeAnUpgradeIsAClockLag() {
+    assertThat(measureClockLagMs(20)).isBetween(599_000L, 601_000L);
   }
 }

@@ -7,12 +7,10 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleBook;
-import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.grid.GridApplication;
-import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -95,7 +93,7 @@ final class CommandDeliveryTest {
                     backup,
                     cluster.listNodes().stream().map(SimulatedNode::getInfo).toList())
                 .restoreCluster()));
-    fixture.startGateway(0, 40, 0, "", false, 0);
+    fixture.startGateway(0, 40, 1, "", false, 0);
     fixture.runFor(5_000);
     ClusterMap map = cluster.getNewestMap("a");
     cluster.waitForResult(
@@ -109,24 +107,13 @@ final class CommandDeliveryTest {
     assertThat(cluster.waitForResult(fixture.createAdministration().listRules()).rules())
         .map(status -> status.reason().name())
         .containsExactly("RESTORED_FROM_BACKUP");
-    assertThat(listStatusProblems()).singleElement().asString().contains("rules apply");
+    assertThat(fixture.listStatusProblems()).singleElement().asString().contains("rules apply");
 
     fixture.webhookFailure = "";
     fixture.applyPowerRule("transformer/T2", 0);
     fixture.runFor(2_000);
     assertThat(fixture.listActions()).containsExactly(Action.RESTORE);
-    assertThat(listStatusProblems()).isEmpty();
-  }
-
-  private List<String> listStatusProblems() {
-    SimulatedCluster cluster = fixture.cluster;
-    ClusterStatus status =
-        cluster.waitForResult(
-            ClusterStatus.collect(cluster.createAdminClient("a"), cluster.getNewestMap("a")));
-    return status.sites().stream()
-        .flatMap(site -> site.groups().stream())
-        .flatMap(group -> group.problems().stream())
-        .toList();
+    assertThat(fixture.listStatusProblems()).isEmpty();
   }
 
   @Test
@@ -187,7 +174,7 @@ final class CommandDeliveryTest {
     fixture.cluster.waitForResult(fixture.startTopologyChange());
     fixture.runFor(2_000);
     assertThat(fixture.cluster.waitForResult(fixture.createAdministration().listRules()).rules())
-        .extracting(RuleStatus::undeliveredAction)
+        .extracting(status -> status.command().unconfirmedAction())
         .containsExactly(Action.SHED);
   }
 }

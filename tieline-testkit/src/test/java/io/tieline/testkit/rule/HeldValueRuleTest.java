@@ -430,10 +430,11 @@ class HeldValueRuleTest {
 
   @Test
   void lastGaspsAfterAShedDoNotBlockTheRestore() {
-    fixture.startGateway(0, 35, 10, "");
-    Gateway shedLoad = fixture.startGateway(35, 40, 200, "");
+    Gateway others = fixture.startGateway(0, 35, 30, "");
+    Gateway shedLoad = fixture.startGateway(35, 40, 80, "");
     fixture.applyPowerRule(REGION, 10_000);
     fixture.waitForCommand();
+    others.powerW = 10;
     shedLoad.voltageMv = 0;
     shedLoad.stopAfterReading(0);
     assertThat(fixture.waitForCommand()).isBetween(10_000L, 11_200L);
@@ -442,9 +443,11 @@ class HeldValueRuleTest {
 
   @Test
   void lastGaspsBehindAConfirmedFeedDoNotCountAsHeld() {
-    Gateway gateway = fixture.startGateway(30, 40, 200, "feed");
+    Gateway gateway = fixture.startGateway(30, 39, 80, "feed");
+    Gateway overload = fixture.startGateway(39, 40, 2_000, "");
     fixture.applyPowerRule("transformer/T3", 10_000);
     fixture.waitForCommand();
+    overload.powerW = 10;
     gateway.voltageMv = 0;
     gateway.powerW = 0;
     fixture.runFor(200);

@@ -7,7 +7,6 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.Arrays;
 import java.util.List;
@@ -166,47 +165,54 @@ final class OldValueRuleTest {
     assertThat(fixture.waitForCommand()).isBetween(2_800L, 4_500L);
   }
 
-  /**
-   * A declared lag, a clock that is ahead, one that is reset by decades, and a step between two
-   * readings.
-   */
-  @ParameterizedTest
-  @CsvSource({"feed, 1, 1", "'', -1, -1", "'', 9000, 9000", "'', 0, 1"})
-  void aClockThatIsEvidentlyWrongBlocksNoCommand(
-      String feed, long firstAgeDays, long laterAgeDays) {
-    fixture.maxClockLagMs += feed.isEmpty() ? 0 : DAY_MS;
-    RuleFixture.Gateway gateway =
-        fixture.startGateway(0, 40, 10, feed, true, firstAgeDays * DAY_MS);
-    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
-    gateway.timestampAgeMs = laterAgeDays * DAY_MS;
-    fixture.runFor(15_000);
-    gateway.powerW = 200;
-    assertThat(fixture.waitForCommand()).isBetween(3_000L, 4_500L);
-  }
-
-  /** The cluster receives the same requests as in {@link #aConstantDelayCausesNoCommand}. */
   @Test
-  void anUndeclaredClockLagBlocksNoCommand() {
+  void aDeclaredClockLagBlocksNoCommand() {
+    fixture.maxClockLagMs += DAY_MS;
     RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, "feed", true, DAY_MS);
     fixture.applyPowerRule(RuleFixture.REGION, 3_000);
     fixture.runFor(15_000);
-    gateway.powerW = 200;
-    fixture.runFor(4_500);
-    assertThat(listReasons()).containsExactly("CLOCK_LAG");
-    KnownIssue.expectFailure("not to be empty", () -> assertThat(fixture.commands).isNotEmpty());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"'', 3600000", "'', -3600000", "feed, 3600000", "feed, -3600000"})
-  void aStepBackAfterAnotherClockStepBlocksNoCommand(String feed, long firstAgeMs) {
-    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, feed);
-    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
-    for (long ageMs : new long[] {firstAgeMs, DAY_MS}) {
-      gateway.timestampAgeMs = ageMs;
-      fixture.runFor(15_000);
-    }
+    assertThat(fixture.getStatus().unprovenSourceCount()).isZero();
     gateway.powerW = 200;
     assertThat(fixture.waitForCommand()).isBetween(3_000L, 4_500L);
+  }
+
+  /**
+   * Clocks that are behind, ahead, reset by decades, or stepped once or twice. Each can hide a
+   * delay, as in {@link #aConstantDelayCausesNoCommand}.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "feed, 24, 24",
+    "'', -24, -24",
+    "'', 216000, 216000",
+    "'', 0, 24",
+    "'', 1, 24",
+    "'', -1, 24",
+    "feed, 1, 24",
+    "feed, -1, 24"
+  })
+  void aWrongClockBlocksARuleUntilItAcceptsUnprovenReadings(
+      String feed, long firstAgeHours, long laterAgeHours) {
+    RuleFixture.Gateway gateway =
+        fixture.startGateway(0, 40, 10, feed, true, firstAgeHours * DAY_MS / 24);
+    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    gateway.timestampAgeMs = laterAgeHours * DAY_MS / 24;
+    fixture.runFor(15_000);
+    assertThat(fixture.getStatus().unprovenSourceCount()).isEqualTo(40);
+    assertThat(fixture.listStatusProblems())
+        .singleElement()
+        .asString()
+        .contains("armed rule rule on region/R1", "measured_ms", "accept_unproven");
+    gateway.powerW = 200;
+    fixture.runFor(8_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
+
+    fixture.acceptUnproven = true;
+    fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    assertThat(fixture.waitForCommand()).isBetween(2_800L, 4_500L);
+    assertThat(fixture.getStatus().unprovenSourceCount()).isEqualTo(40);
+    assertThat(fixture.listStatusProblems()).isEmpty();
   }
 
   @Test
@@ -218,11 +224,13 @@ final class OldValueRuleTest {
     assertThat(fixture.waitForCommand()).isBetween(3_000L, 4_500L);
   }
 
+  /** The overload ends, and the meters that go dark had too little load to prevent a restore. */
   private RuleFixture.Gateway shedAndSendLastGasps(long holdMs) {
-    RuleFixture.Gateway gateway = fixture.startGateway(0, 30, 200, "feed");
-    fixture.startGateway(30, 40, 0, "");
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 30, 10, "feed");
+    RuleFixture.Gateway others = fixture.startGateway(30, 40, 200, "");
     fixture.applyPowerRule(RuleFixture.REGION, holdMs);
     fixture.waitForCommand();
+    others.powerW = 10;
     gateway.voltageMv = 0;
     gateway.stopAfterReading(0);
     gateway.heartbeatsOnly = true;
@@ -394,8 +402,10 @@ final class OldValueRuleTest {
     fixture.runFor(5_000);
     assertThat(fixture.listActions()).containsOnly(Action.SHED);
 
-    assertThat(fixture.waitForCommand()).isLessThan(2_500);
-    assertThat(fixture.listActions()).endsWith(Action.RESTORE);
+    // A rollback may have lost a later shed, at which the dark meters had any power.
+    fixture.runFor(2_500);
+    assertThat(fixture.listActions()).endsWith(rollsBack ? Action.SHED : Action.RESTORE);
+    assertThat(fixture.getStatus().command().awaitingRestore()).isEqualTo(rollsBack);
   }
 
   /** The cluster receives the same requests from timely meters whose clocks are behind. */
@@ -485,11 +495,14 @@ final class OldValueRuleTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1_000})
   void aBackfilledLastGaspCausesACommandAfterTheSilenceTimeout(long holdMs) {
-    RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 200, "feed");
+    fixture.acceptUnproven = true;
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 39, 10, "feed");
+    RuleFixture.Gateway overload = fixture.startGateway(39, 40, 2_000, "");
     fixture.applyPowerRule(RuleFixture.REGION, holdMs);
     fixture.runFor(3_100);
     gateway.voltageMv = 0;
     sendOneRequest(gateway, 0, true);
+    overload.powerW = 10;
     assertThat(fixture.waitForCommand()).isBetween(6_000L, 7_500L);
     assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
   }
@@ -581,6 +594,7 @@ final class OldValueRuleTest {
   @ValueSource(longs = {60_000, 900_000})
   void onlyTimelyCoarseClocksPassAHold(long tickMs) {
     fixture.clockTickMs = tickMs;
+    fixture.maxClockLagMs += tickMs;
     RuleFixture.Gateway timely = fixture.startGateway(0, 30, 10, "");
     RuleFixture.Gateway delayed = fixture.startGateway(30, 40, 10, "", true, DAY_MS);
     timely.periodMs = 2_000;
@@ -601,7 +615,8 @@ final class OldValueRuleTest {
     fixture.startGateway(0, 40, 200, "", true, bootMs + 3_600_000);
     fixture.applyPowerRule(RuleFixture.REGION, 1_000);
     fixture.runFor(4_000);
-    KnownIssue.expectFailure("Expecting empty", () -> assertThat(fixture.commands).isEmpty());
+    assertThat(fixture.commands).isEmpty();
+    assertThat(listReasons()).containsExactly("CLOCK_LAG");
   }
 
   /** Without the spike and the delayed meter, the load is 380 W. */

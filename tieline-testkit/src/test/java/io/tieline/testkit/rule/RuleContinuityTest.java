@@ -112,7 +112,7 @@ class RuleContinuityTest {
       fixture.sites[2] = site;
       fixture.cluster.waitForResult(fixture.startTopologyChange());
       fixture.runFor(4_000);
-      gateway.powerW = 2_000 - gateway.powerW;
+      gateway.powerW = 2_001 - gateway.powerW;
       fixture.waitForCommand();
     }
     assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE, Action.SHED);
@@ -162,7 +162,7 @@ class RuleContinuityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 40, 2000", "200, 40, 2000", "0, 30, 0", "200, 30, 0"})
+  @CsvSource({"1, 40, 2000", "200, 40, 2000", "1, 30, 0", "200, 30, 0"})
   void aNewCommandFollowsAShedThatARollbackLoses(int laterPowerW, int meterCount, int downtimeMs) {
     Gateway gateway = fixture.startGateway(0, meterCount, 0, "");
     fixture.applyPowerRule(REGION, 0);
@@ -183,7 +183,7 @@ class RuleContinuityTest {
     nodes.forEach(SimulatedNode::start);
     fixture.runFor(10_000);
     assertThat(fixture.listActions())
-        .containsExactly(Action.SHED, laterPowerW == 0 ? Action.RESTORE : Action.SHED);
+        .containsExactly(Action.SHED, laterPowerW == 1 ? Action.RESTORE : Action.SHED);
     assertThat(fixture.commands).extracting(Decision::sequence).isSorted().doesNotHaveDuplicates();
     assertThat(fixture.commands).extracting(Decision::id).doesNotHaveDuplicates();
   }

@@ -6,14 +6,18 @@ import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestRequest;
@@ -46,6 +50,8 @@ final class RuleFixture {
   long ratingVa;
   int maxHeldPercent = Rule.DEFAULT_MAX_HELD_PERCENT;
   long maxClockLagMs = Rule.DEFAULT_MAX_CLOCK_LAG_MS;
+  boolean acceptUnproven;
+  long restoreAfterMs = Rule.DEFAULT_RESTORE_AFTER_MS;
   long clockTickMs = 1;
   int removedMeter = -1;
   String webhookFailure = "";
@@ -152,7 +158,11 @@ final class RuleFixture {
               commands.add(command);
               attemptTimesMs.add(cluster.getWorld().getTimeNs() / MS);
               node.getLoop()
-                  .createTimer(() -> callback.completeAttempt(webhookFailure, retryAfterMs))
+                  .createTimer(() ->
+                      callback.completeAttempt(
+                          webhookFailure.isEmpty() ? Delivery.CONFIRMED : Delivery.REJECTED,
+                          webhookFailure,
+                          retryAfterMs))
                   .scheduleBy(node.getLoop().getNowNs() + 5 * MS);
             }));
   }
@@ -228,8 +238,35 @@ final class RuleFixture {
             expiryMs,
             maxHeldPercent,
             maxClockLagMs,
-            "");
+            "",
+            acceptUnproven,
+            restoreAfterMs);
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
+  }
+
+  RuleList listRules() {
+    return cluster.waitForResult(createAdministration().listRules());
+  }
+
+  /** Returns the status of the first rule. */
+  RuleStatus getStatus() {
+    return listRules().rules().getFirst();
+  }
+
+  /** Returns the decisions from the oldest on. */
+  List<Decision> listDecisions() {
+    return cluster.waitForResult(createAdministration().readAudit(1_000)).decisions().reversed();
+  }
+
+  List<String> listStatusProblems() {
+    return cluster
+        .waitForResult(
+            ClusterStatus.collect(cluster.createAdminClient("a"), cluster.getNewestMap("a")))
+        .sites()
+        .stream()
+        .flatMap(site -> site.groups().stream())
+        .flatMap(group -> group.problems().stream())
+        .toList();
   }
 
   SimulatedNode findOwner(String view) {

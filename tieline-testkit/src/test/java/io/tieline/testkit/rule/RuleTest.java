@@ -8,6 +8,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Decision.Outcome;
+import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleStatus;
@@ -62,7 +63,11 @@ class RuleTest {
                 .setWebhookSender((rule, command, callback) -> {
                   attempts.add(new Attempt(node.getName(), command));
                   node.getLoop()
-                      .createTimer(() -> callback.completeAttempt(webhookFailure, retryAfterMs))
+                      .createTimer(() ->
+                          callback.completeAttempt(
+                              webhookFailure.isEmpty() ? Delivery.CONFIRMED : Delivery.REJECTED,
+                              webhookFailure,
+                              retryAfterMs))
                       .scheduleBy(node.getLoop().getNowNs() + 5 * MS);
                 }));
     administration =
@@ -222,7 +227,10 @@ class RuleTest {
     cluster.getNetwork().isolate("site-b");
     runAtPower(1_200, 2_000);
     assertThat(getStatus())
-        .extracting(RuleStatus::lastAction, RuleStatus::lastActionUnixMs, RuleStatus::reason)
+        .extracting(
+            status -> status.command().state(),
+            status -> status.command().sinceUnixMs(),
+            RuleStatus::reason)
         .containsExactly(
             Action.SHED, attempts.getFirst().command().decidedUnixMs(), Reason.VIEW_STALE);
     assertThat(cluster.waitForResult(administration.listRules()).unreachableSites())
@@ -291,7 +299,7 @@ class RuleTest {
         meterId,
         0,
         ++sequence,
-        sequence,
+        gateway.getLoop().getWallClockMs(),
         new long[] {powerW, ActorSchema.NULL, ActorSchema.NULL},
         0);
     gateway

@@ -20,9 +20,9 @@ public enum EntryType {
   INPUTS_V1,
   /** Replaces the partition's rules, in the format of release 0.1.0. */
   RULES_V1,
-  /** {@link #RULE_DECISION} as release 0.1.0 wrote it, with the log index as its sequence. */
+  /** {@link #RULE_DECISION_V3} as release 0.1.0 wrote it, with the log index as its sequence. */
   RULE_DECISION_V1,
-  /** {@link #RULE_DELIVERY} as release 0.1.0 wrote it, without the rule's name. */
+  /** {@link #RULE_DELIVERY_V3} as release 0.1.0 wrote it, without the rule's name. */
   RULE_DELIVERY_V1,
   /** One of the commands of a topology change. */
   CHANGE_STEP,
@@ -36,14 +36,14 @@ public enum EntryType {
   HELD_VERSION,
   /** An operator has acknowledged the recorded loss. */
   LOSS_ACKNOWLEDGEMENT,
-  /** Adds, replaces and removes rules. */
-  RULE_EDIT,
-  /** A rule's decision. */
-  RULE_DECISION,
-  /** The end of a command's delivery. */
-  RULE_DELIVERY,
-  /** The progress of the rules' holds. */
-  RULE_HOLDS,
+  /** Adds, replaces and removes rules, in formats 2 and 3. It discards unrestored sheds. */
+  RULE_EDIT_V3,
+  /** A rule's decision, in formats 2 and 3. */
+  RULE_DECISION_V3,
+  /** The end of a command's delivery, in formats 2 and 3. */
+  RULE_DELIVERY_V3,
+  /** {@link #RULE_HOLDS} in formats 2 and 3, without the rules' views. */
+  RULE_HOLDS_V3,
   /** A part of the leader's state, which waits for an {@link #APPLICATION_ACTIVATION}. */
   CHECKPOINT_CHUNK,
   /** Changes the application's version or the settings; see {@link VersionedState}. */
@@ -60,7 +60,13 @@ public enum EntryType {
   /** A discontinuity. Starts a history above {@link VersionHistory#getDeferredVersion}. */
   DEFERRED_JUMP,
   /** Changes the segments of the stored readings: a seal, a merge, an import or an expiry. */
-  HISTORY_EDIT;
+  HISTORY_EDIT,
+  /** An operator's edit of the rules, or decision. */
+  RULE_COMMAND,
+  /** A rule's decision, the end of a delivery, or the start or end of its wait for a restore. */
+  RULE_EVENT,
+  /** The progress of the rules' holds. */
+  RULE_HOLDS;
 
   @SuppressWarnings("MutablePublicArray")
   public static final EntryType[] VALUES = values();

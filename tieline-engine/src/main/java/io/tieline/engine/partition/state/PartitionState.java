@@ -116,7 +116,7 @@ public final class PartitionState {
 
   public static boolean isAdministrativeCommand(EntryType type) {
     return isTopologyCommand(type)
-        || type == EntryType.RULE_EDIT
+        || type == EntryType.RULE_COMMAND
         || type == EntryType.LOSS_ACKNOWLEDGEMENT
         || type == EntryType.LOSS_REPORT
         || type == EntryType.VERIFICATION
@@ -124,11 +124,7 @@ public final class PartitionState {
   }
 
   public static boolean isRuleEntry(EntryType type) {
-    return switch (type) {
-      case RULES_V1, RULE_DECISION_V1, RULE_DELIVERY_V1, RULE_EDIT, RULE_DECISION, RULE_DELIVERY ->
-          true;
-      default -> false;
-    };
+    return RuleBook.isCommand(type) || RuleBook.isEvent(type);
   }
 
   private static boolean isTopologyCommand(EntryType type) {
@@ -144,11 +140,11 @@ public final class PartitionState {
       graph.applyEntry(type, index, type.skipToOwnerTime(input));
       return "";
     }
-    if (type == EntryType.RULE_HOLDS) {
-      rules.applyHolds(input);
+    if (RuleBook.isHoldEntry(type)) {
+      rules.applyHolds(type, input);
       return "";
     }
-    if (isAdministrativeCommand(type) || type == EntryType.RULES_V1) {
+    if (isAdministrativeCommand(type) || RuleBook.isCommand(type)) {
       try {
         if (isTopologyCommand(type)) {
           applyTopologyCommand(type, index, input);
@@ -161,20 +157,18 @@ public final class PartitionState {
         } else if (type == EntryType.VERIFICATION) {
           change.requestVerification(input.readEnum(Verification.values()));
         } else if (type == EntryType.RULES_V1) {
-          rules.editRules(index, input, 1, graph, change.listDepartingActors(), Set.of());
-        } else if (type == EntryType.RULE_EDIT) {
-          rules.editRules(
-              index, input, 2, graph, change.listRemovedActors(), change.listFrozenActors());
+          rules.applyCommand(type, index, input, graph, change.listDepartingActors(), Set.of());
+        } else if (RuleBook.isCommand(type)) {
+          rules.applyCommand(
+              type, index, input, graph, change.listRemovedActors(), change.listFrozenActors());
         } else {
           change.applyCommand(index, input, graph, rules);
         }
       } catch (MalformedDataException | IllegalArgumentException exception) {
         return REFUSAL_PREFIX + exception.getMessage();
       }
-    } else if (graph != null
-        && (type == EntryType.RULE_DECISION || type == EntryType.RULE_DECISION_V1)) {
-      rules.applyDecision(
-          index, graph.getVersion(index), input, type == EntryType.RULE_DECISION ? 2 : 1, graph);
+    } else if (graph != null && RuleBook.isEvent(type)) {
+      rules.applyEvent(type, index, graph.getVersion(index), input, graph);
     } else if (graph != null && type == EntryType.HISTORY_EDIT) {
       graph.getSources().getHistory().applyEdit(CatalogEdit.read(input));
     } else if (graph != null && type == EntryType.HELD_VERSION) {
@@ -184,9 +178,6 @@ public final class PartitionState {
     } else if (graph != null && type == EntryType.CHANGE_ACTIVATION) {
       new HistoryEntries(graph, change).prepareActivation(index, input);
       graph = change.activateEdit(graph, rules, index);
-
-    } else if (type == EntryType.RULE_DELIVERY || type == EntryType.RULE_DELIVERY_V1) {
-      rules.applyDelivery(index, input, type == EntryType.RULE_DELIVERY ? 2 : 1);
     }
     return "";
   }

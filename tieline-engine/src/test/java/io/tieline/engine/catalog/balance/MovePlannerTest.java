@@ -136,7 +136,7 @@ class MovePlannerTest {
                       0,
                       eventCounts[group.id()],
                       0,
-                      0))
+                      List.of()))
               .toList();
       statuses.put(
           node.name(),

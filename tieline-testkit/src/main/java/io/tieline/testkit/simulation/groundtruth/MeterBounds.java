@@ -31,7 +31,7 @@ final class MeterBounds {
 
   boolean mayBeLastGasp;
 
-  /** The meter is live, but no owner can tell its clock error from a constant delay. */
+  /** The clock lag of the shown reading may exceed a rule's default limit. */
   boolean mayBeDelayed;
 
   boolean mustSeemDelayed = true;

@@ -40,9 +40,6 @@ final class MeterTruth implements ReadingHistory {
   /** An owner may forget whether it has saved a timestamp that is more steps old than this. */
   static final int KEPT_STEP_COUNT = 16;
 
-  /** A clock that is further behind is evidently reset. */
-  private static final long MAX_DELAY_NS = 20 * 365 * 86_400L * SECOND_NS;
-
   private static final long MAX_CLOCK_LAG_NS = Rule.DEFAULT_MAX_CLOCK_LAG_MS * 1_000_000;
 
   private static final long FIRST_CONFIRMATION_NS = SECOND_NS;
@@ -217,8 +214,8 @@ final class MeterTruth implements ReadingHistory {
     bounds.maxPowerW = Math.max(bounds.maxPowerW, reading.powerW);
     bounds.mayBeLastGasp |=
         reading.isLastGasp && reading.gateway.isFeed() && !bounds.mustBeUnreachable;
-    bounds.mayBeDelayed |= resemblesConstantDelay(reading);
-    bounds.mustSeemDelayed &= hasConstantLag(reading);
+    bounds.mayBeDelayed |= mayBeUnproven(reading, toNs);
+    bounds.mustSeemDelayed &= mustBeUnproven(reading, toNs);
     boolean mustBeCurrent = mustBeCurrent(reading, toNs);
     bounds.mayBeHeld |= !mustBeCurrent || reading.isLastGasp;
     bounds.isKnownZero &=
@@ -236,41 +233,25 @@ final class MeterTruth implements ReadingHistory {
     }
   }
 
-  /**
-   * Returns whether an owner has current readings from just before a long step back. That step is
-   * the clock's only one, or takes a meter without a feed from no lag to over a minute of it.
-   */
-  private boolean followsVisibleStepBack(Measurement reading) {
-    long firstErrorNs = measurements.getFirst().getClockErrorNs();
-    List<Measurement> readings = measurements.subList(0, reading.number);
-    boolean isOnlyStep =
-        -firstErrorNs < MAX_CLOCK_LAG_NS - TIMELY_NS
-            && firstErrorNs - reading.getClockErrorNs() > MAX_DELAY_RISE_NS
-            && readings.stream().filter(earlier -> earlier.followsClockStep).count() == 1;
-    boolean isFarBehind = !reading.gateway.isFeed() && isBehind(reading, MAX_CLOCK_ERROR_NS);
-    return readings.stream()
-        .anyMatch(earlier ->
-            earlier.timestampMs > reading.timestampMs
-                && (isOnlyStep
-                    || (isFarBehind && -earlier.getClockErrorNs() < MAX_CLOCK_LAG_NS - TIMELY_NS))
-                && reading.measuredNs - earlier.measuredNs < MAX_CLOCK_ERROR_NS
-                && earlier.mustShowAt(reading.measuredNs)
-                && mustBeCurrent(earlier, reading.measuredNs));
+  /** Returns whether the clock lag of {@code reading} can exceed a rule's default limit. */
+  private static boolean mayBeUnproven(Measurement reading, long nowNs) {
+    return Math.max(computeMaxLagNs(reading, nowNs), -computeMinLagNs(reading))
+        > MAX_CLOCK_LAG_NS - TIMELY_NS;
   }
 
-  private boolean resemblesConstantDelay(Measurement reading) {
-    return isBehind(reading, MAX_CLOCK_LAG_NS - TIMELY_NS) && !followsVisibleStepBack(reading);
+  private static boolean mustBeUnproven(Measurement reading, long nowNs) {
+    return Math.max(computeMinLagNs(reading), -computeMaxLagNs(reading, nowNs))
+        > MAX_CLOCK_LAG_NS + TIMELY_NS;
   }
 
-  /** Returns whether a correct clock and a constant delay would have sent the same readings. */
-  private boolean hasConstantLag(Measurement reading) {
-    return hasRunningClock
-        && isBehind(reading, MAX_CLOCK_LAG_NS + TIMELY_NS)
-        && measurements.stream().noneMatch(other -> other.followsClockStep);
+  /** Returns the earliest time of arrival minus the reading's timestamp. */
+  private static long computeMinLagNs(Measurement reading) {
+    return reading.sentNs - reading.measuredNs - reading.getClockErrorNs();
   }
 
-  private static boolean isBehind(Measurement reading, long minLagNs) {
-    return -reading.getClockErrorNs() > minLagNs && -reading.getClockErrorNs() < MAX_DELAY_NS;
+  private static long computeMaxLagNs(Measurement reading, long nowNs) {
+    long arrivalNs = reading.mayBeLost ? nowNs : Math.min(reading.acknowledgedNs, nowNs);
+    return arrivalNs - reading.measuredNs - reading.getClockErrorNs();
   }
 
   /** The meter belongs to the gateway of its last current reading, or of any later reading. */

@@ -46,6 +46,7 @@ final class RuleTruth {
   private final long silentAfterNs;
   private final long holdNs;
   private final boolean limitsClockLag;
+  private final ShedTruth shed;
   private final List<Sample> samples = new ArrayList<>();
   private final Map<String, Decision> commandsById = new HashMap<>();
   private @Nullable Decision lastCommand;
@@ -64,6 +65,7 @@ final class RuleTruth {
     this.silentAfterNs = silentAfterNs;
     holdNs = rule.holdMs() * NS_PER_MS;
     limitsClockLag = rule.maxClockLagMs() != UNLIMITED_CLOCK_LAG_MS;
+    shed = new ShedTruth(view.getMeters().size(), getSign(Action.SHED));
   }
 
   int getCommandCount() {
@@ -74,6 +76,7 @@ final class RuleTruth {
     if (site.equals(view.getSite())) {
       expectedAction = Action.NONE;
       rollbackNs = nowNs;
+      shed.recordRollback();
     }
   }
 
@@ -136,6 +139,10 @@ final class RuleTruth {
         }
         contributions[index] =
             Math.min(contributions[index], meter.getMinContribution(sign, limitsClockLag));
+        if (expectedAction == Action.RESTORE) {
+          contributions[index] =
+              Math.min(contributions[index], shed.getMinContribution(index, meter));
+        }
         sum += contributions[index];
       }
       if (sum <= sign * getThreshold(expectedAction)) {
@@ -186,6 +193,12 @@ final class RuleTruth {
         && !mayHaveMissedCommand) {
       throw new Violation("COMMAND_ORDER", "expected " + expectedAction + ", got " + command);
     }
+    if (command.action() == Action.SHED) {
+      // The scan that confirms a hold precedes its decision by up to two proofs.
+      shed.recordShed(view.computeBounds(decidedNs - 3 * MAX_AGE_NS, latestNs));
+    } else {
+      shed.recordRestore(mayHaveMissedCommand);
+    }
     lastCommand = command;
     lastCommandNs = nowNs;
     mayHaveMissedCommand = false;
@@ -206,8 +219,16 @@ final class RuleTruth {
         || exceedsPercent(bounds, rule.maxHeldPercent(), MeterBounds::mustBeHeld)) {
       return "COMMAND_WHILE_BLOCKED";
     }
-    if (!mayHoldCondition(action, bounds, index -> true)) {
+    if (!mayHoldCondition(action, bounds, index -> true)
+        || command.justification().threshold() != getThreshold(action)
+        || getSign(action) * (command.justification().provenValue() - getThreshold(action)) <= 0) {
       return "COMMAND_ON_HELD_VALUE";
+    }
+    if (action == expectedAction
+        && action == Action.RESTORE
+        && !mayHaveMissedCommand
+        && !mayRestoreWithShedLoad(bounds)) {
+      return "OWN_RESTORE";
     }
     if (holdNs == 0) {
       return "";
@@ -221,6 +242,19 @@ final class RuleTruth {
       }
     }
     return "FROZEN_HOLD";
+  }
+
+  private boolean mayRestoreWithShedLoad(List<MeterBounds> bounds) {
+    int sign = getSign(Action.RESTORE);
+    long sum = 0;
+    for (int index = 0; index < bounds.size(); index++) {
+      MeterBounds meter = bounds.get(index);
+      sum +=
+          Math.min(
+              meter.getMaxContribution(sign, limitsClockLag),
+              shed.getMaxContribution(index, meter));
+    }
+    return sum > sign * rule.restoreThreshold();
   }
 
   /**

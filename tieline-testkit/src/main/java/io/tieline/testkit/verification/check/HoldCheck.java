@@ -7,6 +7,7 @@ import io.tieline.testkit.verification.history.History.Command;
 import io.tieline.testkit.verification.history.ScenarioRegion;
 import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,6 +27,9 @@ final class HoldCheck {
 
   /** A meter whose newest reading is older may have stopped, and then cannot confirm a hold. */
   private static final int REPORTING_AGE_MS = 2_000;
+
+  /** The scan that confirms a hold precedes its decision by up to two proofs. */
+  private static final int MAX_SCAN_AGE_MS = 3 * FaultModel.STALE_AFTER_MS;
 
   /** Its condition is met if the power times {@code sign} is above {@code thresholdW}. */
   private enum Action {
@@ -121,11 +125,43 @@ final class HoldCheck {
         > action.thresholdW;
   }
 
-  private static boolean mustMeetCondition(Action action, List<Candidates> meters) {
+  /**
+   * Returns the highest power with which each meter, if it is off at {@code timeMs}, opposes a
+   * restore: its power at the sheds since the last restore.
+   */
+  private long[] computeShedPowersW(List<Command> commands, int timeMs) {
+    long[] powersW = new long[timelines.size()];
+    commands.reversed().stream()
+        .filter(command -> command.receivedMs() <= timeMs)
+        .takeWhile(command -> Action.parseCommand(command) == Action.SHED)
+        .forEach(shed -> {
+          int decidedMs = (int) (shed.body().decidedUnixMs() - history.startUnixMs());
+          boolean mayBeLost = model.hasRollback(region.view(), decidedMs, timeMs);
+          List<Candidates> meters =
+              listCandidates(decidedMs - MAX_SCAN_AGE_MS, decidedMs + FaultModel.CLOCK_ERROR_MS);
+          Arrays.setAll(
+              powersW,
+              index ->
+                  Math.max(
+                      powersW[index],
+                      mayBeLost
+                          ? ScenarioRegion.SHED_ABOVE_W
+                          : -meters.get(index).findMinPowerW(-1)));
+        });
+    return powersW;
+  }
+
+  private static boolean mustMeetCondition(
+      Action action, List<Candidates> meters, long[] shedPowersW) {
     long totalW = 0;
-    for (Candidates meter : meters) {
+    for (int index = 0; index < meters.size(); index++) {
+      Candidates meter = meters.get(index);
       long powerW = meter.findMinPowerW(action.sign);
-      totalW += meter.mustBeLive(REPORTING_AGE_MS) ? powerW : Math.min(0, powerW);
+      boolean mayBeZero = meter.findMinPowerW(1) <= 0 && meter.findMinPowerW(-1) <= 0;
+      totalW +=
+          meter.mustBeLive(REPORTING_AGE_MS) && !mayBeZero
+              ? powerW
+              : Math.min(-shedPowersW[index], powerW);
     }
     return totalW > action.thresholdW
         && !FaultModel.isLargeShare(
@@ -145,7 +181,10 @@ final class HoldCheck {
     for (int timeMs = history.readyMs(); timeMs < history.loadEndMs(); timeMs += STEP_MS) {
       boolean isMet =
           model.isHealthy(faults, timeMs, timeMs)
-              && mustMeetCondition(action, listCandidates(timeMs));
+              && mustMeetCondition(
+                  action,
+                  listCandidates(timeMs),
+                  computeShedPowersW(action == Action.RESTORE ? commands : List.of(), timeMs));
       metMs = isMet ? metMs + STEP_MS : 0;
       if (metMs == region.getHoldMs() + COMMAND_TIMEOUT_MS) {
         requiredCount++;

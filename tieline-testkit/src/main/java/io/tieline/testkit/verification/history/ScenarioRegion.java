@@ -21,9 +21,6 @@ public record ScenarioRegion(int index, WatchedView view, List<List<Meter>> grou
   public static final long SHED_ABOVE_W = 50_000;
   public static final long RESTORE_BELOW_W = 30_000;
 
-  /** Covers {@link DeviceKind#COUNTER_WITH_WRONG_CLOCK}. */
-  public static final long MAX_CLOCK_LAG_MS = 3_700_000;
-
   private static final String ID_PREFIX = "verify-";
   private static final int REGION_COUNT = 12;
   private static final long RATING_VA = 250_000;

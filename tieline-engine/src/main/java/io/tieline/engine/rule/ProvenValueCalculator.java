@@ -1,0 +1,205 @@
+package io.tieline.engine.rule;
+
+import static io.tieline.engine.rule.FrozenValues.addWeights;
+
+import io.tieline.api.SourceType;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.rule.ScanRequest.Scope;
+import io.tieline.engine.rule.SourceAssessor.Status;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes one partition's {@link ProvenValue} and {@link ShedLoad} from one of its versions.
+ *
+ * <p>Events are applied between the slices of a walk. So each source's term is kept with the
+ * source's version, and {@link #completeReply} computes the changed ones again and adds all of them
+ * in one task.
+ */
+final class ProvenValueCalculator {
+  /** A source that is silent or has no load; see {@link ShedLoad#addSource}. */
+  private record OffSource(long hash, long opposingWeight, boolean hasLoad) {}
+
+  /** {@code value} is the source's proven contribution, unless the field is read from its view. */
+  private record Term(
+      int handle,
+      long version,
+      Status status,
+      boolean unproven,
+      long weight,
+      long value,
+      @Nullable OffSource off) {}
+
+  /** The sources of one view on one path. {@code view} is -1 for a rule on a source. */
+  private record ViewTerms(int view, SourceWeigher weigher, List<Term> terms) {}
+
+  private final ActorGraph graph;
+  private final ScanRequest request;
+  private final Condition condition;
+  private final SourceAssessor assessor;
+  private final ScanReply reply;
+  private final List<ViewTerms> views = new ArrayList<>();
+  private final long[] viewRow = new long[RowLayout.MAX_LENGTH];
+  private final WireWriter idBytes = new WireWriter();
+
+  ProvenValueCalculator(
+      ActorGraph graph, ScanRequest request, SourceAssessor assessor, ScanReply reply) {
+    this.graph = graph;
+    this.request = request;
+    condition = request.condition();
+    this.assessor = assessor;
+    this.reply = reply;
+  }
+
+  /** Starts the sources of {@code view}. */
+  void enterView(int view, SourceWeigher weigher) {
+    views.add(new ViewTerms(view, weigher, new ArrayList<>()));
+    if (weigher.readsView()) {
+      graph.getViews().readPublishedRow(view, viewRow);
+    }
+  }
+
+  /** Adds the source that {@link #assessor} has just assessed. */
+  void addSource(int handle) {
+    SourceWeigher weigher = views.getLast().weigher;
+    views.getLast().terms.add(createTerm(handle, weigher));
+    if (request.scope() == Scope.HOLD && request.action() == Action.SHED) {
+      long weight = computeBaselineWeight(handle, weigher);
+      if (weight > 0) {
+        reply.baseline().addSource(hashId(handle), weight);
+      }
+    }
+  }
+
+  /** Where contributions cannot be added, each source that may favor the shed has the weight 1. */
+  private long computeBaselineWeight(int handle, SourceWeigher weigher) {
+    if (weigher.isAdditive()) {
+      return condition.computeFavoringWeight(weigher.computeValue(graph.readSource(handle)));
+    }
+    boolean favors =
+        weigher.isBoundedByView()
+            ? weigher.computeViewBound(viewRow) > 0
+            : assessor.weight > 0 || condition.kind() == Condition.Kind.BLOCKED_BY_HELD;
+    return favors
+            && !graph.getSources().isSilent(handle)
+            && weigher.hasLoad(assessor.getType(handle), assessor.row)
+        ? 1
+        : 0;
+  }
+
+  private Term createTerm(int handle, SourceWeigher weigher) {
+    long value = 0;
+    OffSource off = null;
+    if (request.scope() != Scope.COUNTS) {
+      value = weigher.readsView() ? 0 : weigher.computeValue(graph.readSource(handle));
+      off = request.action() == Action.RESTORE ? findOffSource(handle, weigher, value) : null;
+      if (assessor.status == Status.OLD
+          || (assessor.status == Status.HELD && condition.kind() == Condition.Kind.HELD_SUMS)) {
+        value = condition.removeWeight(weigher.getAggregation(), value, assessor.weight);
+      }
+    }
+    return new Term(
+        handle,
+        graph.getSources().getVersion(handle),
+        assessor.status,
+        assessor.unproven,
+        assessor.weight,
+        value,
+        off);
+  }
+
+  private @Nullable OffSource findOffSource(int handle, SourceWeigher weigher, long value) {
+    SourceTable sources = graph.getSources();
+    SourceType type = assessor.getType(handle);
+    // A source that has never had a current event cannot have lost its load.
+    boolean hasLoad = sources.getActivityMs(handle) == 0 || weigher.hasLoad(type, assessor.row);
+    return hasLoad && !(type.isHeldWhileSilent() && sources.isSilent(handle))
+        ? null
+        : new OffSource(
+            hashId(handle),
+            weigher.isAdditive() ? condition.computeOpposingWeight(value) : 0,
+            hasLoad);
+  }
+
+  private long hashId(int handle) {
+    graph.getSources().writeId(handle, idBytes.reset());
+    return ShedBaseline.hashId(idBytes.getArray(), idBytes.getLength());
+  }
+
+  /** Call this once, in the task that ends the walk. {@code nowMs} is the owner time. */
+  void completeReply(long nowMs) {
+    if (!graph.runGuarded(graph::publishViews)) {
+      throw new IllegalStateException("the partition has stopped");
+    }
+    SourceTable sources = graph.getSources();
+    for (ViewTerms view : views) {
+      view.terms.removeIf(term -> sources.isRemoved(term.handle));
+      view.terms.replaceAll(term -> {
+        if (sources.getVersion(term.handle) == term.version) {
+          return term;
+        }
+        assessor.assessSource(term.handle, view.weigher, nowMs);
+        return createTerm(term.handle, view.weigher);
+      });
+      addView(view);
+    }
+  }
+
+  private void addView(ViewTerms view) {
+    ProvenValue proven = reply.proven();
+    SourceWeigher weigher = view.weigher;
+    long oldCount = 0;
+    long oldWeight = 0;
+    long unverifiedCount = 0;
+    for (Term term : view.terms) {
+      proven.sourceCount++;
+      proven.unprovenCount += term.unproven ? 1 : 0;
+      switch (term.status) {
+        case PROVEN -> {}
+        case HELD -> proven.heldCount++;
+        case OLD -> {
+          oldCount++;
+          oldWeight = addWeights(oldWeight, term.weight);
+        }
+        case UNVERIFIED -> {
+          unverifiedCount++;
+          proven.unverifiedWeight = addWeights(proven.unverifiedWeight, term.weight);
+        }
+      }
+      if (!weigher.readsView()) {
+        proven.addValue(weigher.getAggregation(), term.value);
+      }
+      if (term.off != null) {
+        reply
+            .shedLoad()
+            .addSource(
+                request.baseline(),
+                term.off.hash,
+                term.off.opposingWeight,
+                term.off.hasLoad,
+                weigher.isAdditive());
+      }
+    }
+    proven.hasOldValues |= oldCount > 0;
+    if (weigher.readsView()) {
+      graph.getViews().readPublishedRow(view.view, viewRow);
+      if (weigher.isBoundedByView() && oldCount + unverifiedCount > 0) {
+        // The whole view is discounted, so its sources do not count toward maxHeldPercent.
+        proven.hasOldValues = true;
+        oldWeight = weigher.computeViewBound(viewRow);
+        oldCount = 0;
+        unverifiedCount = 0;
+      }
+      proven.addValue(
+          weigher.getAggregation(),
+          condition.removeWeight(weigher.getAggregation(), condition.getValue(viewRow), oldWeight));
+    }
+    proven.oldCount += oldCount;
+    proven.oldWeight = addWeights(proven.oldWeight, oldWeight);
+    proven.unverifiedCount += unverifiedCount;
+  }
+}

@@ -1,0 +1,148 @@
+package io.tieline.engine.rule;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each source contributed to a shed's condition, by the hash of its id. It is part of the
+ * rule's replicated state, so it does not depend on the owners or partitions of the sources.
+ *
+ * <p>It is exact for up to {@link #MAX_SOURCE_COUNT} sources. Of more it keeps a priority sample
+ * (Duffield, Lund and Thorup): every source whose weight exceeds {@link #getSamplingWeight}, and
+ * each other one with a probability proportional to its weight. Immutable.
+ */
+final class ShedBaseline {
+  /** Limits the encoding to about 45 KB. */
+  static final int MAX_SOURCE_COUNT = 4_096;
+
+  /** The standard deviations by which {@link #computeSamplingMargin} raises an estimate. */
+  private static final int DEVIATION_COUNT = 4;
+
+  /** Selects the sample. The result does not depend on the order or grouping of the sources. */
+  static final class Builder {
+    private record Source(long hash, long weight, double priority) {}
+
+    private final PriorityQueue<Source> sources =
+        new PriorityQueue<>(
+            Comparator.comparingDouble(Source::priority).thenComparingLong(Source::hash));
+
+    /** The highest priority among the omitted sources, rounded up. */
+    private long samplingWeight;
+
+    void addSource(long hash, long weight) {
+      double uniform = ((hash >>> 11) + 1) * 0x1p-53;
+      double priority = weight / uniform;
+      if (sources.size() < MAX_SOURCE_COUNT || priority >= sources.element().priority) {
+        sources.add(new Source(hash, weight, priority));
+        priority = sources.size() > MAX_SOURCE_COUNT ? sources.remove().priority : 0;
+      }
+      samplingWeight =
+          Math.max(samplingWeight, FrozenValues.clampWeight((long) Math.ceil(priority)));
+    }
+
+    /** Adds the sources of another partition. */
+    void addBaseline(ShedBaseline other) {
+      samplingWeight = Math.max(samplingWeight, other.samplingWeight);
+      for (int index = 0; index < other.hashes.length; index++) {
+        addSource(other.hashes[index], other.weights[index]);
+      }
+    }
+
+    /** A source that was added twice keeps its higher weight. */
+    ShedBaseline build() {
+      TreeMap<Long, Long> weightsByHash = new TreeMap<>();
+      sources.forEach(source -> weightsByHash.merge(source.hash, source.weight, Math::max));
+      return new ShedBaseline(
+          weightsByHash.keySet().stream().mapToLong(Long::longValue).toArray(),
+          weightsByHash.values().stream().mapToLong(Long::longValue).toArray(),
+          samplingWeight);
+    }
+  }
+
+  /** In ascending order. */
+  private final long[] hashes;
+
+  private final long[] weights;
+  private final long samplingWeight;
+
+  private ShedBaseline(long[] hashes, long[] weights, long samplingWeight) {
+    this.hashes = hashes;
+    this.weights = weights;
+    this.samplingWeight = samplingWeight;
+  }
+
+  /** FNV-1a with the finalizer of MurmurHash3. Hashes are stored, so it must never change. */
+  static long hashId(byte[] id, int length) {
+    long hash = 0xCBF29CE484222325L;
+    for (int index = 0; index < length; index++) {
+      hash = (hash ^ (id[index] & 0xFF)) * 0x100000001B3L;
+    }
+    hash = (hash ^ hash >>> 33) * 0xFF51AFD7ED558CCDL;
+    hash = (hash ^ hash >>> 33) * 0xC4CEB9FE1A85EC53L;
+    return hash ^ hash >>> 33;
+  }
+
+  /** Returns the weight for which each lighter source in the sample stands; 0 if it is exact. */
+  long getSamplingWeight() {
+    return samplingWeight;
+  }
+
+  /** Returns 0 for a source that did not contribute, or is not in the sample. */
+  long findWeight(long hash) {
+    int index = Arrays.binarySearch(hashes, hash);
+    return index < 0 ? 0 : weights[index];
+  }
+
+  /** Returns the baseline of two sheds without a restore between them. */
+  ShedBaseline mergeWith(ShedBaseline other) {
+    Builder builder = new Builder();
+    List.of(this, other).forEach(builder::addBaseline);
+    return builder.build();
+  }
+
+  /**
+   * Returns by how much the sample may underestimate the weight of {@code sourceCount} sources, of
+   * which {@code sampledCount} are in it with less than {@link #getSamplingWeight}.
+   */
+  long computeSamplingMargin(long sampledCount, long sourceCount) {
+    double marginCount = DEVIATION_COUNT * (Math.sqrt((double) sampledCount) + DEVIATION_COUNT);
+    return FrozenValues.clampWeight(
+        (long) (samplingWeight * Math.min(marginCount, (double) (sourceCount - sampledCount))));
+  }
+
+  void write(WireWriter output) {
+    output.writeVarLong(hashes.length);
+    for (int index = 0; index < hashes.length; index++) {
+      output.writeLong(hashes[index]).writeVarLong(weights[index]);
+    }
+    output.writeVarLong(samplingWeight);
+  }
+
+  static ShedBaseline read(WireReader input) {
+    long[] hashes = new long[input.readCount()];
+    long[] weights = new long[hashes.length];
+    for (int index = 0; index < hashes.length; index++) {
+      hashes[index] = input.readLong();
+      weights[index] = input.readVarLong();
+    }
+    return new ShedBaseline(hashes, weights, input.readVarLong());
+  }
+
+  static WireWriter writeOptional(WireWriter output, @Nullable ShedBaseline baseline) {
+    output.writeBoolean(baseline != null);
+    if (baseline != null) {
+      baseline.write(output);
+    }
+    return output;
+  }
+
+  static @Nullable ShedBaseline readOptional(WireReader input) {
+    return input.readBoolean() ? read(input) : null;
+  }
+}

@@ -1,0 +1,126 @@
+package io.tieline.engine.rule;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.CarriedField;
+import io.tieline.api.Row;
+import io.tieline.api.SourceType;
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.FeedTable;
+import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.protocol.link.RowLayout;
+
+/** Reads one source at a time, and decides whether a command may rest on its value. */
+final class SourceAssessor {
+  enum Status {
+    PROVEN,
+    HELD,
+    /**
+     * Live, but unproven, with an expired {@link CarriedField}, or possibly without later events.
+     */
+    OLD,
+    /** A known zero that may have ended, although its source's next event is not yet due. */
+    UNVERIFIED
+  }
+
+  /** The source's row, in {@link RowLayout}. */
+  final long[] row = new long[RowLayout.MAX_LENGTH];
+
+  final Row fields = field -> row[RowLayout.FIRST_FIELD + field];
+  Status status = Status.HELD;
+
+  /** Whether the source is live and its clock lag exceeds the rule's limit. */
+  boolean unproven;
+
+  /** Whether only its own events confirm the source. A feed alone confirms any other. */
+  boolean periodic;
+
+  /** See {@link SourceWeigher}; 0 for {@link ScanRequest.Scope#COUNTS}. */
+  long weight;
+
+  /** The age of the oldest current {@link CarriedField} that the condition needs; 0 for none. */
+  long carriedAgeMs;
+
+  /** Whether the condition depends on a {@link CarriedField} that the last event omitted. */
+  boolean hasCarriedValue;
+
+  private final ActorGraph graph;
+  private final ScanRequest request;
+
+  SourceAssessor(PartitionOwner owner, ScanRequest request) {
+    graph = owner.getGraph();
+    this.request = request;
+  }
+
+  SourceType getType(int handle) {
+    return (SourceType) graph.getType(graph.getSources().getTypeIndex(handle));
+  }
+
+  /** Sets all fields. {@code nowMs} is the owner time. */
+  void assessSource(int handle, SourceWeigher weigher, long nowMs) {
+    SourceTable sources = graph.getSources();
+    SourceType type = getType(handle);
+    graph.readSourceRow(handle, row);
+    boolean held = row[RowLayout.HELD_COUNT] != 0;
+    boolean knownZero =
+        type.isHeldWhileSilent()
+            && sources.getFeedId(handle) != FeedTable.NO_FEED
+            && type.isKnownZero(fields);
+    periodic = type.isHeldWhileSilent() && !knownZero;
+    unproven =
+        !held
+            && type.isHeldWhileSilent()
+            && sources.getClockLagMs(handle) > request.condition().maxClockLagMs();
+    boolean old =
+        (unproven && !request.condition().acceptsUnproven())
+            || (knownZero && mayHaveLostEvents(handle, nowMs));
+    if (request.scope() != ScanRequest.Scope.COUNTS) {
+      weight = weigher.computeWeight(type, row, sources.isSilent(handle));
+      old |= assessCarriedFields(type, weigher);
+    }
+    if (held) {
+      status = Status.HELD;
+    } else if (old) {
+      status = Status.OLD;
+    } else {
+      status = knownZero && mayReportAgain(handle, nowMs) ? Status.UNVERIFIED : Status.PROVEN;
+    }
+  }
+
+  /** Returns whether the condition is favored by a carried value that is not current. */
+  private boolean assessCarriedFields(SourceType type, SourceWeigher weigher) {
+    boolean expired = false;
+    carriedAgeMs = 0;
+    hasCarriedValue = false;
+    for (CarriedField carried : type.getCarriedFields()) {
+      long ageMs = fields.get(carried.ageField());
+      if (ageMs == 0
+          || fields.get(carried.field()) == ActorSchema.NULL
+          || !weigher.dependsOnField(type, row, carried)) {
+        continue;
+      }
+      hasCarriedValue = true;
+      if (carried.isCurrent(fields)) {
+        carriedAgeMs = Math.max(carriedAgeMs, ageMs);
+      } else {
+        expired |= weight > 0 || request.condition().kind() == Condition.Kind.BLOCKED_BY_HELD;
+      }
+    }
+    return expired;
+  }
+
+  /**
+   * Old disks or a standby copy may lack the events after a known zero. Its source would then
+   * report again within the silence timeout.
+   */
+  private boolean mayHaveLostEvents(int handle, long nowMs) {
+    long restartMs = graph.getSources().getLastRestartMs();
+    return graph.getSources().getActivityMs(handle) < restartMs
+        && nowMs < restartMs + graph.getSettings().silentAfterMs();
+  }
+
+  private boolean mayReportAgain(int handle, long nowMs) {
+    return graph.getSources().getAmbiguousEventMs(handle)
+        > nowMs - graph.getSettings().silentAfterMs();
+  }
+}
