@@ -130,6 +130,6 @@ class QueueDepthBoundTest {
       }
     }
     assertThat(session.limitTime).isNegative();
-    assertThat(session.verifiedCount).isEqualTo(499);
+    assertThat(session.verifiedCount).isEqualTo(500);
   }
 }
