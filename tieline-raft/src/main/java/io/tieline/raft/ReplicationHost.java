@@ -1,5 +1,6 @@
 package io.tieline.raft;
 
+import io.tieline.raft.storage.DeposedHistories;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.RecoveryConflicts.Kind;
@@ -208,7 +209,11 @@ public final class ReplicationHost {
     context.replicaAssignment = assignment;
   }
 
-  public @Nullable Replica findReplica(int groupId) {
+  public DeposedHistories getDeposedHistories() {
+return context.store.getDeposedHistories();
+}
+
+public @Nullable Replica findReplica(int groupId) {
     return groupsById.get(groupId);
   }
 

@@ -426,6 +426,7 @@ components:
         name: {type: string}
         site: {type: string}
         rack: {type: [string, "null"]}
+        host: {type: [string, "null"]}
         address: {type: string, description: The binary protocol's host and port.}
         http_url: {type: string}
     Cluster:

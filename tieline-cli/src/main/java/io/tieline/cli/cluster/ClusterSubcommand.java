@@ -1,5 +1,6 @@
 package io.tieline.cli.cluster;
 
+import java.time.Instant;
 import io.tieline.admin.AdminSession;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -83,10 +84,11 @@ abstract class ClusterSubcommand extends SessionSubcommand {
                 + ": "
                 + (standby.lagMs() == null ? "no copy" : "lag " + standby.lagMs() + " ms"));
       }
-      for (ClusterStatus.Node node : site.nodes()) {
+      site.placementWarnings().forEach(warning -> lines.add("  " + warning));
+for (ClusterStatus.Node node : site.nodes()) {
         lines.add(
             String.format(
-                "  node %-14s %-26s owns %d of %d  %s%s%s%s",
+                "  node %-14s %-26s owns %d of %d  %s%s%s%s%s",
                 node.name(),
                 node.httpUrl(),
                 node.ownedCount(),
@@ -94,7 +96,10 @@ abstract class ClusterSubcommand extends SessionSubcommand {
                 node.problem().isEmpty() ? "ready" : node.problem(),
                 node.draining() ? ", draining" : "",
                 node.slow() ? ", slow" : "",
-                node.rack().isEmpty() ? "" : ", rack " + node.rack()));
+                node.rack().isEmpty() ? "" : ", rack " + node.rack(),
+node.host().isEmpty() || node.host().equals(node.name()) ? "" : ", host " + node.host()));
+node.deposedHistories().forEach(history -> lines.add(
+"    keeps a history of partition %d, set aside at %s after %s; run 'tieline cluster salvage'".formatted(history.partitionId(), Instant.ofEpochSecond(history.unixMs() / 1000), history.reason())));
       }
       for (ClusterStatus.Group group : site.groups()) {
         lines.add(

@@ -22,7 +22,7 @@ public record LocalNode(
   }
 
   public NodeInfo toNodeInfo() {
-    return new NodeInfo(name, site, Endpoint.parse(address), httpUrl, rack);
+    return new NodeInfo(name, site, Endpoint.parse(address), httpUrl, rack, name);
   }
 
   public JavaProcess toProcess() {

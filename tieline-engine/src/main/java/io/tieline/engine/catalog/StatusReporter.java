@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.protocol.admin.DeposedStatus;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.owner.PartitionOwner;
@@ -69,7 +70,7 @@ final class StatusReporter {
         findReadinessProblem(),
         replication.isSlow(),
         loop.getBusyNs(),
-        replication.getStatuses().stream().map(this::createReplicaStatus).toList());
+        replication.getStatuses().stream().map(this::createReplicaStatus).toList(), replication.getDeposedHistories().listHistories().stream().map(history -> new DeposedStatus(history.id(), history.groupId(), history.unixMs(), history.reason())).toList());
   }
 
   String findReadinessProblem() {

@@ -39,7 +39,8 @@ public record ClusterStatus(
    *
    * @param hostSite the site whose nodes run its groups
    * @param standby null if no other site can keep a copy
-   */
+* @param placementWarnings the hosts and racks whose loss it would not survive
+*/
   public record Site(
       String name,
       long mapVersion,
@@ -48,10 +49,10 @@ public record ClusterStatus(
       String hostSite,
       @Nullable Standby standby,
       List<Node> nodes,
-      List<Group> groups) {
+      List<Group> groups, List<String> placementWarnings) {
     Site withStandby(Optional<Standby> found) {
       return new Site(
-          name, mapVersion, topologyVersion, epoch, hostSite, found.orElse(null), nodes, groups);
+          name, mapVersion, topologyVersion, epoch, hostSite, found.orElse(null), nodes, groups, placementWarnings);
     }
 
     boolean isHealthy() {
@@ -72,11 +73,11 @@ public record ClusterStatus(
       boolean reachable,
       boolean draining,
       boolean slow,
-      String rack,
+      String rack, String host,
       String problem,
       String applicationVersion,
       long ownedCount,
-      long replicaCount) {}
+      long replicaCount, List<DeposedStatus> deposedHistories) {}
 
   /**
    * One replicated group.
@@ -214,7 +215,7 @@ public record ClusterStatus(
                 nodes,
                 site.listGroups().stream()
                     .map(group -> createGroup(site, group, statuses))
-                    .toList()));
+                    .toList(), PlacementWarnings.listWarnings(site)));
   }
 
   private static Node createNode(
@@ -233,11 +234,11 @@ public record ClusterStatus(
         status != null,
         site.drainingNodes().contains(node.name()),
         status != null && status.slow(),
-        node.rack(),
+        node.rack(), node.host(),
         problem,
         status == null ? "" : status.applicationVersion(),
         partitions.stream().filter(ReplicaStatus::owner).count(),
-        partitions.size());
+        partitions.size(), status == null ? List.of() : status.deposedHistories().stream().filter(history -> PartitionInfo.getSiteIndex(history.partitionId()) == site.getIndex()).toList());
   }
 
   private static Group createGroup(
@@ -269,7 +270,7 @@ public record ClusterStatus(
       problems.add(
           "lost acknowledged writes, detected at Unix time "
               + lossWallClockMs / 1000
-              + ": its disks were old copies, a forced recovery lacked them, or its reconciliation discarded or could not restore some state. Apply the topology file and send the missing events again, then run 'tieline cluster acknowledge-loss'");
+              + ": its disks were old copies, a forced recovery lacked them, or its reconciliation discarded or could not restore some state. Apply the topology file, run 'tieline cluster salvage' or send the missing events again, then run 'tieline cluster acknowledge-loss'");
     }
     SiteEpoch.Loss lateLoss =
         PartitionInfo.isCatalog(group.id()) ? site.epoch().unacknowledgedLoss() : null;
@@ -279,7 +280,7 @@ public record ClusterStatus(
               + lateLoss.startUnixMs() / 1000
               + " and "
               + (lateLoss.endUnixMs() / 1000 + 1)
-              + ". Send the events of that time again, then run 'tieline cluster acknowledge-loss'");
+              + ". Run 'tieline cluster salvage --data-directory D' for each former node, then run 'tieline cluster acknowledge-loss'");
     }
     for (String name : group.replicas()) {
       NodeStatus status = statuses.get(name);

@@ -1,5 +1,6 @@
 package io.tieline.protocol.cluster;
 
+import java.util.function.BiFunction;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
@@ -26,6 +27,7 @@ public final class MapCodec {
   private static final int HAS_SETTINGS = 2;
   private static final int HAS_RACKS = 4;
   private static final int HAS_EPOCH = 8;
+private static final int HAS_HOSTS = 16;
 
   private MapCodec() {}
 
@@ -59,12 +61,12 @@ public final class MapCodec {
         .writeByte(
             (site.topologyStable() ? TOPOLOGY_STABLE : 0)
                 | HAS_SETTINGS
-                | HAS_RACKS
+                | HAS_RACKS | HAS_HOSTS
                 | (hasEpoch ? HAS_EPOCH : 0))
         .writeList(site.nodes(), (writer, node) -> writer.writeString(node.rack()))
         .writeList(site.reservedPartitions(), MapCodec::writePartition);
     site.settings().write(site.summary().write(output));
-    return hasEpoch ? site.epoch().write(output) : output;
+    return (hasEpoch ? site.epoch().write(output) : output).writeList(site.nodes(), MapCodec::writeHost).writeList(site.epoch().idleNodes(), MapCodec::writeHost);
   }
 
   public static SiteMap readSite(WireReader input) {
@@ -77,10 +79,10 @@ public final class MapCodec {
     List<String> drainingNodes = input.readList(WireReader::readString);
     long topologyVersion = input.readVarLong();
     int flags = input.readByte();
-    return new SiteMap(
+    SiteMap site = new SiteMap(
         name,
         version,
-        (flags & HAS_RACKS) != 0 ? readRacks(input, nodes) : nodes,
+        (flags & HAS_RACKS) != 0 ? readDomains(input, nodes, NodeInfo::withRack) : nodes,
         catalog,
         partitions,
         pinnedViews,
@@ -91,20 +93,24 @@ public final class MapCodec {
         SiteSummary.read(input),
         (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()),
         (flags & HAS_EPOCH) != 0 ? SiteEpoch.read(input) : SiteEpoch.INITIAL);
+    return (flags & HAS_HOSTS) == 0 ? site : site.withNodes(readDomains(input, site.nodes(), NodeInfo::withHost), drainingNodes)
+       .withEpoch(site.epoch().withIdleNodes(readDomains(input, site.epoch().idleNodes(), NodeInfo::withHost)));
   }
 
-  private static List<NodeInfo> readRacks(WireReader input, List<NodeInfo> nodes) {
-    List<String> racks = input.readList(WireReader::readString);
-    if (racks.size() != nodes.size()) {
-      throw new MalformedDataException(
-          "site has " + racks.size() + " racks for " + nodes.size() + " nodes");
+  private static void writeHost(WireWriter output, NodeInfo node) {
+    output.writeString(node.host());
+  }
+
+  /** Reads the rack or the host of each of {@code nodes}. */
+  private static List<NodeInfo> readDomains(WireReader input, List<NodeInfo> nodes, BiFunction<NodeInfo, String, NodeInfo> setter) {
+    List<String> domains = input.readList(WireReader::readString);
+    if (domains.size() != nodes.size()) {
+      throw new MalformedDataException("site has " + domains.size() + " racks or hosts for " + nodes.size() + " nodes");
     }
-    return IntStream.range(0, nodes.size())
-        .mapToObj(index -> nodes.get(index).withRack(racks.get(index)))
-        .toList();
+    return IntStream.range(0, nodes.size()).mapToObj(index -> setter.apply(nodes.get(index), domains.get(index))).toList();
   }
 
-  /** Writes a node without its rack. */
+  /** Writes a node without its rack and host. */
   public static WireWriter writeNode(WireWriter output, NodeInfo node) {
     return output
         .writeString(node.name())

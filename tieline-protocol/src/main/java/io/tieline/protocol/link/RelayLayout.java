@@ -37,7 +37,7 @@ public final class RelayLayout {
 
   /**
    * Returns the names of the partition's relays in {@code site}, preferred one first. Each is in
-   * another rack, as far as the site has racks.
+   * another rack or, without racks, on another host, as far as the site has them.
    */
   public static List<String> listRelays(ClusterMap map, PartitionInfo partition, SiteMap site) {
     String preferredOwner = partition.replicas().isEmpty() ? "" : partition.replicas().get(0);

@@ -56,7 +56,7 @@ final class MapCopyTest {
 
   @Test
   void aLaterEpochReplacesAnyVersion() {
-    NodeInfo node = new NodeInfo("n1", "a", new Endpoint("n1", 1), "http://n1", "rack-1");
+    NodeInfo node = new NodeInfo("n1", "a", new Endpoint("n1", 1), "http://n1", "rack-1", "host-1");
     SiteMap lost =
         new SiteMap(
             "a", 9, List.of(node), new PartitionInfo(0, List.of("n1")), List.of(), List.of());

@@ -1,5 +1,9 @@
 package io.tieline.testkit.catalog;
 
+import java.util.Collections;
+import java.util.Map;
+import java.util.Collection;
+import java.util.HashMap;
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
@@ -97,6 +101,48 @@ final class EverydayFaultTest {
     assertThat(traffic.getMaxAcknowledgementNs()).isLessThan(600 * MS);
     checkRunningVoters(grid, 4);
     traffic.stopAndCheckCounts();
+  }
+
+  /** Each character of {@code hosts} is the host of one node. */
+  private static GridFixture restartOnHosts(String hosts) {
+    GridFixture grid = new GridFixture(5, 1, hosts.length(), 40).initialize();
+    List<SimulatedNode> nodes = grid.cluster.listNodes();
+    for (SimulatedNode node : nodes) {
+      node.setInfo(node.getInfo().withHost("host-" + hosts.charAt(nodes.indexOf(node))));
+      node.kill();
+      node.start();
+    }
+    grid.world.runFor(50 * SECOND);
+    return grid;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aaaabbbcc", "aaabc", "aabc", "aaaabcde"})
+  void hostsThatAreConfiguredLaterSurviveTheLossOfOne(String hosts) {
+    GridFixture grid = restartOnHosts(hosts);
+    assertThat(grid.collectStatus().sites().getFirst().placementWarnings()).isEmpty();
+    GridTraffic traffic = startTraffic(grid);
+    Map<String, String> hostsByNode = new HashMap<>();
+    for (SimulatedNode node : grid.cluster.listNodes()) {
+      hostsByNode.put(node.getName(), node.getInfo().host());
+      if (node.getInfo().host().equals("host-a")) {
+        node.losePower();
+      }
+    }
+    grid.world.runFor(15 * SECOND);
+
+    assertThat(traffic.getMaxAcknowledgementNs()).isLessThan(600 * MS);
+    for (Collection<String> voters : listVoters(grid)) {
+      List<String> voterHosts = voters.stream().map(hostsByNode::get).toList();
+      assertThat(voterHosts).allMatch(host -> 2 * Collections.frequency(voterHosts, host) <= voters.size());
+    }
+    traffic.stopAndCheckCounts();
+  }
+
+  @Test
+  void statusReportsASiteWithTooFewHosts() {
+    assertThat(restartOnHosts("aab").collectStatus().sites().getFirst().placementWarnings())
+        .containsExactly("too few hosts (2 of 3): the loss of host host-a would stop a group, and can lose its data");
   }
 
   @Test

@@ -227,7 +227,7 @@ final class MovePlanner {
         owner == null || owner.nodeName().equals(replaced)
             ? null
             : plan.findSpare(
-                group, remaining, eligible.and(name -> plan.policy.fitsRack(remaining, name)));
+                group, remaining, eligible.and(name -> plan.policy.allowsReplica(remaining, name)));
     if (target != null) {
       plan.moveReplica(
           group,

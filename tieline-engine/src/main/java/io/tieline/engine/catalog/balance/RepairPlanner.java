@@ -45,7 +45,7 @@ final class RepairPlanner {
                 Comparator.comparing(observer::isDead)
                     .thenComparing(this::isLeaving)
                     .thenComparing(name -> !observer.isReady(name))
-                    .thenComparingLong(name -> policy.countInRack(group.replicas(), name))
+                    .thenComparing(policy.createConcentrationOrder(group.replicas()))
                     .thenComparing(Comparator.naturalOrder()))
             .orElse(null);
     if (source != null && group.replicas().size() > policy.getReplicaCount()) {
@@ -77,9 +77,9 @@ final class RepairPlanner {
     } else if (group.replicas().size() < policy.getReplicaCount()) {
       tryMoveReplica(group, null, "it has too few replicas");
     } else if (leastNeeded != null
-        && !policy.fitsRack(MovePlan.listOtherReplicas(group, leastNeeded), leastNeeded)) {
+        && !policy.allowsReplica(MovePlan.listOtherReplicas(group, leastNeeded), leastNeeded)) {
       tryMoveReplica(
-          group, leastNeeded, "the rack of " + leastNeeded + " holds too many of its replicas");
+          group, leastNeeded, "the host or rack of " + leastNeeded + " holds too many of its replicas");
     }
   }
 
@@ -111,12 +111,11 @@ final class RepairPlanner {
     List<String> remaining = MovePlan.listOtherReplicas(group, source);
     String spare =
         plan.findSpare(
-            group, remaining, name -> observer.isReady(name) && policy.fitsRack(remaining, name));
+            group, remaining, name -> observer.isReady(name) && policy.allowsReplica(remaining, name));
     if (spare == null && source != null && isLeaving(source)) {
       if (remaining.stream().filter(name -> !isLeaving(name)).count()
           < ReplicaPolicy.MIN_REPLICA_COUNT) {
-        // Tolerating the loss of one more node comes before tolerating that of a rack.
-        spare = plan.findSpare(group, remaining, observer::isReady);
+        spare = plan.findSpare(group, remaining, name -> observer.isReady(name) && policy.allowsThirdReplica(remaining, name));
       } else if (plan.drainingNodes.contains(source)
           && remaining.stream().filter(name -> !isLeaving(name)).allMatch(observer::isReady)) {
         plan.moveReplica(group, source, null, reason);

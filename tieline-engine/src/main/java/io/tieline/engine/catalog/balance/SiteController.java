@@ -146,7 +146,7 @@ public final class SiteController {
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
     long featureLevel =
         Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));
-    List<NodeInfo> nodes = termObserver.listNodesWithRacks(site);
+    List<NodeInfo> nodes = termObserver.listConfiguredNodes(site);
     if (moves.isEmpty()
         && nodes.equals(site.nodes())
         && featureLevel == site.settings().featureLevel()) {

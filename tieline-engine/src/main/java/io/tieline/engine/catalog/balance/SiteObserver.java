@@ -50,7 +50,8 @@ final class SiteObserver {
       new Backoff(MIN_SPREAD_PERIOD_NS, 128 * MIN_SPREAD_PERIOD_NS);
   private Map<String, NodeStatus> statuses = Map.of();
   private Map<Integer, Owner> owners = Map.of();
-  private long roundTimeNs;
+  private ReplicaPolicy policy = new ReplicaPolicy(List.of(), List.of());
+private long roundTimeNs;
   private long roundCount;
   private long quietPeriodEndNs = Long.MIN_VALUE;
 
@@ -96,7 +97,8 @@ final class SiteObserver {
       }
     }
     ownerMoveTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= OWNER_MOVE_INTERVAL_NS);
-    statuses = newStatuses;
+    policy = new ReplicaPolicy(site.nodes(), site.drainingNodes());
+statuses = newStatuses;
     owners = newOwners;
     roundTimeNs = nowNs;
     roundCount++;
@@ -161,12 +163,12 @@ final class SiteObserver {
     return status != null && status.slow();
   }
 
-  /** Returns the site's nodes with the racks that their configurations now name. */
-  List<NodeInfo> listNodesWithRacks(SiteMap site) {
+  /** Returns the site's nodes with the racks and hosts that their configurations now name. */
+  List<NodeInfo> listConfiguredNodes(SiteMap site) {
     return site.nodes().stream()
         .map(node -> {
           NodeStatus status = statuses.get(node.name());
-          return status == null ? node : node.withRack(status.node().rack());
+          return status == null ? node : node.withRack(status.node().rack()).withHost(status.node().host());
         })
         .toList();
   }
@@ -207,8 +209,8 @@ final class SiteObserver {
   /**
    * Returns the group's replicas without the dead ones, down to three. Fewer voters need a smaller
    * majority, so the group tolerates another fault. The dead replicas stay learners, with their
-   * logs.
-   */
+   * logs. One keeps its vote if a single host could otherwise commit.
+*/
   List<String> listTargetVoters(PartitionInfo group) {
     Owner owner = owners.get(group.id());
     List<String> voters = new ArrayList<>(group.replicas());
@@ -217,7 +219,8 @@ final class SiteObserver {
         .sorted(
             Comparator.comparing(name -> owner != null && owner.replica().voters().contains(name)))
         .limit(Math.max(0, voters.size() - ReplicaPolicy.MIN_REPLICA_COUNT))
-        .forEach(voters::remove);
+        .filter(dead -> !policy.hasHostMajority(voters.stream().filter(name -> !name.equals(dead)).toList()))
+.forEach(voters::remove);
     return voters;
   }
 

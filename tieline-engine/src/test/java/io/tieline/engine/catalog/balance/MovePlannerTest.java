@@ -141,7 +141,7 @@ class MovePlannerTest {
       statuses.put(
           node.name(),
           new NodeStatus(
-              node, "test", "1", 1, MapVersions.of(null), true, "", false, busyNs, replicas));
+              node, "test", "1", 1, MapVersions.of(null), true, "", false, busyNs, replicas, List.of()));
     }
     return statuses;
   }

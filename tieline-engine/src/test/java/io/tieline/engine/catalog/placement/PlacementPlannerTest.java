@@ -1,5 +1,7 @@
 package io.tieline.engine.catalog.placement;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -294,5 +296,33 @@ final class PlacementPlannerTest {
               Map.of()));
     }
     return views;
+  }
+
+
+  /** Each character of {@code hosts} and of {@code racks} belongs to one node; '-' is no rack. */
+  @ParameterizedTest
+  @CsvSource({
+    "aaaabbbbcccc, ------------, 5, 2",
+    "aabbccddee, ----------, 5, 1",
+    "aaabc, -----, 3, 1",
+    "aaabbb, ------, 5, 3",
+    "aaaaa, -----, 5, 5",
+    "aabbccddeeff, 111122223333, 5, 1",
+    "aabbccddee, 1111112233, 5, 2",
+    "aabbcc, 111111, 5, 2"
+  })
+  void spreadsEachReplicaSetOverHosts(String hosts, String racks, int replicaCount, int maxCountPerHost) {
+    Map<String, NodeInfo> nodes = new LinkedHashMap<>();
+    for (NodeInfo node : createNodes("a", hosts.length())) {
+      int index = nodes.size();
+      nodes.put(node.name(), node.withHost(hosts.substring(index, index + 1)).withRack(racks.substring(index, index + 1).replace("-", "")));
+    }
+
+    assertThat(new ReplicaPolicy(List.copyOf(nodes.values()), List.of()).createReplicaSets())
+        .isNotEmpty()
+        .allSatisfy(set -> {
+          List<String> setHosts = nodes.values().stream().filter(node -> set.contains(node.name())).map(NodeInfo::host).toList();
+          assertThat(setHosts).hasSize(replicaCount).allMatch(host -> Collections.frequency(setHosts, host) <= maxCountPerHost);
+        });
   }
 }

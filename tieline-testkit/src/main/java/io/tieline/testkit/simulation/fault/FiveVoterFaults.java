@@ -17,7 +17,7 @@ record FiveVoterFaults(FaultContext context) {
     crashNodes(List.of(node, context.pickElement(listPeers(node))), hasFiveVoters(node.getSite()));
   }
 
-  /** A node without a rack is alone in its own. */
+  /** Crashes the host of a node without a rack. */
   void crashRack(SimulatedNode node) {
     crashNodes(
         context.cluster.listNodes(node.getSite()).stream()
