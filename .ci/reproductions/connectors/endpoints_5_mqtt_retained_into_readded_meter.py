@@ -30,7 +30,7 @@ def main():
         def apply_topology(rows):
             topology_file = cluster.work_directory / "changed.csv"
             topology_file.write_text(TOPOLOGY_HEADER + "".join(row + "\n" for row in rows))
-            run_tieline("topology", "apply", topology_file, "--url", url)
+            run_tieline("topology", "apply", "--yes", topology_file, "--url", url)
 
         with start_process(command, log_file) as source:
             wait_for_source("M1")

@@ -48,7 +48,7 @@ def main():
             kafka.send_records("readings", [(0, create_reading("B", 1000, sequence=sequence)) for sequence in range(5)])
         for rows in (OTHER_ROWS, ALL_ROWS):
             topology_file.write_text(TOPOLOGY_HEADER + "".join(row + "\n" for row in rows))
-            print(run_tieline("topology", "apply", topology_file, "--url", url).stdout)
+            print(run_tieline("topology", "apply", "--yes", topology_file, "--url", url).stdout)
         if IS_PAUSED:
             source.send_signal(signal.SIGCONT)
         else:

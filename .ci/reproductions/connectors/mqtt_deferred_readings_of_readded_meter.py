@@ -43,7 +43,7 @@ def main():
         cluster.signal_site("site-b", signal.SIGCONT)
         for rows in (OTHER_ROWS, ALL_ROWS):
             topology_file.write_text(TOPOLOGY_HEADER + "".join(row + "\n" for row in rows))
-            run_tieline("topology", "apply", topology_file, "--url", url)
+            run_tieline("topology", "apply", "--yes", topology_file, "--url", url)
         stack.enter_context(start_process(command, log_file))
         wait_until(lambda: get_field(url, "meter/M", "reading_count") == 5, 60, "the deferred readings of M are saved")
         send_readings("B", range(10), 2000)

@@ -54,7 +54,7 @@ def main():
         wait_until(lambda: get_field(url, "meter/B", "reading_count") == 10, 30, "the former device's readings are saved")
         for rows in (OTHER_ROWS, ALL_ROWS):
             topology_file.write_text(TOPOLOGY_HEADER + "".join(row + "\n" for row in rows))
-            run_tieline("topology", "apply", topology_file, "--url", url)
+            run_tieline("topology", "apply", "--yes", topology_file, "--url", url)
         time.sleep(3)
         send_readings(range(5), 1000)
         wait_until(lambda: get_field(url, "meter/B", "reading_count") == 5, 30, "the new device's first readings are saved")

@@ -38,7 +38,7 @@ def main():
             cluster.signal_site("site-b", signal.SIGSTOP)
         for rows in (OTHER_ROWS, ALL_ROWS):
             topology_file.write_text(TOPOLOGY_HEADER + "".join(row + "\n" for row in rows))
-            run_tieline("topology", "apply", topology_file, "--url", url)
+            run_tieline("topology", "apply", "--yes", topology_file, "--url", url)
         time.sleep(20 if IS_CONTROL else 0)
         cluster.signal_site("site-a", signal.SIGKILL)
         cluster.signal_site("site-b", signal.SIGCONT)

@@ -33,7 +33,7 @@ def main():
 
         def apply_topology(site, rows):
             topology_file.write_text(TOPOLOGY_HEADER + "".join(row + "\n" for row in rows))
-            result = run_tieline("topology", "apply", topology_file, "--url", cluster.get_url(site), check=False)
+            result = run_tieline("topology", "apply", "--yes", topology_file, "--url", cluster.get_url(site), check=False)
             print(site, result.returncode, result.stdout, result.stderr)
 
         def is_recovered():

@@ -54,7 +54,7 @@ final class ApplyCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Print the diff and change nothing.")
   private boolean dryRun;
 
-  @Option(names = "--yes", description = "Confirm the removal of more than 5%% of the sources.")
+  @Option(names = "--yes", description = "Confirm the removal of sources: of any by a whole file, or of over 5%% with --changes.")
   private boolean confirmed;
 
   @Option(
@@ -129,7 +129,7 @@ final class ApplyCommand implements Callable<Integer> {
       }
       boolean expired = System.nanoTime() - deadlineNs >= 0;
       if (plan != null && (problem.isEmpty() || dryRun || expired)) {
-        ApplyReport.printResult(output, appliedPlan == null ? plan : appliedPlan, plan, dryRun);
+        ApplyReport.printResult(output, appliedPlan == null ? plan : appliedPlan, plan, dryRun, listsChanges);
         return problem.isEmpty() || dryRun ? 0 : 1;
       }
       if (expired) {
@@ -192,7 +192,7 @@ final class ApplyCommand implements Callable<Integer> {
   }
 
   private void confirmRemovals(TopologyDiff diff) {
-    if (confirmed || !diff.needsConfirmation()) {
+    if (confirmed || !diff.needsConfirmation(listsChanges)) {
       return;
     }
     String removal =
@@ -201,7 +201,7 @@ final class ApplyCommand implements Callable<Integer> {
             + diff.getRemovedSourceCount()
             + " of "
             + diff.getSourceCount()
-            + " sources with their state, which is more than 5%";
+            + " sources with their state and stored events";
     if (clock != null) {
       // The clock would erase the prompt.
       clock.close();

@@ -40,7 +40,7 @@ final class ApplyReport {
 
   /** {@code plan} is the last one that changed something, if there is one. */
   static void printResult(
-      OutputOptions output, TopologyPlan plan, TopologyPlan lastPlan, boolean dryRun) {
+      OutputOptions output, TopologyPlan plan, TopologyPlan lastPlan, boolean dryRun, boolean listsChanges) {
     TopologyDiff diff = plan.diff();
     boolean applied = !dryRun && !plan.isEmpty();
     List<SiteMap> sites = lastPlan.base().map().getSites();
@@ -60,7 +60,7 @@ final class ApplyReport {
     } else {
       summary =
           "dry run: nothing was changed"
-              + (diff.needsConfirmation() ? "; applying this file needs --yes" : "");
+              + (diff.needsConfirmation(listsChanges) ? "; applying this file needs --yes" : "");
     }
     if (!lastPlan.pendingSites().isEmpty()) {
       summary +=
@@ -80,7 +80,7 @@ final class ApplyReport {
             version,
             diff.getSourceCount(),
             diff.getRemovedSourceCount(),
-            diff.needsConfirmation(),
+            diff.needsConfirmation(listsChanges),
             unreachableSites,
             lastPlan.pendingSites(),
             diff.listGroups()),

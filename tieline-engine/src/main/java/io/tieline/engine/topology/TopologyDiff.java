@@ -44,9 +44,13 @@ public final class TopologyDiff {
     return removedSourceCount;
   }
 
-  /** Returns whether the change removes more than 5% of the sources. */
-  public boolean needsConfirmation() {
-    return 100 * removedSourceCount > CONFIRMATION_PERCENT * sourceCount;
+  /**
+   * Returns whether an operator must confirm the removals. A whole file removes a source by
+   * omitting it, as a truncated file does too, so each of its removals counts. A list of changes
+   * names its removals, and may have them for up to 5% of the sources.
+   */
+  public boolean needsConfirmation(boolean listsChanges) {
+    return 100 * removedSourceCount > (listsChanges ? CONFIRMATION_PERCENT * sourceCount : 0);
   }
 
   /** Returns whether the plan only repairs a rollback, so that the target needs another plan. */

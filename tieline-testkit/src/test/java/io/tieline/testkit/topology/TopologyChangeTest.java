@@ -109,7 +109,7 @@ final class TopologyChangeTest {
     fixture.checkConvergence();
 
     assertThat(plan.diff().getRemovedSourceCount()).isEqualTo(3);
-    assertThat(plan.diff().needsConfirmation()).isTrue();
+    assertThat(plan.diff().needsConfirmation(true)).isTrue();
     assertThat(cluster.getNewestMap("c").findPinnedView(ActorAddress.parse("substation/S4")))
         .isNull();
   }
@@ -117,7 +117,9 @@ final class TopologyChangeTest {
   @Test
   void aMeterThatIsAddedAgainStartsEmpty() {
     draft.transformers[0] = -1;
-    assertThat(fixture.applyDraft().diff().needsConfirmation()).isFalse();
+    TopologyDiff removal = fixture.applyDraft().diff();
+assertThat(removal.needsConfirmation(/* listsChanges= */ true)).isFalse();
+assertThat(removal.needsConfirmation(/* listsChanges= */ false)).isTrue();
     fixture.world.runFor(1_000 * MS);
     assertThat(fixture.getSubscription("b", "meter/M0").getState())
         .isEqualTo(ViewSubscription.State.NOT_FOUND);
