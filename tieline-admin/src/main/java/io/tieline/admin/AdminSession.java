@@ -159,7 +159,8 @@ public final class AdminSession implements AutoCloseable {
           node.required("site").asString(),
           Endpoint.parse(node.required("address").asString()),
           node.required("http_url").asString(),
-          node.path("rack").stringValue(""), node.path("host").stringValue(""));
+          node.path("rack").stringValue(""),
+          node.path("host").stringValue(""));
     } catch (ExecutionException exception) {
       throw new IOException(
           HttpFailures.describeFailure(

@@ -1,9 +1,9 @@
 package io.tieline.raft;
 
-import io.tieline.raft.storage.DeposedHistories;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.RecoveryConflicts.Kind;
+import io.tieline.raft.storage.DeposedHistories;
 import io.tieline.raft.storage.LogStore;
 import io.tieline.raft.storage.RecoveredGroup;
 import io.tieline.runtime.EventLoop;
@@ -210,10 +210,10 @@ public final class ReplicationHost {
   }
 
   public DeposedHistories getDeposedHistories() {
-return context.store.getDeposedHistories();
-}
+    return context.store.getDeposedHistories();
+  }
 
-public @Nullable Replica findReplica(int groupId) {
+  public @Nullable Replica findReplica(int groupId) {
     return groupsById.get(groupId);
   }
 

@@ -1,11 +1,11 @@
 package io.tieline.cli.cluster;
 
-import java.time.Instant;
 import io.tieline.admin.AdminSession;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -85,7 +85,7 @@ abstract class ClusterSubcommand extends SessionSubcommand {
                 + (standby.lagMs() == null ? "no copy" : "lag " + standby.lagMs() + " ms"));
       }
       site.placementWarnings().forEach(warning -> lines.add("  " + warning));
-for (ClusterStatus.Node node : site.nodes()) {
+      for (ClusterStatus.Node node : site.nodes()) {
         lines.add(
             String.format(
                 "  node %-14s %-26s owns %d of %d  %s%s%s%s%s",
@@ -97,9 +97,17 @@ for (ClusterStatus.Node node : site.nodes()) {
                 node.draining() ? ", draining" : "",
                 node.slow() ? ", slow" : "",
                 node.rack().isEmpty() ? "" : ", rack " + node.rack(),
-node.host().isEmpty() || node.host().equals(node.name()) ? "" : ", host " + node.host()));
-node.deposedHistories().forEach(history -> lines.add(
-"    keeps a history of partition %d, set aside at %s after %s; run 'tieline cluster salvage'".formatted(history.partitionId(), Instant.ofEpochSecond(history.unixMs() / 1000), history.reason())));
+                node.host().isEmpty() || node.host().equals(node.name())
+                    ? ""
+                    : ", host " + node.host()));
+        node.deposedHistories()
+            .forEach(history ->
+                lines.add(
+                    "    keeps a history of partition %d, set aside at %s after %s; run 'tieline cluster salvage'"
+                        .formatted(
+                            history.partitionId(),
+                            Instant.ofEpochSecond(history.unixMs() / 1000),
+                            history.reason())));
       }
       for (ClusterStatus.Group group : site.groups()) {
         lines.add(

@@ -54,7 +54,10 @@ final class ApplyCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Print the diff and change nothing.")
   private boolean dryRun;
 
-  @Option(names = "--yes", description = "Confirm the removal of sources: of any by a whole file, or of over 5%% with --changes.")
+  @Option(
+      names = "--yes",
+      description =
+          "Confirm the removal of sources: of any by a whole file, or of over 5%% with --changes.")
   private boolean confirmed;
 
   @Option(
@@ -129,7 +132,8 @@ final class ApplyCommand implements Callable<Integer> {
       }
       boolean expired = System.nanoTime() - deadlineNs >= 0;
       if (plan != null && (problem.isEmpty() || dryRun || expired)) {
-        ApplyReport.printResult(output, appliedPlan == null ? plan : appliedPlan, plan, dryRun, listsChanges);
+        ApplyReport.printResult(
+            output, appliedPlan == null ? plan : appliedPlan, plan, dryRun, listsChanges);
         return problem.isEmpty() || dryRun ? 0 : 1;
       }
       if (expired) {

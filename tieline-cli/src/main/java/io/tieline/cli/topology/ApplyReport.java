@@ -40,7 +40,11 @@ final class ApplyReport {
 
   /** {@code plan} is the last one that changed something, if there is one. */
   static void printResult(
-      OutputOptions output, TopologyPlan plan, TopologyPlan lastPlan, boolean dryRun, boolean listsChanges) {
+      OutputOptions output,
+      TopologyPlan plan,
+      TopologyPlan lastPlan,
+      boolean dryRun,
+      boolean listsChanges) {
     TopologyDiff diff = plan.diff();
     boolean applied = !dryRun && !plan.isEmpty();
     List<SiteMap> sites = lastPlan.base().map().getSites();

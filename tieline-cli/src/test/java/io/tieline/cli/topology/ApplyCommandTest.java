@@ -65,8 +65,9 @@ final class ApplyCommandTest {
       waitForField(client, "meter_count", METER_COUNT + 100);
 
       String truncated = writeTopology(0, METER_COUNT + 99, METER_COUNT / 4);
-assertThat(runCommand("topology", "apply", truncated, "--url", url).errors()).contains("removes 1 of 40100", "--yes");
-String smaller = writeTopology(3_000, METER_COUNT + 100, METER_COUNT / 4);
+      assertThat(runCommand("topology", "apply", truncated, "--url", url).errors())
+          .contains("removes 1 of 40100", "--yes");
+      String smaller = writeTopology(3_000, METER_COUNT + 100, METER_COUNT / 4);
       assertThat(runCommand("topology", "apply", smaller, "--url", url).errors())
           .contains("removes 3000 of 40100", "--yes");
       assertThat(client.get(ActorAddress.parse("meter/M0")).getField("power_w")).isEqualTo(100);

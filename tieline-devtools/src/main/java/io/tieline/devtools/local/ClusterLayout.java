@@ -103,7 +103,7 @@ final class ClusterLayout {
     configuration.put("name", node.name());
     configuration.put("site", node.site());
     configuration.put("rack", node.rack());
-configuration.put("host", node.name());
+    configuration.put("host", node.name());
     configuration.put("data_directory", node.dataDirectory());
     configuration.put("listen_address", node.address());
     configuration.put("http_address", URI.create(node.httpUrl()).getAuthority());

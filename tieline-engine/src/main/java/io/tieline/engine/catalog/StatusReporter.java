@@ -1,10 +1,10 @@
 package io.tieline.engine.catalog;
 
-import io.tieline.protocol.admin.DeposedStatus;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.rule.RuleEvaluator;
+import io.tieline.protocol.admin.DeposedStatus;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.MapVersions;
@@ -70,7 +70,12 @@ final class StatusReporter {
         findReadinessProblem(),
         replication.isSlow(),
         loop.getBusyNs(),
-        replication.getStatuses().stream().map(this::createReplicaStatus).toList(), replication.getDeposedHistories().listHistories().stream().map(history -> new DeposedStatus(history.id(), history.groupId(), history.unixMs(), history.reason())).toList());
+        replication.getStatuses().stream().map(this::createReplicaStatus).toList(),
+        replication.getDeposedHistories().listHistories().stream()
+            .map(history ->
+                new DeposedStatus(
+                    history.id(), history.groupId(), history.unixMs(), history.reason()))
+            .toList());
   }
 
   String findReadinessProblem() {

@@ -39,8 +39,8 @@ public record ClusterStatus(
    *
    * @param hostSite the site whose nodes run its groups
    * @param standby null if no other site can keep a copy
-* @param placementWarnings the hosts and racks whose loss it would not survive
-*/
+   * @param placementWarnings the hosts and racks whose loss it would not survive
+   */
   public record Site(
       String name,
       long mapVersion,
@@ -49,10 +49,19 @@ public record ClusterStatus(
       String hostSite,
       @Nullable Standby standby,
       List<Node> nodes,
-      List<Group> groups, List<String> placementWarnings) {
+      List<Group> groups,
+      List<String> placementWarnings) {
     Site withStandby(Optional<Standby> found) {
       return new Site(
-          name, mapVersion, topologyVersion, epoch, hostSite, found.orElse(null), nodes, groups, placementWarnings);
+          name,
+          mapVersion,
+          topologyVersion,
+          epoch,
+          hostSite,
+          found.orElse(null),
+          nodes,
+          groups,
+          placementWarnings);
     }
 
     boolean isHealthy() {
@@ -73,11 +82,13 @@ public record ClusterStatus(
       boolean reachable,
       boolean draining,
       boolean slow,
-      String rack, String host,
+      String rack,
+      String host,
       String problem,
       String applicationVersion,
       long ownedCount,
-      long replicaCount, List<DeposedStatus> deposedHistories) {}
+      long replicaCount,
+      List<DeposedStatus> deposedHistories) {}
 
   /**
    * One replicated group.
@@ -215,7 +226,8 @@ public record ClusterStatus(
                 nodes,
                 site.listGroups().stream()
                     .map(group -> createGroup(site, group, statuses))
-                    .toList(), PlacementWarnings.listWarnings(site)));
+                    .toList(),
+                PlacementWarnings.listWarnings(site)));
   }
 
   private static Node createNode(
@@ -234,11 +246,18 @@ public record ClusterStatus(
         status != null,
         site.drainingNodes().contains(node.name()),
         status != null && status.slow(),
-        node.rack(), node.host(),
+        node.rack(),
+        node.host(),
         problem,
         status == null ? "" : status.applicationVersion(),
         partitions.stream().filter(ReplicaStatus::owner).count(),
-        partitions.size(), status == null ? List.of() : status.deposedHistories().stream().filter(history -> PartitionInfo.getSiteIndex(history.partitionId()) == site.getIndex()).toList());
+        partitions.size(),
+        status == null
+            ? List.of()
+            : status.deposedHistories().stream()
+                .filter(
+                    history -> PartitionInfo.getSiteIndex(history.partitionId()) == site.getIndex())
+                .toList());
   }
 
   private static Group createGroup(

@@ -29,7 +29,8 @@ public record NodeStatus(
     String readinessProblem,
     boolean slow,
     long busyNs,
-    List<ReplicaStatus> replicas, List<DeposedStatus> deposedHistories) {
+    List<ReplicaStatus> replicas,
+    List<DeposedStatus> deposedHistories) {
   public static NodeStatus read(WireReader input) {
     return new NodeStatus(
         MapCodec.readNode(input).withRack(input.readString()).withHost(input.readString()),
@@ -41,14 +42,16 @@ public record NodeStatus(
         input.readString(),
         input.readBoolean(),
         input.readVarLong(),
-        input.readList(ReplicaStatus::read), input.readList(DeposedStatus::read));
+        input.readList(ReplicaStatus::read),
+        input.readList(DeposedStatus::read));
   }
 
   public WireWriter write(WireWriter output) {
     return mapVersions
         .write(
             MapCodec.writeNode(output, node)
-                .writeString(node.rack()).writeString(node.host())
+                .writeString(node.rack())
+                .writeString(node.host())
                 .writeString(application)
                 .writeString(applicationVersion)
                 .writeVarLong(featureLevel))
@@ -56,7 +59,8 @@ public record NodeStatus(
         .writeString(readinessProblem)
         .writeBoolean(slow)
         .writeVarLong(busyNs)
-        .writeList(replicas, (writer, replica) -> replica.write(writer)).writeList(deposedHistories, (writer, history) -> history.write(writer));
+        .writeList(replicas, (writer, replica) -> replica.write(writer))
+        .writeList(deposedHistories, (writer, history) -> history.write(writer));
   }
 
   /** Throws {@link IllegalArgumentException} unless this is the node and application expected. */

@@ -1,6 +1,5 @@
 package io.tieline.protocol.cluster;
 
-import java.util.function.BiFunction;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -27,7 +27,7 @@ public final class MapCodec {
   private static final int HAS_SETTINGS = 2;
   private static final int HAS_RACKS = 4;
   private static final int HAS_EPOCH = 8;
-private static final int HAS_HOSTS = 16;
+  private static final int HAS_HOSTS = 16;
 
   private MapCodec() {}
 
@@ -61,12 +61,15 @@ private static final int HAS_HOSTS = 16;
         .writeByte(
             (site.topologyStable() ? TOPOLOGY_STABLE : 0)
                 | HAS_SETTINGS
-                | HAS_RACKS | HAS_HOSTS
+                | HAS_RACKS
+                | HAS_HOSTS
                 | (hasEpoch ? HAS_EPOCH : 0))
         .writeList(site.nodes(), (writer, node) -> writer.writeString(node.rack()))
         .writeList(site.reservedPartitions(), MapCodec::writePartition);
     site.settings().write(site.summary().write(output));
-    return (hasEpoch ? site.epoch().write(output) : output).writeList(site.nodes(), MapCodec::writeHost).writeList(site.epoch().idleNodes(), MapCodec::writeHost);
+    return (hasEpoch ? site.epoch().write(output) : output)
+        .writeList(site.nodes(), MapCodec::writeHost)
+        .writeList(site.epoch().idleNodes(), MapCodec::writeHost);
   }
 
   public static SiteMap readSite(WireReader input) {
@@ -79,22 +82,28 @@ private static final int HAS_HOSTS = 16;
     List<String> drainingNodes = input.readList(WireReader::readString);
     long topologyVersion = input.readVarLong();
     int flags = input.readByte();
-    SiteMap site = new SiteMap(
-        name,
-        version,
-        (flags & HAS_RACKS) != 0 ? readDomains(input, nodes, NodeInfo::withRack) : nodes,
-        catalog,
-        partitions,
-        pinnedViews,
-        drainingNodes,
-        topologyVersion,
-        (flags & TOPOLOGY_STABLE) != 0,
-        input.readList(MapCodec::readReservation),
-        SiteSummary.read(input),
-        (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()),
-        (flags & HAS_EPOCH) != 0 ? SiteEpoch.read(input) : SiteEpoch.INITIAL);
-    return (flags & HAS_HOSTS) == 0 ? site : site.withNodes(readDomains(input, site.nodes(), NodeInfo::withHost), drainingNodes)
-       .withEpoch(site.epoch().withIdleNodes(readDomains(input, site.epoch().idleNodes(), NodeInfo::withHost)));
+    SiteMap site =
+        new SiteMap(
+            name,
+            version,
+            (flags & HAS_RACKS) != 0 ? readDomains(input, nodes, NodeInfo::withRack) : nodes,
+            catalog,
+            partitions,
+            pinnedViews,
+            drainingNodes,
+            topologyVersion,
+            (flags & TOPOLOGY_STABLE) != 0,
+            input.readList(MapCodec::readReservation),
+            SiteSummary.read(input),
+            (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()),
+            (flags & HAS_EPOCH) != 0 ? SiteEpoch.read(input) : SiteEpoch.INITIAL);
+    return (flags & HAS_HOSTS) == 0
+        ? site
+        : site.withNodes(readDomains(input, site.nodes(), NodeInfo::withHost), drainingNodes)
+            .withEpoch(
+                site.epoch()
+                    .withIdleNodes(
+                        readDomains(input, site.epoch().idleNodes(), NodeInfo::withHost)));
   }
 
   private static void writeHost(WireWriter output, NodeInfo node) {
@@ -102,12 +111,16 @@ private static final int HAS_HOSTS = 16;
   }
 
   /** Reads the rack or the host of each of {@code nodes}. */
-  private static List<NodeInfo> readDomains(WireReader input, List<NodeInfo> nodes, BiFunction<NodeInfo, String, NodeInfo> setter) {
+  private static List<NodeInfo> readDomains(
+      WireReader input, List<NodeInfo> nodes, BiFunction<NodeInfo, String, NodeInfo> setter) {
     List<String> domains = input.readList(WireReader::readString);
     if (domains.size() != nodes.size()) {
-      throw new MalformedDataException("site has " + domains.size() + " racks or hosts for " + nodes.size() + " nodes");
+      throw new MalformedDataException(
+          "site has " + domains.size() + " racks or hosts for " + nodes.size() + " nodes");
     }
-    return IntStream.range(0, nodes.size()).mapToObj(index -> setter.apply(nodes.get(index), domains.get(index))).toList();
+    return IntStream.range(0, nodes.size())
+        .mapToObj(index -> setter.apply(nodes.get(index), domains.get(index)))
+        .toList();
   }
 
   /** Writes a node without its rack and host. */

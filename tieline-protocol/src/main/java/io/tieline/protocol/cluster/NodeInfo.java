@@ -8,7 +8,8 @@ import io.tieline.protocol.runtime.Endpoint;
  * @param rack its failure domain within the site; empty if it shares none beyond its host
  * @param host its machine; empty if it shares none
  */
-public record NodeInfo(String name, String site, Endpoint endpoint, String httpUrl, String rack, String host) {
+public record NodeInfo(
+    String name, String site, Endpoint endpoint, String httpUrl, String rack, String host) {
   public NodeInfo(String name, String site, Endpoint endpoint, String httpUrl) {
     this(name, site, endpoint, httpUrl, "", "");
   }

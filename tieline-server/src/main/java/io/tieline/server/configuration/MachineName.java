@@ -1,9 +1,9 @@
 package io.tieline.server.configuration;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** The default of the configuration key {@code host}. */
 final class MachineName {
@@ -15,8 +15,13 @@ final class MachineName {
   /** Returns this machine's host name, or {@code fallback} if it has none of its own. */
   static String readName(String fallback) {
     try {
-      String name = Files.isReadable(KERNEL_HOST_NAME) ? Files.readString(KERNEL_HOST_NAME).strip() : InetAddress.getLocalHost().getHostName();
-      return name.isEmpty() || name.equals("(none)") || name.startsWith("localhost") ? fallback : name;
+      String name =
+          Files.isReadable(KERNEL_HOST_NAME)
+              ? Files.readString(KERNEL_HOST_NAME).strip()
+              : InetAddress.getLocalHost().getHostName();
+      return name.isEmpty() || name.equals("(none)") || name.startsWith("localhost")
+          ? fallback
+          : name;
     } catch (IOException exception) {
       return fallback;
     }

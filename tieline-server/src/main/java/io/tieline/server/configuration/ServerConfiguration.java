@@ -57,7 +57,8 @@ public record ServerConfiguration(
     root.checkKeys(
         "name",
         "site",
-        "rack", "host",
+        "rack",
+        "host",
         "data_directory",
         "listen_address",
         "advertised_address",
@@ -100,7 +101,10 @@ public record ServerConfiguration(
             site,
             advertisedAddress,
             (secure ? "https://" : "http://") + httpHost + ":" + httpAddress.port(),
-            root.getValue("rack", ServerConfiguration::parseName, ""), root.hasValue("host") ? root.getValue("host", ServerConfiguration::parseName) : MachineName.readName(advertisedAddress.host()));
+            root.getValue("rack", ServerConfiguration::parseName, ""),
+            root.hasValue("host")
+                ? root.getValue("host", ServerConfiguration::parseName)
+                : MachineName.readName(advertisedAddress.host()));
     return new ServerConfiguration(
         self,
         dataDirectory,

@@ -44,7 +44,8 @@ final class ClusterJson {
     json.writeStartObject()
         .writeStringProperty("name", node.name())
         .writeStringProperty("site", node.site())
-        .writeStringProperty("rack", node.rack().isEmpty() ? null : node.rack()).writeStringProperty("host", node.host().isEmpty() ? null : node.host())
+        .writeStringProperty("rack", node.rack().isEmpty() ? null : node.rack())
+        .writeStringProperty("host", node.host().isEmpty() ? null : node.host())
         .writeStringProperty("address", node.endpoint().toString())
         .writeStringProperty("http_url", node.httpUrl())
         .writeEndObject();

@@ -28,7 +28,10 @@ class ServerConfigurationTest {
   void defaultsToLoopbackAndKeepsNamesAsText() throws IOException {
     ServerConfiguration configuration =
         readConfiguration("\ufeff" + REQUIRED.replace("\n", "\r\n"), false);
-    assertThat(configuration.self())
+    assertThat(configuration.self().host())
+        .isEqualTo(MachineName.readName("127.0.0.1"))
+        .isNotEmpty();
+    assertThat(configuration.self().withHost(""))
         .isEqualTo(
             new NodeInfo("010", "1.10", new Endpoint("127.0.0.1", 7400), "http://127.0.0.1:7480"));
     assertThat(configuration.dataDirectory()).isEqualTo(directory.resolve("data"));

@@ -222,7 +222,11 @@ public record Scenario(
         node.getDisk().setSyncLatency(maxSyncUs * 100, maxSyncUs * 1_000);
         if (faultKinds.contains(FaultKind.RACK_CRASH)) {
           // Half of these scenarios have three hosts with consecutive nodes, and no racks.
-node.setInfo(inSiteDelayUs % 2 == 0 ? node.getInfo().withRack("rack-" + nodes.indexOf(node) % RACK_COUNT) : node.getInfo().withHost("host-" + nodes.indexOf(node) * RACK_COUNT / nodes.size()));
+          node.setInfo(
+              inSiteDelayUs % 2 == 0
+                  ? node.getInfo().withRack("rack-" + nodes.indexOf(node) % RACK_COUNT)
+                  : node.getInfo()
+                      .withHost("host-" + nodes.indexOf(node) * RACK_COUNT / nodes.size()));
           node.kill();
           node.start();
         }

@@ -1,9 +1,5 @@
 package io.tieline.testkit.catalog;
 
-import java.util.Collections;
-import java.util.Map;
-import java.util.Collection;
-import java.util.HashMap;
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
@@ -15,8 +11,12 @@ import io.tieline.raft.ReplicationHost;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,7 +134,8 @@ final class EverydayFaultTest {
     assertThat(traffic.getMaxAcknowledgementNs()).isLessThan(600 * MS);
     for (Collection<String> voters : listVoters(grid)) {
       List<String> voterHosts = voters.stream().map(hostsByNode::get).toList();
-      assertThat(voterHosts).allMatch(host -> 2 * Collections.frequency(voterHosts, host) <= voters.size());
+      assertThat(voterHosts)
+          .allMatch(host -> 2 * Collections.frequency(voterHosts, host) <= voters.size());
     }
     traffic.stopAndCheckCounts();
   }
@@ -142,7 +143,8 @@ final class EverydayFaultTest {
   @Test
   void statusReportsASiteWithTooFewHosts() {
     assertThat(restartOnHosts("aab").collectStatus().sites().getFirst().placementWarnings())
-        .containsExactly("too few hosts (2 of 3): the loss of host host-a would stop a group, and can lose its data");
+        .containsExactly(
+            "too few hosts (2 of 3): the loss of host host-a would stop a group, and can lose its data");
   }
 
   @Test

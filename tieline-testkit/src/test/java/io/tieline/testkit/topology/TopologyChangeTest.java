@@ -118,8 +118,8 @@ final class TopologyChangeTest {
   void aMeterThatIsAddedAgainStartsEmpty() {
     draft.transformers[0] = -1;
     TopologyDiff removal = fixture.applyDraft().diff();
-assertThat(removal.needsConfirmation(/* listsChanges= */ true)).isFalse();
-assertThat(removal.needsConfirmation(/* listsChanges= */ false)).isTrue();
+    assertThat(removal.needsConfirmation(/* listsChanges= */ true)).isFalse();
+    assertThat(removal.needsConfirmation(/* listsChanges= */ false)).isTrue();
     fixture.world.runFor(1_000 * MS);
     assertThat(fixture.getSubscription("b", "meter/M0").getState())
         .isEqualTo(ViewSubscription.State.NOT_FOUND);

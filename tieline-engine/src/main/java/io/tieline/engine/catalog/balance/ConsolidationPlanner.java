@@ -119,7 +119,8 @@ final class ConsolidationPlanner {
             .skip(1)
             .filter(name -> leader != null && !leader.nodeName().equals(name))
             .filter(name -> !ownerInSet || !replicaSet.contains(name))
-            .filter(name -> plan.policy.allowsReplica(MovePlan.listOtherReplicas(group, name), target))
+            .filter(
+                name -> plan.policy.allowsReplica(MovePlan.listOtherReplicas(group, name), target))
             .min(Comparator.comparing(replicaSet::contains))
             .orElse(null);
     if (replaced != null) {

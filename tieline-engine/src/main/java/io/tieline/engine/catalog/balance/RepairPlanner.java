@@ -79,7 +79,9 @@ final class RepairPlanner {
     } else if (leastNeeded != null
         && !policy.allowsReplica(MovePlan.listOtherReplicas(group, leastNeeded), leastNeeded)) {
       tryMoveReplica(
-          group, leastNeeded, "the host or rack of " + leastNeeded + " holds too many of its replicas");
+          group,
+          leastNeeded,
+          "the host or rack of " + leastNeeded + " holds too many of its replicas");
     }
   }
 
@@ -111,11 +113,17 @@ final class RepairPlanner {
     List<String> remaining = MovePlan.listOtherReplicas(group, source);
     String spare =
         plan.findSpare(
-            group, remaining, name -> observer.isReady(name) && policy.allowsReplica(remaining, name));
+            group,
+            remaining,
+            name -> observer.isReady(name) && policy.allowsReplica(remaining, name));
     if (spare == null && source != null && isLeaving(source)) {
       if (remaining.stream().filter(name -> !isLeaving(name)).count()
           < ReplicaPolicy.MIN_REPLICA_COUNT) {
-        spare = plan.findSpare(group, remaining, name -> observer.isReady(name) && policy.allowsThirdReplica(remaining, name));
+        spare =
+            plan.findSpare(
+                group,
+                remaining,
+                name -> observer.isReady(name) && policy.allowsThirdReplica(remaining, name));
       } else if (plan.drainingNodes.contains(source)
           && remaining.stream().filter(name -> !isLeaving(name)).allMatch(observer::isReady)) {
         plan.moveReplica(group, source, null, reason);

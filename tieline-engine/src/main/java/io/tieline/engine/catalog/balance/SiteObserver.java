@@ -51,7 +51,7 @@ final class SiteObserver {
   private Map<String, NodeStatus> statuses = Map.of();
   private Map<Integer, Owner> owners = Map.of();
   private ReplicaPolicy policy = new ReplicaPolicy(List.of(), List.of());
-private long roundTimeNs;
+  private long roundTimeNs;
   private long roundCount;
   private long quietPeriodEndNs = Long.MIN_VALUE;
 
@@ -98,7 +98,7 @@ private long roundTimeNs;
     }
     ownerMoveTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= OWNER_MOVE_INTERVAL_NS);
     policy = new ReplicaPolicy(site.nodes(), site.drainingNodes());
-statuses = newStatuses;
+    statuses = newStatuses;
     owners = newOwners;
     roundTimeNs = nowNs;
     roundCount++;
@@ -168,7 +168,9 @@ statuses = newStatuses;
     return site.nodes().stream()
         .map(node -> {
           NodeStatus status = statuses.get(node.name());
-          return status == null ? node : node.withRack(status.node().rack()).withHost(status.node().host());
+          return status == null
+              ? node
+              : node.withRack(status.node().rack()).withHost(status.node().host());
         })
         .toList();
   }
@@ -210,7 +212,7 @@ statuses = newStatuses;
    * Returns the group's replicas without the dead ones, down to three. Fewer voters need a smaller
    * majority, so the group tolerates another fault. The dead replicas stay learners, with their
    * logs. One keeps its vote if a single host could otherwise commit.
-*/
+   */
   List<String> listTargetVoters(PartitionInfo group) {
     Owner owner = owners.get(group.id());
     List<String> voters = new ArrayList<>(group.replicas());
@@ -219,8 +221,9 @@ statuses = newStatuses;
         .sorted(
             Comparator.comparing(name -> owner != null && owner.replica().voters().contains(name)))
         .limit(Math.max(0, voters.size() - ReplicaPolicy.MIN_REPLICA_COUNT))
-        .filter(dead -> !policy.hasHostMajority(voters.stream().filter(name -> !name.equals(dead)).toList()))
-.forEach(voters::remove);
+        .filter(dead ->
+            !policy.hasHostMajority(voters.stream().filter(name -> !name.equals(dead)).toList()))
+        .forEach(voters::remove);
     return voters;
   }
 

@@ -218,10 +218,14 @@ public final class PartitionCreator {
     int lastId = site.getLastGroupId();
     while (placed.size() < site.partitions().size() + count) {
       List<String> replicas = policy.selectReplicas(rankCandidates(placed, candidates));
-if (replicas.size() < replicaCount || policy.hasHostMajority(replicas)) {
-throw new IllegalStateException("a new partition in site " + site.name() + " needs ready nodes on more hosts than those of " + candidates);
-}
-placed.add(new PartitionInfo(++lastId, replicas));
+      if (replicas.size() < replicaCount || policy.hasHostMajority(replicas)) {
+        throw new IllegalStateException(
+            "a new partition in site "
+                + site.name()
+                + " needs ready nodes on more hosts than those of "
+                + candidates);
+      }
+      placed.add(new PartitionInfo(++lastId, replicas));
       reserved.add(placed.getLast());
     }
     return site.withReservedPartitions(reserved);

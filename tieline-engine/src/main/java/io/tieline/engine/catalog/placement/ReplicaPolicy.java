@@ -1,25 +1,26 @@
 package io.tieline.engine.catalog.placement;
 
-import java.util.function.IntPredicate;
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.List;
-import java.util.ArrayList;
 import io.tieline.protocol.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * How many replicas each group of a site has, and how many of them one rack or host may hold. That
- * is a minority, or else the fewest that the site allows. A host holds only one if the racks'
- * limit can still be met.
+ * is a minority, or else the fewest that the site allows. A host holds only one if the racks' limit
+ * can still be met.
  *
  * <p>Hosts are nested in racks: a host name that occurs in two racks counts as two hosts. So any
  * replicas that are within the limits can be completed to a group, in any order.
@@ -64,9 +65,12 @@ public final class ReplicaPolicy {
                     Domain::ofRack, Collectors.groupingBy(Domain::ofHost, Collectors.counting())));
     replicaCount = chooseReplicaCount();
     int minorityCount = Math.max(1, replicaCount / 2);
-    maxCountPerHost = findLowestLimit(minorityCount, limit -> canPlace(replicaCount, replicaCount, limit));
-    maxCountPerRack = findLowestLimit(minorityCount, limit -> canPlace(replicaCount, limit, maxCountPerHost));
-    preferredCountPerHost = findLowestLimit(1, limit -> canPlace(replicaCount, maxCountPerRack, limit));
+    maxCountPerHost =
+        findLowestLimit(minorityCount, limit -> canPlace(replicaCount, replicaCount, limit));
+    maxCountPerRack =
+        findLowestLimit(minorityCount, limit -> canPlace(replicaCount, limit, maxCountPerHost));
+    preferredCountPerHost =
+        findLowestLimit(1, limit -> canPlace(replicaCount, maxCountPerRack, limit));
   }
 
   /** Beside two racks or hosts of one node each, a third would hold three of five replicas. */
@@ -74,9 +78,11 @@ public final class ReplicaPolicy {
     int anyCount = MAX_REPLICA_COUNT;
     int minorityCount = MAX_REPLICA_COUNT / 2;
     boolean limitedByRacks =
-        canPlace(MIN_REPLICA_COUNT, 1, anyCount) && !canPlace(MAX_REPLICA_COUNT, minorityCount, anyCount);
+        canPlace(MIN_REPLICA_COUNT, 1, anyCount)
+            && !canPlace(MAX_REPLICA_COUNT, minorityCount, anyCount);
     boolean limitedByHosts =
-        canPlace(MIN_REPLICA_COUNT, anyCount, 1) && !canPlace(MAX_REPLICA_COUNT, anyCount, minorityCount);
+        canPlace(MIN_REPLICA_COUNT, anyCount, 1)
+            && !canPlace(MAX_REPLICA_COUNT, anyCount, minorityCount);
     long nodeCount = countPlaceable(anyCount, anyCount);
     return nodeCount >= MAX_REPLICA_COUNT && !limitedByRacks && !limitedByHosts
         ? MAX_REPLICA_COUNT
@@ -84,7 +90,10 @@ public final class ReplicaPolicy {
   }
 
   private static int findLowestLimit(int minLimit, IntPredicate isFeasible) {
-    return IntStream.rangeClosed(minLimit, MAX_REPLICA_COUNT).filter(isFeasible).findFirst().orElseThrow();
+    return IntStream.rangeClosed(minLimit, MAX_REPLICA_COUNT)
+        .filter(isFeasible)
+        .findFirst()
+        .orElseThrow();
   }
 
   private boolean canPlace(int count, int rackLimit, int hostLimit) {
@@ -94,7 +103,8 @@ public final class ReplicaPolicy {
   /** Returns how many replicas of a group fit within the limits per rack and per host. */
   private long countPlaceable(int rackLimit, int hostLimit) {
     return usableCounts.values().stream()
-        .mapToLong(hosts -> hosts.values().stream().mapToLong(count -> Math.min(hostLimit, count)).sum())
+        .mapToLong(
+            hosts -> hosts.values().stream().mapToLong(count -> Math.min(hostLimit, count)).sum())
         .map(count -> Math.min(rackLimit, count))
         .sum();
   }
@@ -103,9 +113,15 @@ public final class ReplicaPolicy {
     return replicaCount;
   }
 
-  private long countInDomain(Collection<String> replicas, String nodeName, Function<NodeInfo, Domain> level) {
+  private long countInDomain(
+      Collection<String> replicas, String nodeName, Function<NodeInfo, Domain> level) {
     Domain domain = level.apply(Objects.requireNonNull(nodesByName.get(nodeName)));
-    return replicas.stream().map(nodesByName::get).filter(Objects::nonNull).map(level).filter(domain::equals).count();
+    return replicas.stream()
+        .map(nodesByName::get)
+        .filter(Objects::nonNull)
+        .map(level)
+        .filter(domain::equals)
+        .count();
   }
 
   /** Returns whether {@code nodeName} may hold a replica beside {@code others}. */
@@ -123,10 +139,14 @@ public final class ReplicaPolicy {
     return countInDomain(others, nodeName, Domain::ofHost) < maxCountPerHost;
   }
 
-  /** Returns whether one host has a majority of {@code voters}, although the site can avoid that. */
+  /**
+   * Returns whether one host has a majority of {@code voters}, although the site can avoid that.
+   */
   public boolean hasHostMajority(Collection<String> voters) {
     return 2 * maxCountPerHost < replicaCount
-        && voters.stream().filter(nodesByName::containsKey).anyMatch(name -> 2 * countInDomain(voters, name, Domain::ofHost) > voters.size());
+        && voters.stream()
+            .filter(nodesByName::containsKey)
+            .anyMatch(name -> 2 * countInDomain(voters, name, Domain::ofHost) > voters.size());
   }
 
   /** Orders {@code replicas} so that those which exceed a limit or share the most come last. */
@@ -149,7 +169,8 @@ public final class ReplicaPolicy {
       }
     }
     for (String name : candidates) {
-      if (replicas.size() < Math.min(MIN_REPLICA_COUNT, replicaCount) && allowsThirdReplica(replicas, name)) {
+      if (replicas.size() < Math.min(MIN_REPLICA_COUNT, replicaCount)
+          && allowsThirdReplica(replicas, name)) {
         replicas.add(name);
       }
     }

@@ -141,7 +141,17 @@ class MovePlannerTest {
       statuses.put(
           node.name(),
           new NodeStatus(
-              node, "test", "1", 1, MapVersions.of(null), true, "", false, busyNs, replicas, List.of()));
+              node,
+              "test",
+              "1",
+              1,
+              MapVersions.of(null),
+              true,
+              "",
+              false,
+              busyNs,
+              replicas,
+              List.of()));
     }
     return statuses;
   }

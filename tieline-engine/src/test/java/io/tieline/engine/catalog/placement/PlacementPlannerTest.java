@@ -1,7 +1,5 @@
 package io.tieline.engine.catalog.placement;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +15,8 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -298,7 +298,6 @@ final class PlacementPlannerTest {
     return views;
   }
 
-
   /** Each character of {@code hosts} and of {@code racks} belongs to one node; '-' is no rack. */
   @ParameterizedTest
   @CsvSource({
@@ -311,18 +310,28 @@ final class PlacementPlannerTest {
     "aabbccddee, 1111112233, 5, 2",
     "aabbcc, 111111, 5, 2"
   })
-  void spreadsEachReplicaSetOverHosts(String hosts, String racks, int replicaCount, int maxCountPerHost) {
+  void spreadsEachReplicaSetOverHosts(
+      String hosts, String racks, int replicaCount, int maxCountPerHost) {
     Map<String, NodeInfo> nodes = new LinkedHashMap<>();
     for (NodeInfo node : createNodes("a", hosts.length())) {
       int index = nodes.size();
-      nodes.put(node.name(), node.withHost(hosts.substring(index, index + 1)).withRack(racks.substring(index, index + 1).replace("-", "")));
+      nodes.put(
+          node.name(),
+          node.withHost(hosts.substring(index, index + 1))
+              .withRack(racks.substring(index, index + 1).replace("-", "")));
     }
 
     assertThat(new ReplicaPolicy(List.copyOf(nodes.values()), List.of()).createReplicaSets())
         .isNotEmpty()
         .allSatisfy(set -> {
-          List<String> setHosts = nodes.values().stream().filter(node -> set.contains(node.name())).map(NodeInfo::host).toList();
-          assertThat(setHosts).hasSize(replicaCount).allMatch(host -> Collections.frequency(setHosts, host) <= maxCountPerHost);
+          List<String> setHosts =
+              nodes.values().stream()
+                  .filter(node -> set.contains(node.name()))
+                  .map(NodeInfo::host)
+                  .toList();
+          assertThat(setHosts)
+              .hasSize(replicaCount)
+              .allMatch(host -> Collections.frequency(setHosts, host) <= maxCountPerHost);
         });
   }
 }
