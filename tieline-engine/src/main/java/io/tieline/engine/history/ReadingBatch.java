@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The saved readings of one log entry: the batch as it was logged, and which events it refused. */
 final class ReadingBatch implements RowBatch {
   private static final int DECODED_EVENT_COUNT = 256;
+  private static final int OVERHEAD_BYTES = 100;
   private static final EventResult[] RESULTS = EventResult.values();
 
   private record Decoder(EventBatchReader reader, EventColumns events) {}
@@ -60,8 +61,9 @@ final class ReadingBatch implements RowBatch {
     return eventCount - refusedEvents.cardinality();
   }
 
+  /** Returns the memory that the batch takes. */
   int getByteCount() {
-    return bytes.length;
+    return OVERHEAD_BYTES + bytes.length;
   }
 
   @Override

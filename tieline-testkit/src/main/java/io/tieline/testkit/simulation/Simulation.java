@@ -6,6 +6,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.fault.FaultInjector;
 import io.tieline.testkit.simulation.fault.FaultKind;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.StoreChecker;
 import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.GridModel;
 import io.tieline.testkit.simulation.workload.RuleWorkload;
@@ -83,7 +84,14 @@ public final class Simulation implements SeedRun {
     long phaseNs = scenario.faultPhaseMs() * NS_PER_MS;
     faults.scheduleFaults(scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
     world.runFor(phaseNs);
-    return checkRecovery();
+    long recoveryNs = checkRecovery();
+    StoreChecker stores = new StoreChecker(cluster);
+    stores.checkStores(Collections.disjoint(scenario.faultKinds(), KINDS_WITHOUT_RULES));
+    if (world.getRandom().nextInt(4) == 0
+        && !scenario.faultKinds().contains(FaultKind.CLOCK_STEP)) {
+      stores.checkExpiry();
+    }
+    return recoveryNs;
   }
 
   @Override
