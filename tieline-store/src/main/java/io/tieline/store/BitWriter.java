@@ -28,6 +28,24 @@ final class BitWriter {
     }
   }
 
+  /** Writes each value of a range minus {@code minimum}. */
+  void writeValues(long[] values, int start, int end, long minimum, int width) {
+    if (width == 0) {
+      return;
+    }
+    int countPerWord = Long.SIZE / width;
+    for (int index = start; index < end; ) {
+      long word = 0;
+      int bitCount = 0;
+      for (int limit = Math.min(end, index + countPerWord);
+          index < limit;
+          index++, bitCount += width) {
+        word |= (values[index] - minimum) << bitCount;
+      }
+      writeBits(word, bitCount);
+    }
+  }
+
   /** Pads to a whole byte. */
   void flush() {
     output.writeUnsigned(pendingBits, Math.ceilDiv(pendingCount, Byte.SIZE));

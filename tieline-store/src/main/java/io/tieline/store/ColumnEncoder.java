@@ -11,6 +11,8 @@ final class ColumnEncoder {
   private static final int SAMPLE_STEP = 37;
 
   private final long[] values = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] differences = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] intercepts = new long[PageFormat.MAX_ROW_COUNT];
   private final WireWriter header = new WireWriter();
   private final WireWriter residuals = new WireWriter();
   private final BitWriter residualBits = new BitWriter(residuals);
@@ -133,25 +135,20 @@ final class ColumnEncoder {
     long minStep = Long.MAX_VALUE;
     long maxStep = Long.MIN_VALUE;
     for (int index = start + 1; index < end; index++) {
-      minStep = Math.min(minStep, values[index] - values[index - 1]);
-      maxStep = Math.max(maxStep, values[index] - values[index - 1]);
+      long difference = values[index] - values[index - 1];
+      differences[index] = difference;
+      minStep = Math.min(minStep, difference);
+      maxStep = Math.max(maxStep, difference);
     }
     steps[block] = minStep;
     widths[block] = BitWriter.computeWidth(maxStep - minStep);
     if (end - start >= MIN_LINEAR_LENGTH && widths[block] > 1) {
       adoptLineIfNarrower(block, start, end, estimateSlope(start, end));
     }
-    int width = (int) widths[block];
-    long step = steps[block];
     if (predictors[block] == PageFormat.LINEAR) {
-      long prediction = bases[block];
-      for (int index = start; index < end; index++, prediction += step) {
-        residualBits.writeBits(values[index] - prediction, width);
-      }
-    } else if (width > 0) {
-      for (int index = start + 1; index < end; index++) {
-        residualBits.writeBits(values[index] - values[index - 1] - step, width);
-      }
+      residualBits.writeValues(intercepts, start, end, bases[block], (int) widths[block]);
+    } else {
+      residualBits.writeValues(differences, start + 1, end, minStep, (int) widths[block]);
     }
   }
 
@@ -170,6 +167,7 @@ final class ColumnEncoder {
     long maximum = Long.MIN_VALUE;
     for (int index = start; index < end; index++) {
       long intercept = values[index] - slope * (index - start);
+      intercepts[index] = intercept;
       minimum = Math.min(minimum, intercept);
       maximum = Math.max(maximum, intercept);
     }

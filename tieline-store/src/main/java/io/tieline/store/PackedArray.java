@@ -9,6 +9,9 @@ record PackedArray(ByteBuffer bytes, int bitOffset, long minimum, int width) {
   /** The bytes that must follow the last value, so that it can be read as a word. */
   static final int PADDING_BYTES = Long.BYTES + 1;
 
+  /** A value of up to this width lies within one word, at any bit offset. */
+  static final int MAX_WORD_WIDTH = Long.SIZE - 7;
+
   static void write(long[] values, int count, WireWriter output) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
@@ -18,9 +21,7 @@ record PackedArray(ByteBuffer bytes, int bitOffset, long minimum, int width) {
     }
     int width = BitWriter.computeWidth(maximum - minimum);
     BitWriter bits = new BitWriter(output.writeSignedVarLong(minimum).writeByte(width));
-    for (int index = 0; width > 0 && index < count; index++) {
-      bits.writeBits(values[index] - minimum, width);
-    }
+    bits.writeValues(values, 0, count, minimum, width);
     bits.flush();
   }
 

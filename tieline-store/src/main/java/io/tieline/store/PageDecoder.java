@@ -106,6 +106,23 @@ final class PageDecoder {
       }
       long step = steps.get(block);
       long prediction = bases.get(block);
+      if (presence == PageFormat.ALL_PRESENT && width <= PackedArray.MAX_WORD_WIDTH) {
+        long mask = (1L << width) - 1;
+        long deltaMask = delta ? -1 : 0;
+        int offset = row * output.stride + 1;
+        // The first value of a block of differences has no residual.
+        bitOffset -= delta ? width : 0;
+        long residualMask = delta ? 0 : mask;
+        for (int index = 0;
+            index < length;
+            index++, offset += output.stride, bitOffset += width, residualMask = mask) {
+          long residual = bytes.getLong(bitOffset >>> 3) >>> (bitOffset & 7) & residualMask;
+          table[offset + column] =
+              (prediction + residual) * scale + (table[offset + Rows.TIMESTAMP] & timestampMask);
+          prediction += (residual & deltaMask) + step;
+        }
+        bitmap = 0;
+      }
       for (int nextWidth = delta ? 0 : width;
           bitmap != 0;
           bitmap &= bitmap - 1, nextWidth = width) {

@@ -2,99 +2,118 @@ package io.tieline.store;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** Brings rows into the order of a segment. */
+/**
+ * Brings rows into the order of a segment. It sorts only their series and indexes, and then fetches
+ * the rows chunk by chunk, so the rows of batches are never all decoded at once.
+ */
 public final class RowSorter implements RowSource {
   private static final int MIN_DIGIT_BITS = 4;
   private static final int MAX_DIGIT_BITS = 16;
 
-  private final Rows rows;
+  private final RowBatch.RowReader reader;
+  private final long[] series;
+
+  /** The indexes of the rows, by series. */
   private int[] order;
-  private long[] keys;
+
   private int position;
 
   /** {@code rows} must not change until all have been read. */
   public RowSorter(Rows rows) {
-    this.rows = rows;
-    order = new int[rows.getCount()];
-    keys = new long[order.length];
+    this(
+        IntStream.range(0, rows.getCount()).mapToLong(rows::getSeries).toArray(),
+        (row, output) -> output.addRows(rows, row, row + 1));
+  }
+
+  private RowSorter(long[] series, RowBatch.RowReader reader) {
+    this.series = series;
+    this.reader = reader;
+    order = new int[series.length];
+    int count = 0;
     long differingBits = 0;
-    for (int row = 0; row < order.length; row++) {
-      order[row] = row;
-      keys[row] = rows.getSeries(row);
-      differingBits |= keys[row] ^ keys[0];
+    for (int index = 0; index < series.length; index++) {
+      if (series[index] != RowBatch.NO_SERIES) {
+        order[count++] = index;
+        differingBits |= series[index] ^ series[order[0]];
+      }
     }
-    int digitBits =
-        Math.clamp(BitWriter.computeWidth(order.length), MIN_DIGIT_BITS, MAX_DIGIT_BITS);
-    int digitMask = (1 << digitBits) - 1;
+    order = count == order.length ? order : Arrays.copyOf(order, count);
+    int digitMask =
+        (1 << Math.clamp(BitWriter.computeWidth(count), MIN_DIGIT_BITS, MAX_DIGIT_BITS)) - 1;
     while (differingBits != 0) {
       int shift = Long.numberOfTrailingZeros(differingBits);
       sortByDigit(shift, digitMask);
       differingBits &= ~((long) digitMask << shift);
     }
-    for (int start = 0; start < order.length; ) {
-      start = sortSeries(start);
-    }
   }
 
   /** Returns all rows of {@code batches}. */
   public static RowSource sortBatches(List<? extends RowBatch> batches) {
-    int positionCount = batches.stream().mapToInt(RowBatch::getPositionCount).sum();
-    Rows rows = new Rows();
-    for (RowBatch batch : batches) {
-      batch.readRows(0, batch.getPositionCount(), rows);
-      rows.ensureCapacity(positionCount);
+    long[] series = new long[batches.stream().mapToInt(RowBatch::getPositionCount).sum()];
+    int[] batchIndexes = new int[series.length];
+    int[] starts = new int[batches.size() + 1];
+    RowBatch.RowReader[] readers = new RowBatch.RowReader[batches.size()];
+    for (int index = 0; index < readers.length; index++) {
+      RowBatch batch = batches.get(index);
+      readers[index] = batch.openReader();
+      starts[index + 1] = starts[index] + batch.getPositionCount();
+      System.arraycopy(batch.listSeries(), 0, series, starts[index], batch.getPositionCount());
+      Arrays.fill(batchIndexes, starts[index], starts[index + 1], index);
     }
-    return new RowSorter(rows);
+    return new RowSorter(
+        series,
+        (index, output) ->
+            readers[batchIndexes[index]].readRow(index - starts[batchIndexes[index]], output));
   }
 
   /** One stable pass of a radix sort by series. */
   private void sortByDigit(int shift, int digitMask) {
     int[] positions = new int[digitMask + 2];
-    for (long key : keys) {
-      positions[((int) (key >>> shift) & digitMask) + 1]++;
+    for (int index : order) {
+      positions[((int) (series[index] >>> shift) & digitMask) + 1]++;
     }
     for (int digit = 0; digit < digitMask; digit++) {
       positions[digit + 1] += positions[digit];
     }
-    int[] sortedOrder = new int[order.length];
-    long[] sortedKeys = new long[order.length];
-    for (int index = 0; index < order.length; index++) {
-      int target = positions[(int) (keys[index] >>> shift) & digitMask]++;
-      sortedOrder[target] = order[index];
-      sortedKeys[target] = keys[index];
+    int[] sorted = new int[order.length];
+    for (int index : order) {
+      sorted[positions[(int) (series[index] >>> shift) & digitMask]++] = index;
     }
-    order = sortedOrder;
-    keys = sortedKeys;
+    order = sorted;
   }
 
-  /** Sorts the series at {@code start}, which usually is in order, and returns its end. */
-  private int sortSeries(int start) {
-    boolean sorted = true;
-    int end = start + 1;
-    for (; end < order.length && keys[end] == keys[start]; end++) {
-      sorted &= rows.compareRow(order[end - 1], rows, order[end]) <= 0;
-    }
-    if (!sorted) {
-      int[] seriesOrder =
-          Arrays.stream(order, start, end)
-              .boxed()
-              .sorted((row, otherRow) -> rows.compareRow(row, rows, otherRow))
-              .mapToInt(Integer::intValue)
-              .toArray();
-      System.arraycopy(seriesOrder, 0, order, start, end - start);
-    }
-    return end;
-  }
-
+  /** Appends whole series. */
   @Override
   public boolean readRows(Rows output) {
-    int start = position;
-    for (int end = Math.min(order.length, start + PageFormat.MAX_ROW_COUNT);
-        position < end;
-        position++) {
-      output.addRows(rows, order[position], order[position] + 1);
+    int startPosition = position;
+    while (position < order.length && position - startPosition < PageFormat.MAX_ROW_COUNT) {
+      int firstRow = output.getCount();
+      for (long current = series[order[position]];
+          position < order.length && series[order[position]] == current;
+          position++) {
+        reader.readRow(order[position], output);
+      }
+      sortLastRows(output, firstRow);
     }
-    return position > start;
+    return position > startPosition;
+  }
+
+  /** Sorts the rows from {@code firstRow} on, which usually are in order. */
+  private static void sortLastRows(Rows rows, int firstRow) {
+    int row = firstRow + 1;
+    while (row < rows.getCount() && rows.compareRow(row - 1, rows, row) <= 0) {
+      row++;
+    }
+    if (row < rows.getCount()) {
+      Rows copy = new Rows();
+      copy.addRows(rows, firstRow, rows.getCount());
+      rows.truncate(firstRow);
+      IntStream.range(0, copy.getCount())
+          .boxed()
+          .sorted((first, second) -> copy.compareRow(first, copy, second))
+          .forEachOrdered(index -> rows.addRows(copy, index, index + 1));
+    }
   }
 }

@@ -1,5 +1,9 @@
 package io.tieline.testkit.history;
 
+import io.tieline.engine.history.ReadingColumns;
+import io.tieline.engine.history.ReadingHistory;
+import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.runtime.Peer;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.disk.FileOperations;
@@ -19,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -82,7 +87,34 @@ public final class SegmentBenchmark {
 
   private String sealSteps(int startStep, int stepCount) {
     Rows rows = profile.generateRows(METER_COUNT, startStep, startStep + stepCount);
-    return measureWrite("seal %3d s".formatted(2 * stepCount), () -> new RowSorter(rows));
+    ReadingHistory history = new ReadingHistory();
+    EventColumns events = new EventColumns();
+    // One batch for each round of 10 ms.
+    IntStream.range(0, rows.getCount())
+        .boxed()
+        .collect(
+            Collectors.groupingBy(
+                row -> rows.get(row, Rows.SAVED) / 10, TreeMap::new, Collectors.toList()))
+        .forEach((round, batchRows) -> {
+          events.reset(0, 3, 0);
+          for (int row : batchRows) {
+            long[] columns = rows.copyColumns(row);
+            events.addEvent(
+                (int) (rows.getSeries(row) >> Integer.SIZE),
+                0,
+                columns[ReadingColumns.SEQUENCE],
+                columns[Rows.TIMESTAMP],
+                columns,
+                ReadingColumns.FIRST_FIELD);
+          }
+          WireWriter batch = new WireWriter();
+          EventBatchCodec.encode(events, batch);
+          history.recordBatch(batch.toBuffer(), rows.get(batchRows.getFirst(), Rows.SAVED), null);
+        });
+    totals.put("unsealed", new long[] {rows.getCount(), history.getUnsealedBytes(), 0});
+    return measureWrite(
+        "seal %3d s".formatted(2 * stepCount),
+        () -> RowSorter.sortBatches(history.listUnsealedBatches()));
   }
 
   private String measureWrite(String label, Supplier<RowSource> source) {
