@@ -14,7 +14,6 @@ public final class BatchIndex {
   private static final int NO_LINK = -1;
 
   private final List<RowBatch> batches = new ArrayList<>();
-  private final List<RowBatch.RowReader> readers = new ArrayList<>();
   private Long2LongHashMap lastLinks = new Long2LongHashMap(NO_LINK);
 
   /** Three values per link: the previous link of its series, the batch's index and the position. */
@@ -24,7 +23,6 @@ public final class BatchIndex {
   public void updateBatches(List<? extends RowBatch> current) {
     if (batches.size() > current.size() || !batches.equals(current.subList(0, batches.size()))) {
       batches.clear();
-      readers.clear();
       lastLinks = new Long2LongHashMap(NO_LINK);
       links = new IntArrayList();
     }
@@ -38,14 +36,14 @@ public final class BatchIndex {
         }
       }
       batches.add(batch);
-      readers.add(batch.openReader());
     }
   }
 
   /** Appends the rows of {@code series}, from the last one recorded to the first. */
   public void readSeries(long series, Rows output) {
     for (int link = (int) lastLinks.get(series); link != NO_LINK; link = links.getInt(link)) {
-      readers.get(links.getInt(link + 1)).readRow(links.getInt(link + 2), output);
+      int position = links.getInt(link + 2);
+      batches.get(links.getInt(link + 1)).readRows(position, position + 1, output);
     }
   }
 }

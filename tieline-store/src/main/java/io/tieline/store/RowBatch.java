@@ -8,25 +8,11 @@ public interface RowBatch {
   /** The series of a position that holds no row. Every other series is at least 0. */
   long NO_SERIES = -1;
 
-  /** Reads single rows in any order, on one thread. */
-  @FunctionalInterface
-  interface RowReader {
-    /** Appends the row at {@code position}, if there is one. */
-    void readRow(int position, Rows output);
-  }
-
-  RowReader openReader();
-
   int getPositionCount();
 
   /** Returns the series of each position. */
   long[] listSeries();
 
   /** Appends the rows at the positions from {@code start} up to {@code end}. */
-  default void readRows(int start, int end, Rows output) {
-    RowReader reader = openReader();
-    for (int position = start; position < end; position++) {
-      reader.readRow(position, output);
-    }
-  }
+  void readRows(int start, int end, Rows output);
 }

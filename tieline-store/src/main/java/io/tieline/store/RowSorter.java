@@ -5,71 +5,91 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Brings rows into the order of a segment. It sorts only their series and indexes, and then fetches
- * the rows chunk by chunk, so the rows of batches are never all decoded at once.
+ * Brings rows into the order of a segment. It sorts only their series and indexes, and then copies
+ * each row once, into a chunk of whole series.
  */
 public final class RowSorter implements RowSource {
   private static final int MIN_DIGIT_BITS = 4;
   private static final int MAX_DIGIT_BITS = 16;
 
-  private final RowBatch.RowReader reader;
-  private final long[] series;
+  private final List<Rows> chunks = new ArrayList<>();
+  private int nextChunk;
 
-  /** The indexes of the rows, by series. */
-  private int[] order;
-
-  private int position;
-
-  /** {@code rows} must not change until all have been read. */
   public RowSorter(Rows rows) {
-    this(
-        IntStream.range(0, rows.getCount()).mapToLong(rows::getSeries).toArray(),
-        (row, output) -> output.addRows(rows, row, row + 1));
+    copyRows(rows, assignDestinations(IntStream.range(0, rows.getCount()).mapToLong(rows::getSeries).toArray(), rows.getCount(), rows.getColumnCount()), 0);
   }
 
-  private RowSorter(long[] series, RowBatch.RowReader reader) {
-    this.series = series;
-    this.reader = reader;
-    order = new int[series.length];
-    int count = 0;
-    long differingBits = 0;
-    for (int index = 0; index < series.length; index++) {
-      if (series[index] != RowBatch.NO_SERIES) {
-        order[count++] = index;
-        differingBits |= series[index] ^ series[order[0]];
+  private RowSorter(List<? extends RowBatch> batches) {
+    long[] series = new long[batches.stream().mapToInt(RowBatch::getPositionCount).sum()];
+    int rowCount = 0;
+    for (RowBatch batch : batches) {
+      for (long value : batch.listSeries()) {
+        series[rowCount] = value;
+        rowCount += value == RowBatch.NO_SERIES ? 0 : 1;
       }
     }
-    order = count == order.length ? order : Arrays.copyOf(order, count);
-    int digitMask =
-        (1 << Math.clamp(BitWriter.computeWidth(count), MIN_DIGIT_BITS, MAX_DIGIT_BITS)) - 1;
-    while (differingBits != 0) {
-      int shift = Long.numberOfTrailingZeros(differingBits);
-      sortByDigit(shift, digitMask);
-      differingBits &= ~((long) digitMask << shift);
+    Rows rows = new Rows();
+    long[] destinations = null;
+    int rowNumber = 0;
+    for (RowBatch batch : batches) {
+      for (int start = 0; start < batch.getPositionCount(); start += PageFormat.MAX_ROW_COUNT) {
+        batch.readRows(start, Math.min(batch.getPositionCount(), start + PageFormat.MAX_ROW_COUNT), rows.clear());
+        // The first rows show how wide the chunks will probably be.
+        destinations = destinations == null ? assignDestinations(series, rowCount, rows.getColumnCount()) : destinations;
+        copyRows(rows, destinations, rowNumber);
+        rowNumber += rows.getCount();
+      }
     }
   }
 
   /** Returns all rows of {@code batches}. */
   public static RowSource sortBatches(List<? extends RowBatch> batches) {
-    long[] series = new long[batches.stream().mapToInt(RowBatch::getPositionCount).sum()];
-    int[] batchIndexes = new int[series.length];
-    int[] starts = new int[batches.size() + 1];
-    RowBatch.RowReader[] readers = new RowBatch.RowReader[batches.size()];
-    for (int index = 0; index < readers.length; index++) {
-      RowBatch batch = batches.get(index);
-      readers[index] = batch.openReader();
-      starts[index + 1] = starts[index] + batch.getPositionCount();
-      System.arraycopy(batch.listSeries(), 0, series, starts[index], batch.getPositionCount());
-      Arrays.fill(batchIndexes, starts[index], starts[index + 1], index);
+    return new RowSorter(batches);
+  }
+
+  /** Creates the chunks. Replaces each row's series by its chunk's index above its index there, and returns that array. */
+  private long[] assignDestinations(long[] series, int rowCount, int columnCount) {
+    int[] order = sortBySeries(series, rowCount);
+    for (int start = 0; start < rowCount; ) {
+      int end = Math.min(rowCount, start + PageFormat.MAX_ROW_COUNT);
+      while (end < rowCount && series[order[end]] == series[order[end - 1]]) {
+        end++;
+      }
+      for (int index = start; index < end; index++) {
+        series[order[index]] = (long) chunks.size() << Integer.SIZE | (index - start);
+      }
+      chunks.add(new Rows().ensureColumnCount(columnCount));
+      chunks.getLast().addUnsetRows(end - start);
+      start = end;
     }
-    return new RowSorter(
-        series,
-        (index, output) ->
-            readers[batchIndexes[index]].readRow(index - starts[batchIndexes[index]], output));
+    return series;
+  }
+
+  private void copyRows(Rows rows, long[] destinations, int firstRowNumber) {
+    for (int row = 0; row < rows.getCount(); row++) {
+      long destination = destinations[firstRowNumber + row];
+      chunks.get((int) (destination >>> Integer.SIZE)).setRow((int) destination, rows, row);
+    }
+  }
+
+  private static int[] sortBySeries(long[] series, int rowCount) {
+    int[] order = new int[rowCount];
+    long differingBits = 0;
+    for (int index = 0; index < rowCount; index++) {
+      order[index] = index;
+      differingBits |= series[index] ^ series[0];
+    }
+    int digitMask = (1 << Math.clamp(BitWriter.computeWidth(rowCount), MIN_DIGIT_BITS, MAX_DIGIT_BITS)) - 1;
+    while (differingBits != 0) {
+      int shift = Long.numberOfTrailingZeros(differingBits);
+      order = sortByDigit(series, order, shift, digitMask);
+      differingBits &= ~((long) digitMask << shift);
+    }
+    return order;
   }
 
   /** One stable pass of a radix sort by series. */
-  private void sortByDigit(int shift, int digitMask) {
+  private static int[] sortByDigit(long[] series, int[] order, int shift, int digitMask) {
     int[] positions = new int[digitMask + 2];
     for (int index : order) {
       positions[((int) (series[index] >>> shift) & digitMask) + 1]++;
@@ -81,23 +101,24 @@ public final class RowSorter implements RowSource {
     for (int index : order) {
       sorted[positions[(int) (series[index] >>> shift) & digitMask]++] = index;
     }
-    order = sorted;
+    return sorted;
   }
 
   /** Appends whole series. */
   @Override
   public boolean readRows(Rows output) {
-    int startPosition = position;
-    while (position < order.length && position - startPosition < PageFormat.MAX_ROW_COUNT) {
-      int firstRow = output.getCount();
-      for (long current = series[order[position]];
-          position < order.length && series[order[position]] == current;
-          position++) {
-        reader.readRow(order[position], output);
-      }
-      sortLastRows(output, firstRow);
+    if (nextChunk == chunks.size()) {
+      return false;
     }
-    return position > startPosition;
+    Rows chunk = chunks.get(nextChunk++);
+    for (int start = 0, end = 0; start < chunk.getCount(); start = end) {
+      while (end < chunk.getCount() && chunk.getSeries(end) == chunk.getSeries(start)) {
+        end++;
+      }
+      output.addRows(chunk, start, end);
+      sortLastRows(output, output.getCount() - (end - start));
+    }
+    return true;
   }
 
   /** Sorts the rows from {@code firstRow} on, which usually are in order. */

@@ -104,9 +104,16 @@ public final class Rows {
       System.arraycopy(source.values, start * stride, values, offset, (end - start) * stride);
       return;
     }
-    for (int row = start; row < end; row++, offset += stride) {
-      System.arraycopy(source.values, row * source.stride, values, offset, source.stride);
-      Arrays.fill(values, offset + source.stride, offset + stride, ABSENT);
+    for (int row = start; row < end; row++) {
+      setRow(count - (end - row), source, row);
+    }
+  }
+
+  void setRow(int row, Rows source, int sourceRow) {
+    int offset = row * ensureColumnCount(source.getColumnCount()).stride;
+    System.arraycopy(source.values, sourceRow * source.stride, values, offset, source.stride);
+    for (int index = source.stride; index < stride; index++) {
+      values[offset + index] = ABSENT;
     }
   }
 

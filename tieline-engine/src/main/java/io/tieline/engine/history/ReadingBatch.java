@@ -1,8 +1,8 @@
 package io.tieline.engine.history;
 
 import io.tieline.protocol.ingest.EventBatchReader;
+import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
-import io.tieline.protocol.ingest.EventStage;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.RowBatch;
@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The saved readings of one log entry: the batch as it was logged, and which events it refused. */
 final class ReadingBatch implements RowBatch {
+  private static final int DECODED_EVENT_COUNT = 256;
   private static final int OVERHEAD_BYTES = 100;
   private static final EventResult[] RESULTS = EventResult.values();
 
-  private static final ThreadLocal<EventBatchReader> READER =
-      ThreadLocal.withInitial(EventBatchReader::new);
+  private record Decoder(EventBatchReader reader, EventColumns events) {}
+
+  private static final ThreadLocal<Decoder> DECODER =
+      ThreadLocal.withInitial(() -> new Decoder(new EventBatchReader(), new EventColumns()));
 
   final Incarnations incarnations;
   private final long savedMs;
@@ -37,7 +40,7 @@ final class ReadingBatch implements RowBatch {
   /** Returns null if no event was saved. See {@link ReadingHistory#recordBatch}. */
   static @Nullable ReadingBatch create(
       Incarnations incarnations, ByteBuffer batchBytes, long savedMs, byte @Nullable [] results) {
-    EventBatchReader reader = READER.get();
+    EventBatchReader reader = DECODER.get().reader();
     int eventCount = reader.openBatch(batchBytes).getCount();
     reader.closeBatch();
     BitSet refusedEvents = new BitSet(0);
@@ -71,7 +74,7 @@ final class ReadingBatch implements RowBatch {
   @Override
   public long[] listSeries() {
     long[] series = new long[eventCount];
-    EventBatchReader reader = READER.get();
+    EventBatchReader reader = DECODER.get().reader();
     reader.openBatch(ByteBuffer.wrap(bytes)).decodeHandles(series);
     reader.closeBatch();
     for (int position = 0; position < eventCount; position++) {
@@ -82,34 +85,40 @@ final class ReadingBatch implements RowBatch {
   }
 
   @Override
-  public RowReader openReader() {
-    EventBatchReader reader = new EventBatchReader().openBatch(ByteBuffer.wrap(bytes));
-    return (position, output) -> {
-      if (!refusedEvents.get(position)) {
-        addRow(reader, position, output);
-      }
-    };
+  public void readRows(int start, int end, Rows output) {
+    Decoder decoder = DECODER.get();
+    EventBatchReader reader = decoder.reader().openBatch(ByteBuffer.wrap(bytes));
+    for (int position = start; position < end; position += DECODED_EVENT_COUNT) {
+      reader.decodeEvents(
+          position, Math.min(end, position + DECODED_EVENT_COUNT), decoder.events());
+      addSavedRows(decoder.events(), position, output);
+    }
+    reader.closeBatch();
   }
 
-  private void addRow(EventBatchReader reader, int position, Rows output) {
-    int row =
+  private void addSavedRows(EventColumns events, int firstPosition, Rows output) {
+    int fieldCount =
         output
-            .ensureColumnCount(ReadingColumns.FIRST_FIELD + reader.getFieldCount())
-            .addUnsetRows(1);
-    output.setSeries(
-        row, incarnations.getSeries((int) reader.decodeValue(EventStage.HANDLES, position)));
-    output.set(row, ReadingColumns.SAVED, savedMs);
-    output.set(row, ReadingColumns.TIMESTAMP, reader.decodeValue(EventStage.TIMESTAMPS, position));
-    output.set(
-        row, ReadingColumns.GENERATION, reader.decodeValue(EventStage.GENERATIONS, position));
-    output.set(row, ReadingColumns.SEQUENCE, reader.decodeValue(EventStage.SEQUENCES, position));
-    output.set(
-        row, ReadingColumns.MEASURED, reader.decodeValue(EventStage.MEASURED_TIMES, position));
-    for (int field = 0; ReadingColumns.FIRST_FIELD + field < output.getColumnCount(); field++) {
-      output.set(
-          row,
-          ReadingColumns.FIRST_FIELD + field,
-          reader.decodeValue(EventStage.FIELDS + field * EventStage.CAPACITY, position));
+                .ensureColumnCount(ReadingColumns.FIRST_FIELD + events.getFieldCount())
+                .getColumnCount()
+            - ReadingColumns.FIRST_FIELD;
+    for (int index = 0; index < events.getCount(); index++) {
+      if (refusedEvents.get(firstPosition + index)) {
+        continue;
+      }
+      int row = output.addUnsetRows(1);
+      output.setSeries(row, incarnations.getSeries((int) events.getHandles()[index]));
+      output.set(row, ReadingColumns.SAVED, savedMs);
+      output.set(row, ReadingColumns.TIMESTAMP, events.getTimestampsMs()[index]);
+      output.set(row, ReadingColumns.GENERATION, events.getGenerations()[index]);
+      output.set(row, ReadingColumns.SEQUENCE, events.getSequences()[index]);
+      output.set(row, ReadingColumns.MEASURED, events.getMeasuredTimesMs()[index]);
+      for (int field = 0; field < fieldCount; field++) {
+        output.set(
+            row,
+            ReadingColumns.FIRST_FIELD + field,
+            field < events.getFieldCount() ? events.getField(field)[index] : Rows.ABSENT);
+      }
     }
   }
 

@@ -144,22 +144,6 @@ public final class EventBatchReader {
     decodeColumn(EventColumns.HANDLE, null, 0, count, handles, 0);
   }
 
-  /**
-   * Decodes one value of the event at {@code index}. {@code offset} names the column as in {@link
-   * EventStage}.
-   */
-  public long decodeValue(int offset, int index) {
-    int column = offset / EventStage.CAPACITY;
-    if (column >= columnCount) {
-      return NULL;
-    }
-    int width = getWidth(column);
-    long mask = width == 0 ? 0 : getMask(width);
-    long bits =
-        width == 0 ? 0 : readBits(bytes, valueOffsets[column] * Byte.SIZE + index * width) & mask;
-    return hasAbsent(column) && bits == mask ? NULL : minimums[column] + bits;
-  }
-
   /** {@code words} is the result of {@link #sortColumns}; null keeps the order of the batch. */
   void decodeColumn(
       int column,
