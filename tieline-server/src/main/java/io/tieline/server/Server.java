@@ -77,6 +77,11 @@ public final class Server implements AutoCloseable {
         callLoop(() -> {
           Node created =
               new Node(loop, openedDisk, configuration.self(), configuration.application());
+          created
+              .getHistoryService()
+              .getFiles()
+              .getInventory()
+              .setMaxBytes(configuration.maxHistoryBytes());
           created.getPartitionHost().setWebhookSender(new HttpWebhookSender(loop));
           created.getPartitionHost().setApplicationArchive(archive);
           created.getDirectory().setStopHandler(failureHandler::accept);

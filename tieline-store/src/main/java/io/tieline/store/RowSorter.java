@@ -1,6 +1,6 @@
 package io.tieline.store;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,7 +16,13 @@ public final class RowSorter implements RowSource {
   private int nextChunk;
 
   public RowSorter(Rows rows) {
-    copyRows(rows, assignDestinations(IntStream.range(0, rows.getCount()).mapToLong(rows::getSeries).toArray(), rows.getCount(), rows.getColumnCount()), 0);
+    copyRows(
+        rows,
+        assignDestinations(
+            IntStream.range(0, rows.getCount()).mapToLong(rows::getSeries).toArray(),
+            rows.getCount(),
+            rows.getColumnCount()),
+        0);
   }
 
   private RowSorter(List<? extends RowBatch> batches) {
@@ -33,9 +39,15 @@ public final class RowSorter implements RowSource {
     int rowNumber = 0;
     for (RowBatch batch : batches) {
       for (int start = 0; start < batch.getPositionCount(); start += PageFormat.MAX_ROW_COUNT) {
-        batch.readRows(start, Math.min(batch.getPositionCount(), start + PageFormat.MAX_ROW_COUNT), rows.clear());
+        batch.readRows(
+            start,
+            Math.min(batch.getPositionCount(), start + PageFormat.MAX_ROW_COUNT),
+            rows.clear());
         // The first rows show how wide the chunks will probably be.
-        destinations = destinations == null ? assignDestinations(series, rowCount, rows.getColumnCount()) : destinations;
+        destinations =
+            destinations == null
+                ? assignDestinations(series, rowCount, rows.getColumnCount())
+                : destinations;
         copyRows(rows, destinations, rowNumber);
         rowNumber += rows.getCount();
       }
@@ -47,7 +59,10 @@ public final class RowSorter implements RowSource {
     return new RowSorter(batches);
   }
 
-  /** Creates the chunks. Replaces each row's series by its chunk's index above its index there, and returns that array. */
+  /**
+   * Creates the chunks. Replaces each row's series by its chunk's index above its index there, and
+   * returns that array.
+   */
   private long[] assignDestinations(long[] series, int rowCount, int columnCount) {
     int[] order = sortBySeries(series, rowCount);
     for (int start = 0; start < rowCount; ) {
@@ -79,7 +94,8 @@ public final class RowSorter implements RowSource {
       order[index] = index;
       differingBits |= series[index] ^ series[0];
     }
-    int digitMask = (1 << Math.clamp(BitWriter.computeWidth(rowCount), MIN_DIGIT_BITS, MAX_DIGIT_BITS)) - 1;
+    int digitMask =
+        (1 << Math.clamp(BitWriter.computeWidth(rowCount), MIN_DIGIT_BITS, MAX_DIGIT_BITS)) - 1;
     while (differingBits != 0) {
       int shift = Long.numberOfTrailingZeros(differingBits);
       order = sortByDigit(series, order, shift, digitMask);

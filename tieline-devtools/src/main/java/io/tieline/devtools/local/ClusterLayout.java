@@ -21,6 +21,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Chooses the ports of a new local cluster and writes its files. */
 final class ClusterLayout {
+  private static final long MAX_HISTORY_BYTES = 1L << 30;
+
   private static final String HOST = "127.0.0.1";
   private static final int RACK_COUNT = 3;
 
@@ -105,6 +107,7 @@ final class ClusterLayout {
     configuration.put("rack", node.rack());
     configuration.put("host", node.name());
     configuration.put("data_directory", node.dataDirectory());
+    configuration.put("max_history_bytes", MAX_HISTORY_BYTES);
     configuration.put("listen_address", node.address());
     configuration.put("http_address", URI.create(node.httpUrl()).getAuthority());
     configuration.put("application", options.application());

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A node's settings; see docs/configuration.md.
  *
  * @param self the node as others see it
+ * @param maxHistoryBytes 0 for the default, which depends on the free space
  * @param dialAddresses the address to dial in place of an advertised address
  * @param httpHostNames the DNS names that HTTP requests may use; empty for all
  * @param proxyHostNames the configured {@code http_host_names}, whose pages are the node's own
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public record ServerConfiguration(
     NodeInfo self,
     Path dataDirectory,
+    long maxHistoryBytes,
     Endpoint listenAddress,
     Endpoint httpAddress,
     Application application,
@@ -41,6 +43,7 @@ public record ServerConfiguration(
     Set<String> proxyHostNames,
     @Nullable NodeSecurity security,
     Limits limits) {
+  private static final long MIN_HISTORY_BYTES = 1 << 20;
   private static final Endpoint DEFAULT_LISTEN_ADDRESS = new Endpoint("127.0.0.1", 7400);
   private static final Endpoint DEFAULT_HTTP_ADDRESS = new Endpoint("127.0.0.1", 7480);
 
@@ -60,6 +63,7 @@ public record ServerConfiguration(
         "rack",
         "host",
         "data_directory",
+        "max_history_bytes",
         "listen_address",
         "advertised_address",
         "http_address",
@@ -108,6 +112,7 @@ public record ServerConfiguration(
     return new ServerConfiguration(
         self,
         dataDirectory,
+        root.getValue("max_history_bytes", ServerConfiguration::parseHistoryBytes, 0L),
         listenAddress,
         httpAddress,
         readApplication(root),
@@ -128,6 +133,15 @@ public record ServerConfiguration(
         limits.maxHandshakeCount(),
         ClientAdmission.DEFAULT_MAX_BUFFERED_BYTES,
         ClientAdmission.DEFAULT_IDLE_TIMEOUT_NS);
+  }
+
+  private static long parseHistoryBytes(String text) {
+    long byteCount = text.matches("[0-9]{1,16}") ? Long.parseLong(text) : 0;
+    if (byteCount < MIN_HISTORY_BYTES) {
+      throw new IllegalArgumentException(
+          "expected a number of bytes of at least " + MIN_HISTORY_BYTES + ", got '" + text + "'");
+    }
+    return byteCount;
   }
 
   private static Set<String> listHostNames(YamlSection root, String httpHost) {

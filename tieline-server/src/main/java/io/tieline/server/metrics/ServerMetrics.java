@@ -51,6 +51,7 @@ public final class ServerMetrics {
   private final ServerConfiguration configuration;
   private final NettyLoop loop;
   private final Node node;
+  private final HistoryMetrics history;
   private final Map<RequestKind, Timer> requestTimers = new ConcurrentHashMap<>();
   private final Map<EventKind, Counter> eventCounters = new ConcurrentHashMap<>();
   private final List<Consumer<NodeSample>> labelledGauges = new ArrayList<>();
@@ -62,6 +63,7 @@ public final class ServerMetrics {
     this.configuration = configuration;
     this.loop = loop;
     this.node = node;
+    history = new HistoryMetrics(node.getHistoryService());
     registry
         .config()
         .commonTags("node", configuration.self().name(), "site", configuration.self().site());
@@ -119,6 +121,7 @@ public final class ServerMetrics {
   /** Call it on the node's loop, before {@link #formatMetrics}. */
   public void sampleNode() {
     sample = NodeSample.capture(loop, node);
+    history.sampleNode();
   }
 
   /**
@@ -132,6 +135,7 @@ public final class ServerMetrics {
       ProcessMetrics.registerMeters(registry, configuration.dataDirectory());
       registerNodeMeters();
       registerOwnerMeters();
+      history.registerMeters(registry);
     }
     NodeSample current = sample;
     if (current != null) {
