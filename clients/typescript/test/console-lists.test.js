@@ -40,15 +40,14 @@ function createReply(url) {
       sites: ["a", "b"],
       types: ["meter", "transformer", "region"].map((name) => ({ name })),
     },
+    "/v1/rules": { rules: node.rules, removed_rules: node.removedRules, unreachable_sites: node.unreachableRuleSites },
     "/v1/views/region": {
       views: [{ view: "region/R1", local_views: ["region_local/R1@a", "region_local/R1@b"] }],
       next_cursor: null,
     },
   };
   const parents = /^\/v1\/views\/meter\/./.test(decodeURIComponent(url.pathname)) ? ["transformer/T1"] : [];
-  return (
-    replies[url.pathname] ?? { parents, sites: node.sites, rules: [], decisions: [], feeds: [], unreachable_sites: [] }
-  );
+  return replies[url.pathname] ?? { parents, sites: node.sites, decisions: [], feeds: [], unreachable_sites: [] };
 }
 
 function handleRequest(request, response) {
@@ -70,7 +69,7 @@ function serveLinks(socket) {
     const value = node.valuesByView[view];
     if (!value) return value === null ? [{ type: "gone", id }] : [];
     return [
-      { type: "link", id, group: "g" },
+      { type: "link", id, group: view.endsWith("@b") ? "b" : "a" },
       { type: "row", id, version: ++version, value },
     ];
   };
@@ -80,8 +79,10 @@ function serveLinks(socket) {
     for (const { type, id, view, token_ms } of JSON.parse(text)) {
       if (type === "subscribe") viewsById.set(id, view);
       if (type === "credit") {
-        const proof = { type: "proof", group: "g", time_ms: token_ms, reason: "owner_unreachable" };
-        socket.send(JSON.stringify([...[...viewsById].flatMap(listRowMessages), proof]));
+        const proofs = ["a", "b"]
+          .filter((group) => group !== node.unprovenGroup)
+          .map((group) => ({ type: "proof", group, time_ms: token_ms, reason: "owner_unreachable" }));
+        socket.send(JSON.stringify([...[...viewsById].flatMap(listRowMessages), ...proofs]));
       }
     }
   });
@@ -104,6 +105,9 @@ beforeEach(async () => {
     valuesByView: { "region_local/R1@a": { meter_count: 10 } },
     unreachableSites: [],
     sites: [],
+    rules: [],
+    removedRules: [],
+    unreachableRuleSites: [],
   };
   await browser.page.goto("about:blank");
   server.closeAllConnections();
@@ -166,6 +170,65 @@ test("a paused node cuts off no site, and its lists are stale and still incomple
   assert.doesNotMatch((await browser.listTexts(".sites")).join(), /CUT OFF/);
   assert.match((await browser.listTexts(OUTAGES)).join(), /STALE.*INCOMPLETE/);
   await browser.waitForText(".banner", /The state of the rules is unknown/);
+});
+
+const SHED_RULE = { name: "r1", view: "region/R1", field: "power_w", mode: "armed", state: "shed", phase: "idle" };
+
+test("a known shed stays on the page while its site is unreachable", async () => {
+  node.rules = [SHED_RULE];
+  await browser.waitForText(".banner", /^■ Load is shed by: r1\./);
+  Object.assign(node, { rules: [], unreachableRuleSites: ["b"] });
+  await browser.waitForText(".banner", /^■ Load is shed by: r1 \(last known\)\./);
+  await browser.waitForText('[aria-label="Rules"] tbody tr', /^r1 .*SHED.*UNREACHABLE/);
+  node.unreachableRuleSites = [];
+  await browser.waitForText(".banner", /^$/);
+});
+
+test("a disarmed or removed rule shows its shed until the load is restored", async () => {
+  const rule = { ...SHED_RULE, phase: "blocked", reason: "disarmed", awaiting_restore: true };
+  node.rules = [{ ...rule, mode: "shadow" }];
+  node.removedRules = [{ ...rule, name: "r2", mode: "removed" }];
+  await browser.waitForText(".banner", /^■ Load is shed by: r1, r2\. ▲ Awaiting restore: r1, r2\.$/);
+});
+
+test("only a command that reached no receiver is shown as not delivered", async () => {
+  node.rules = ["not_confirmed", "not_delivered", "rejected"].map((delivery, index) => ({
+    ...SHED_RULE,
+    name: `r${index}`,
+    undelivered_action: "shed",
+    delivery,
+  }));
+  await browser.waitForText(".banner", /^■ SHED NOT CONFIRMED: r0\. ■ SHED NOT DELIVERED: r1\. ■ SHED REJECTED: r2\.$/);
+});
+
+test("an outage shows its extent and evidence, and an overload its held power", async () => {
+  node.matchesByQuery.outages = [true, false].map((is_confirmed, index) => ({
+    view: `transformer/T${index}`,
+    site: "a",
+    value: { dark_meter_count: 99, meter_count: 100, is_confirmed },
+  }));
+  node.matchesByQuery.overloads = [0, 15].map((held_power_w) => ({
+    view: `transformer/T${held_power_w}`,
+    value: { load_percent: 200, power_w: 20, rating_va: 10, held_power_w },
+  }));
+  await browser.waitForText(`${OUTAGES} tbody tr`, /✕ last gasp 99 of 100\n.*▲ unconfirmed 99 of 100$/);
+  await browser.waitForText('[aria-label="Overloads"] tbody tr', /200% 20 W 10 VA 0 W\n.* 20 W \(held\) /);
+});
+
+test("a silent meter shows when its voltage was measured", async () => {
+  const timestamp_ms = Date.UTC(2020, 5, 15);
+  node.valuesByView["meter/M1"] = { timestamp_ms, power_w: 1, voltage_mv: 230_000, voltage_age_ms: 0 };
+  await browser.openPage("view=meter/M1");
+  await browser.waitForText(".fields .line", /Voltage measured at.*2020/);
+});
+
+test("the alarm names no cause before the site has replied since its last proof", async () => {
+  node.sites = [{ name: "a", round_trip_ms: { b: 3 } }];
+  node.valuesByView["region_local/R1@b"] = { meter_count: 10 };
+  await browser.waitForText(".sites .card:last-child", /link up/);
+  node.unprovenGroup = "b";
+  assert.match(await browser.waitForText("[role=alert]", /./), /^No current data from b\. The cause is not known yet/);
+  await browser.waitForText("[role=alert]", /^No owner answers in b/);
 });
 
 test("an unknown meter is headed as such", async () => {

@@ -318,7 +318,7 @@ test("a rule that sheds and one that is blocked are visible, with their decision
     await browser.waitForText("[role=status]", /Load is shed by: protect-small\. ▲ Blocked: protect-silent\./);
     await browser.waitForText(
       '[aria-label="Rules"] tbody tr',
-      /^protect-small .*SHED since .*Power > 15.00 kW 20.00 kW\nprotect-silent .*BLOCKED since .*too many held/,
+      /^protect-small .*SHED since .*Power > 15.00 kW 20.00 kW 0\nprotect-silent .*BLOCKED since .*too many held/,
     );
     await browser.waitForText(
       '[aria-label="Decisions"]',
@@ -326,6 +326,14 @@ test("a rule that sheds and one that is blocked are visible, with their decision
     );
     await browser.saveScreenshot("overview");
   });
+
+  writeFileSync(join(directory, "rules.yaml"), "rules: []");
+  await runTieline("rules", "apply", join(directory, "rules.yaml"));
+  await runInBrowsers((browser) =>
+    browser.waitForText("[role=status]", /^■ Load is shed by: protect-small\. ▲ Awaiting restore: protect-small\.$/),
+  );
+  await runTieline("rules", "restore", "protect-small", "--reason", "the rule is removed");
+  await runInBrowsers((browser) => browser.waitForText("[role=status]", /^$/));
 });
 
 test("a command shows as undelivered while its webhook fails or hangs, also on the region's page", async (context) => {
@@ -353,14 +361,14 @@ test("a command shows as undelivered while its webhook fails or hangs, also on t
   }));
   writeFileSync(join(directory, "rules.yaml"), JSON.stringify({ rules: [rule, ...shadowRules] }));
   await runTieline("rules", "apply", join(directory, "rules.yaml"));
-  for (const [action, powerW, failureCode, banner, state] of [
-    ["SHED", 4_000_000, 500, /Load is shed by: protect-the/, "■ SHED since"],
-    ["RESTORE", 200_000, 0, /^$/, "● restored since"],
+  for (const [action, powerW, failureCode, problem, banner, state] of [
+    ["SHED", 4_000_000, 500, "REJECTED", /Load is shed by: protect-the/, "■ SHED since"],
+    ["RESTORE", 200_000, 0, "NOT CONFIRMED", /^$/, "● restored since"],
   ]) {
     statusCode = failureCode;
     readings.get("large-0").power_w = powerW;
     await runInBrowsers(async (browser) => {
-      await browser.waitForText("[role=status]", new RegExp(`^■ ${action} NOT DELIVERED: ${rule.name}\\.$`));
+      await browser.waitForText("[role=status]", new RegExp(`^■ ${action} ${problem}: ${rule.name}\\.$`));
       await browser.waitForText('[aria-label="Decisions"] h2', /the newest 100/);
       await browser.page.setViewport({ width: 1280, height: 800 });
       assert.ok(
@@ -369,7 +377,7 @@ test("a command shows as undelivered while its webhook fails or hangs, also on t
       await browser.openPage("view=region_global/R0@site-a");
       await browser.waitForText(
         '[aria-label="Rules"] tbody tr',
-        new RegExp(`^${rule.name} region/R0 ■ ${action} NOT DELIVERED`),
+        new RegExp(`^${rule.name} region/R0 ■ ${action} ${problem}`),
       );
       await browser.openPage("");
     });

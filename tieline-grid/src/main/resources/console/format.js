@@ -1,4 +1,4 @@
-/** @import { View } from "tieline" */
+/** @import { View, ViewValue } from "tieline" */
 
 export const NO_VALUE = "–";
 
@@ -42,14 +42,23 @@ export function formatField(field, value) {
   if (field.endsWith("_va")) return formatQuantity(value, "VA");
   if (field.endsWith("_mv")) return `${(value / 1000).toFixed(1)} V`;
   if (field.endsWith("_percent")) return `${formatCount(value)}%`;
-  if (field.endsWith("_age_ms")) return formatDuration(value);
   if (field.endsWith("_ms")) return formatTime(value);
   return field === "sequence" ? String(value) : formatCount(value);
+}
+
+/** A meter's ages count back from its newest reading and not from now, so they are shown as times. @param {string} field @param {ViewValue} value */
+export function formatRowField(field, value) {
+  const number = value[field];
+  return field.endsWith("_age_ms") && number != null
+    ? formatTime((value.timestamp_ms ?? 0) - number)
+    : formatField(field, number);
 }
 
 /** @type {Record<string, string>} */
 const IRREGULAR_LABELS = {
   timestamp_ms: "Measured at",
+  voltage_age_ms: "Voltage measured at",
+  energy_age_ms: "Energy measured at",
   deenergized_meter_count: "Meters at 0 V",
   overload_count: "Overloads so far",
 };
@@ -74,7 +83,8 @@ export function formatAge(view) {
 /** Returns the view's status, or "out" if it is not stale and no meter of it has supply. @param {View} view */
 export function getDisplayStatus({ status, value }) {
   const out =
-    value?.voltage_mv === 0 || (Boolean(value?.meter_count) && value?.dark_meter_count === value?.meter_count);
+    (value?.voltage_mv === 0 && value.power_w === 0) ||
+    (Boolean(value?.meter_count) && value?.dark_meter_count === value?.meter_count);
   return out && status !== "stale" ? "out" : status;
 }
 

@@ -9,7 +9,7 @@ import { formatCount, formatField, formatLabel, formatTime, NO_VALUE, splitViewN
 import { Resource } from "./resource.js";
 import { createPager, createPanel, createTable, createTextColumn } from "./tables.js";
 import { createLiveColumns, createValue, NAME_COLUMN } from "./views.js";
-import { addAction, createBadge, createLink } from "./widgets.js";
+import { addAction, addStatus, createBadge, createLink, createText } from "./widgets.js";
 
 /** A search reads every id in the cluster. */
 const SEARCH_INTERVAL_MS = 10_000;
@@ -22,6 +22,25 @@ function createValueColumns(...fields) {
   return fields.map((field) =>
     createTextColumn(formatLabel(field), (match) => formatField(field, match.value[field]), true),
   );
+}
+
+/** Marks an overload that the live meters alone do not show. @param {string} field @returns {Column<Match>} */
+function createOverloadColumn(field) {
+  /** @param {Match} match */
+  const isHeld = ({ value }) => Math.abs((value.power_w ?? 0) - (value.held_power_w ?? 0)) <= (value.rating_va ?? 0);
+  return {
+    label: formatLabel(field),
+    numeric: true,
+    createCell: (getMatch) =>
+      addStatus(
+        () => (isHeld(getMatch()) ? "stale" : "fresh"),
+        createText(
+          "span",
+          "value",
+          () => formatField(field, getMatch().value[field]) + (isHeld(getMatch()) ? " (held)" : ""),
+        ),
+      ),
+  };
 }
 
 /** @param {Match} meter */
@@ -61,14 +80,24 @@ export const PROBLEM_QUERIES = [
       NAME_COLUMN,
       SINCE_COLUMN,
       createTextColumn("Site", (match) => match.site),
-      ...createValueColumns("meter_count", "deenergized_meter_count"),
+      createTextColumn("Evidence", ({ value }) => (value.is_confirmed ? "✕ last gasp" : "▲ unconfirmed")),
+      createTextColumn(
+        "Dark meters",
+        ({ value }) => `${formatCount(value.dark_meter_count)} of ${formatCount(value.meter_count)}`,
+        true,
+      ),
     ],
   },
   {
     name: "overloads",
     title: "Overloads",
     status: "out",
-    columns: [NAME_COLUMN, SINCE_COLUMN, ...createValueColumns("load_percent", "power_w", "rating_va", "held_power_w")],
+    columns: [
+      NAME_COLUMN,
+      SINCE_COLUMN,
+      ...["load_percent", "power_w"].map(createOverloadColumn),
+      ...createValueColumns("rating_va", "held_power_w"),
+    ],
   },
   {
     name: "unreachable_transformers",

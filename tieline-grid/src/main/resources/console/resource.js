@@ -46,7 +46,12 @@ export class Resource {
 
   isStale() {
     const maxAgeMs = client.isConnected() ? this.#intervalMs + 1.5 * MAX_REQUEST_DURATION_MS : DISCONNECTED_MAX_AGE_MS;
-    return this.#error !== "" || Date.now() - this.#replyUnixMs > maxAgeMs;
+    return this.#error !== "" || this.getAgeMs() > maxAgeMs;
+  }
+
+  /** Returns the time since the request of `reply` was sent. */
+  getAgeMs() {
+    return Date.now() - this.#replyUnixMs;
   }
 
   isLoading() {
@@ -56,7 +61,7 @@ export class Resource {
   /** Returns why `reply` is absent or old; otherwise an empty string. */
   describeProblem() {
     if (this.reply === null) return this.isLoading() ? "Loading…" : `■ NO DATA: ${this.#error}`;
-    const age = formatDuration(Date.now() - this.#replyUnixMs);
+    const age = formatDuration(this.getAgeMs());
     return this.isStale() ? `■ STALE ${age}: ${this.#error || "waiting for the server"}` : "";
   }
 

@@ -3,8 +3,10 @@
 /**
  * @typedef {{ name: string, view: string, field: string, value: number | null, mode: string, shed_above?: number, shed_below?: number,
  *   state: string, state_since_unix_ms: number | null, phase: string, phase_since_unix_ms: number, reason: string | null,
- *   hold_ms: number, hold_elapsed_ms: number, undelivered_action: string | null }} Rule
+ *   hold_ms: number, hold_elapsed_ms: number, undelivered_action: string | null, delivery: string | null, awaiting_restore: boolean,
+ *   restore_due_unix_ms: number | null, unproven_source_count: number | null, isUnreachable?: boolean }} Rule
  */
+/** @typedef {{ rules: Rule[], removed_rules: Rule[], unreachable_sites: string[] }} RuleList */
 /** @typedef {{ id: string, decided_unix_ms: number, rule: string, action: string, outcome: string, view: string, field: string, value: number }} Decision */
 
 import {
@@ -17,6 +19,7 @@ import {
   splitViewName,
 } from "./format.js";
 import { Resource } from "./resource.js";
+import { requestJson } from "./session.js";
 import { createPagedTable, createPanel, createTextColumn } from "./tables.js";
 import { NAME_COLUMN } from "./views.js";
 import { addAction, createBadge, createText } from "./widgets.js";
@@ -25,25 +28,59 @@ const PAGE_SIZE = 10;
 const MAX_DECISION_COUNT = 100;
 const MAX_BANNER_NAME_COUNT = 5;
 
-/** @type {Resource<{ rules: Rule[], unreachable_sites: string[] }>} */
-const rules = new Resource("/v1/rules");
+/** @type {Resource<RuleList>} */
+const rules = new Resource("/v1/rules", undefined, loadRules);
 
 /** @param {Rule} rule */
-function describeState({ state, state_since_unix_ms, mode, undelivered_action }) {
-  if (undelivered_action) return `■ ${undelivered_action.toUpperCase()} NOT DELIVERED`;
-  const text = { shed: mode === "armed" ? "■ SHED" : "▲ would shed", unknown: "▲ unknown" }[state] ?? `● ${state}`;
+function getRuleKey({ name, view }) {
+  return JSON.stringify([name, view]);
+}
+
+/** Adds the removed rules that have shed load, and the last known rules of unreachable sites. @param {string} path @returns {Promise<RuleList>} */
+async function loadRules(path) {
+  /** @type {RuleList} */
+  const reply = await requestJson(path);
+  const listedRules = [...reply.rules, ...reply.removed_rules];
+  const listedKeys = new Set(listedRules.map(getRuleKey));
+  const unreachableRules = (reply.unreachable_sites.length ? (rules.reply?.rules ?? []) : [])
+    .filter((rule) => !listedKeys.has(getRuleKey(rule)))
+    .map((rule) => ({ ...rule, isUnreachable: true }));
+  return { ...reply, rules: [...listedRules, ...unreachableRules] };
+}
+
+/** Returns whether the rule's state describes a breaker. A disarmed rule's does until its load is restored. @param {Rule} rule */
+function controlsLoad({ mode, awaiting_restore }) {
+  return mode !== "shadow" || awaiting_restore;
+}
+
+/** A receiver that has not answered may still have acted. @param {Rule} rule */
+function describeDelivery({ undelivered_action, delivery }) {
+  const problem = { not_delivered: "NOT DELIVERED", rejected: "REJECTED" }[delivery ?? ""] ?? "NOT CONFIRMED";
+  return undelivered_action ? `■ ${undelivered_action.toUpperCase()} ${problem}` : "";
+}
+
+/** @param {Rule} rule */
+function describeState(rule) {
+  const { state, state_since_unix_ms, undelivered_action } = rule;
+  if (undelivered_action) return describeDelivery(rule);
+  const text = { shed: controlsLoad(rule) ? "■ SHED" : "▲ would shed", unknown: "▲ unknown" }[state] ?? `● ${state}`;
   return state_since_unix_ms ? `${text} since ${formatTime(state_since_unix_ms)}` : text;
 }
 
 /** @param {Rule} rule */
-function getStateStatus({ state, mode, undelivered_action }) {
-  if (undelivered_action) return "stale";
-  if (state === "restored") return "fresh";
-  return state === "shed" && mode === "armed" ? "out" : "degraded";
+function getStateStatus(rule) {
+  if (rule.undelivered_action || rule.isUnreachable) return "stale";
+  if (rule.state === "restored") return "fresh";
+  return rule.state === "shed" && controlsLoad(rule) ? "out" : "degraded";
 }
 
 /** @param {Rule} rule */
-function describePhase({ phase, phase_since_unix_ms, reason, hold_elapsed_ms, hold_ms }) {
+function describePhase({ phase, phase_since_unix_ms, reason, hold_elapsed_ms, hold_ms, ...rule }) {
+  if (rule.isUnreachable) return "■ UNREACHABLE: last known state";
+  if (rule.awaiting_restore) {
+    const due = rule.restore_due_unix_ms ? `at ${formatTime(rule.restore_due_unix_ms)}` : "by an operator";
+    return `▲ AWAITING RESTORE ${due}: ${formatWords(reason ?? phase)}`;
+  }
   if (reason) return `▲ ${phase.toUpperCase()} since ${formatTime(phase_since_unix_ms)}: ${formatWords(reason)}`;
   return phase === "holding" ? `holding, ${formatDuration(hold_elapsed_ms)} of ${formatDuration(hold_ms)}` : phase;
 }
@@ -69,13 +106,18 @@ const RULE_COLUMNS = [
     label: "Phase",
     createCell: (getRule) =>
       createBadge(
-        () => (getRule().phase === "idle" ? "unknown" : "degraded"),
+        () => (getRule().phase === "idle" && !getRule().isUnreachable ? "unknown" : "degraded"),
         () => describePhase(getRule()),
       ),
   },
   createTextColumn("Mode", (rule) => rule.mode),
   createTextColumn("Sheds if", describeCondition),
-  createTextColumn("Value", (rule) => formatField(rule.field, rule.value), true),
+  createTextColumn("Value", (rule) => formatField(rule.field, rule.isUnreachable ? null : rule.value), true),
+  createTextColumn(
+    "Unproven meters",
+    (rule) => formatCount(rule.isUnreachable ? null : rule.unproven_source_count),
+    true,
+  ),
 ];
 
 /** @type {Column<Decision>[]} */
@@ -107,19 +149,14 @@ export function createRulePanel(view) {
       .filter((rule) => view === undefined || getShownView(rule.view) === getShownView(view))
       .sort((first, second) => computeSeverity(second) - computeSeverity(first));
   const count = createText("span", "muted", () => formatCount(rules.reply && listRules().length));
-  return createPanel(
-    "Rules",
-    rules,
-    count,
-    createPagedTable(RULE_COLUMNS, listRules, (rule) => `${rule.name} ${rule.view}`, PAGE_SIZE),
-  );
+  return createPanel("Rules", rules, count, createPagedTable(RULE_COLUMNS, listRules, getRuleKey, PAGE_SIZE));
 }
 
 /** @param {string} label @param {(rule: Rule) => boolean} filter */
 function describeArmedRules(label, filter) {
   const names = (rules.reply?.rules ?? [])
-    .filter((rule) => rule.mode === "armed" && filter(rule))
-    .map((rule) => rule.name);
+    .filter((rule) => controlsLoad(rule) && filter(rule))
+    .map((rule) => rule.name + (rule.isUnreachable ? " (last known)" : ""));
   const remainder = names.length > MAX_BANNER_NAME_COUNT ? ` and ${names.length - MAX_BANNER_NAME_COUNT} more` : "";
   return names.length ? `${label}: ${names.slice(0, MAX_BANNER_NAME_COUNT).join(", ")}${remainder}. ` : "";
 }
@@ -128,12 +165,15 @@ function describeArmedRules(label, filter) {
 export function createRuleBanner() {
   const describeRules = () => {
     const sites = rules.reply?.unreachable_sites ?? [];
+    const deliveryProblems = [...new Set(rules.reply?.rules.map(describeDelivery))].filter(Boolean);
     const text =
-      describeArmedRules("■ SHED NOT DELIVERED", (rule) => rule.undelivered_action === "shed") +
-      describeArmedRules("■ RESTORE NOT DELIVERED", (rule) => rule.undelivered_action === "restore") +
+      deliveryProblems
+        .map((problem) => describeArmedRules(problem, (rule) => describeDelivery(rule) === problem))
+        .join("") +
       describeArmedRules("■ Load is shed by", (rule) => rule.state === "shed" && !rule.undelivered_action) +
       describeArmedRules("▲ Shed state unknown", (rule) => rule.state === "unknown" && !rule.undelivered_action) +
-      describeArmedRules("▲ Blocked", (rule) => rule.phase === "blocked") +
+      describeArmedRules("▲ Awaiting restore", (rule) => rule.awaiting_restore) +
+      describeArmedRules("▲ Blocked", (rule) => rule.phase === "blocked" && !rule.awaiting_restore) +
       (sites.length ? `▲ The state of any rules in ${sites.join(", ")} is unknown. ` : "");
     const problem = rules.isLoading() ? "" : rules.describeProblem();
     return text ? text + problem : problem && `▲ The state of the rules is unknown. ${problem}`;

@@ -9,6 +9,9 @@ import { addStatus, createBadge, createList, createText, createWidget } from "./
 
 const POLL_INTERVAL_MS = 1000;
 
+/** A round trip in a reply can have been measured this long before the request. */
+const MAX_ROUND_TRIP_AGE_MS = 2000;
+
 /** @type {Resource<{ sites: { name: string, round_trip_ms: Record<string, number | null> | null }[] }>} */
 export const siteLinks = new Resource("/v1/sites", POLL_INTERVAL_MS);
 
@@ -37,6 +40,12 @@ function isUnavailable(site) {
 function isCutOff(site) {
   const ownSite = cluster.reply?.node.site ?? "";
   return isUnavailable(site) && site !== ownSite && typeof getRoundTripMs(ownSite, site) !== "number";
+}
+
+/** Returns whether the site has replied since its views' last proofs, which excludes a network partition. @param {string} site */
+function lacksOwner(site) {
+  const ageMs = Math.min(...readLocalViews(site).map((view) => view.age_ms ?? Infinity));
+  return isUnavailable(site) && ageMs > siteLinks.getAgeMs() + MAX_ROUND_TRIP_AGE_MS;
 }
 
 /** @param {string} site */
@@ -105,6 +114,8 @@ export function describeAlarm() {
   if (cutSites.length)
     return `Cut off from ${cutSites.join(" and ")}. Views that depend on ${cutSites.length > 1 ? "them" : "it"} are stale; the other sites' parts of each region stay live.`;
   const unavailableSites = sites.filter(isUnavailable);
+  if (!unavailableSites.every(lacksOwner))
+    return `No current data from ${unavailableSites.join(" and ")}. The cause is not known yet.`;
   if (unavailableSites.length)
     return `No owner answers in ${unavailableSites.join(" and ")}. 'tieline cluster status' says why.`;
   const cutPairs = sites.flatMap((site, index) =>

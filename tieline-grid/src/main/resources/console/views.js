@@ -7,6 +7,7 @@ import {
   formatField,
   formatLabel,
   formatPower,
+  formatRowField,
   formatStatus,
   getDisplayStatus,
   NO_VALUE,
@@ -49,7 +50,20 @@ export function createValue(name, tag, format, className = "") {
 
 /** @param {string} name @param {string} field */
 function createFieldValue(name, field, className = "") {
-  return createValue(name, "span", (value) => formatField(field, value[field]), className);
+  return createValue(name, "span", (value) => formatRowField(field, value), className);
+}
+
+/** A power of which no part is live looks like a stale one. @param {string} name */
+function createPowerValue(name) {
+  const getStatus = () => {
+    const { status, value } = readView(name);
+    // A meter has neither count.
+    return status === "degraded" && value?.held_meter_count === value?.meter_count ? "stale" : status;
+  };
+  return addStatus(
+    getStatus,
+    createText("span", "value power", () => formatPower(readView(name).value?.power_w)),
+  );
 }
 
 /** `showsVersion` adds the last version to a stale status. @param {string} name */
@@ -108,7 +122,7 @@ export function createCard(name) {
       createLink(() => name),
       createStatusBadge(name, true),
     ),
-    createWidget("div", "line", createFieldValue(name, "power_w", "power"), createTrend(name)),
+    createWidget("div", "line", createPowerValue(name), createTrend(name)),
     createValue(name, "div", formatSummary, "muted"),
     createList("div", "parts", listParts, String, (getPart) =>
       createWidget(
