@@ -6,9 +6,11 @@ import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.store.SegmentName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,15 +86,17 @@ public final class BackupDirectory implements Backup.Storage {
   }
 
   @Override
-  public synchronized void writeFile(String name, byte[] bytes) {
+  public synchronized void writeChunk(String name, int offset, byte[] bytes, boolean last) {
     writtenNames.add(name);
     try (FileChannel file = PrivateFiles.openForWriting(directory.resolve(name));
         FileChannel parent = FileChannel.open(directory)) {
       for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-        file.write(buffer);
+        file.write(buffer, (long) offset + buffer.position());
       }
-      file.force(false);
-      parent.force(true);
+      if (last) {
+        file.force(false);
+        parent.force(true);
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot write " + directory.resolve(name) + ": " + exception, exception);
@@ -109,6 +113,16 @@ public final class BackupDirectory implements Backup.Storage {
     }
   }
 
+  @Override
+  public byte[] readChunk(String name, int offset, int length) {
+    try (FileChannel file = FileChannel.open(directory.resolve(name))) {
+      return Channels.newInputStream(file.position(offset)).readNBytes(length);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot read " + directory.resolve(name) + ": " + exception, exception);
+    }
+  }
+
   private static boolean isUsableDirectory(Path path) throws IOException {
     if (!Files.isDirectory(path)) {
       return false;
@@ -118,7 +132,9 @@ public final class BackupDirectory implements Backup.Storage {
         || (names.contains(LOCK_NAME)
             && names.stream()
                 .allMatch(name ->
-                    name.equals(LOCK_NAME) || CheckpointInfo.FILE_NAME.matcher(name).matches()));
+                    name.equals(LOCK_NAME)
+                        || SegmentName.parse(name) != null
+                        || CheckpointInfo.FILE_NAME.matcher(name).matches()));
   }
 
   private static List<String> listNames(Path path) throws IOException {
@@ -129,6 +145,7 @@ public final class BackupDirectory implements Backup.Storage {
 
   private synchronized void keepFiles(Backup backup) {
     writtenNames.remove(Backup.MANIFEST_NAME);
+    backup.segments().forEach(segment -> writtenNames.remove(segment.getFileName()));
     for (SiteCopy copy : backup.copies()) {
       copy.checkpoints()
           .forEach(checkpoint -> writtenNames.remove(checkpoint.getFileNameIn(copy.id())));

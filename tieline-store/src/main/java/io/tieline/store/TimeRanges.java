@@ -88,14 +88,14 @@ public record TimeRanges(List<Range> ranges) {
     sorted.set(index - 1, new Range(earlier.fromMs(), Math.max(earlier.toMs(), later.toMs())));
   }
 
-  WireWriter write(WireWriter output) {
+  public WireWriter write(WireWriter output) {
     return output.writeList(
         ranges,
         (writer, range) ->
             writer.writeSignedVarLong(range.fromMs()).writeVarLong(range.toMs() - range.fromMs()));
   }
 
-  static TimeRanges read(WireReader input) {
+  public static TimeRanges read(WireReader input) {
     return new TimeRanges(
         List.copyOf(
             input.readList(reader -> {

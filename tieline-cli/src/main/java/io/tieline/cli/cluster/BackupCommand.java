@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description =
-        "Copy the state, topology, rules and settings of the running cluster into a directory.")
+        "Copy the state, stored readings, topology, rules and settings of the running cluster into a directory.")
 final class BackupCommand extends SessionSubcommand {
   record Result(String directory, long completeUnixMs, long partitionCount, long sizeBytes) {}
 
@@ -36,7 +36,8 @@ final class BackupCommand extends SessionSubcommand {
             backup.copies().stream()
                 .mapToLong(copy -> copy.listPartitionCheckpoints().size())
                 .sum(),
-            backup.copies().stream().mapToLong(SiteCopy::countBytes).sum());
+            backup.copies().stream().mapToLong(SiteCopy::countBytes).sum()
+                + backup.countHistoryBytes());
     output.printResult(
         result,
         "Wrote %d partitions (%d bytes) to %s, with every event that was acknowledged before %s."

@@ -82,7 +82,12 @@ abstract class ClusterSubcommand extends SessionSubcommand {
             "  standby in site "
                 + standby.site()
                 + ": "
-                + (standby.lagMs() == null ? "no copy" : "lag " + standby.lagMs() + " ms"));
+                + (standby.lagMs() == null ? "no copy" : "lag " + standby.lagMs() + " ms")
+                + (standby.missingHistoryBytes() == 0
+                    ? ""
+                    : ", still copying "
+                        + standby.missingHistoryBytes()
+                        + " bytes of stored readings"));
       }
       site.placementWarnings().forEach(warning -> lines.add("  " + warning));
       for (ClusterStatus.Node node : site.nodes()) {

@@ -1,9 +1,12 @@
 package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
+import io.tieline.engine.standby.operation.HistoryWaiter;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
 import java.io.IOException;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -13,6 +16,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Move a running site to the nodes of another site, or back to its own. Nothing is lost.")
 final class MoveSiteCommand extends ClusterSubcommand {
+  private static final long PROGRESS_INTERVAL_NS = 10_000_000_000L;
+
   @Parameters(paramLabel = "SITE", description = "The site to move.")
   String siteName;
 
@@ -29,12 +34,29 @@ final class MoveSiteCommand extends ClusterSubcommand {
           "Do not wait for a copy in the site's next standby. Until that has one, only a backup survives the loss of HOST_SITE.")
   boolean withoutStandby;
 
+  private long nextProgressNs = System.nanoTime();
+
   @Override
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
     ClusterMap map = session.fetchMap(connection.getUrls());
-    return session.runOperation(admin -> {
-      SiteMove move = new SiteMove(admin, map, siteName, destinationName);
-      return (withoutStandby ? move.skipNextStandby() : move).moveSite();
-    });
+    ClusterMap moved =
+        session.runOperation(admin -> {
+          SiteMove move = new SiteMove(admin, map, siteName, destinationName);
+          return (withoutStandby ? move.skipNextStandby() : move).moveSite();
+        });
+    SiteMap site = Objects.requireNonNull(moved.findSite(siteName));
+    session.runOperation(
+        admin -> HistoryWaiter.waitForHistory(admin, moved, site, this::printMissingBytes));
+    return moved;
+  }
+
+  private void printMissingBytes(long missingBytes) {
+    if (System.nanoTime() >= nextProgressNs) {
+      nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
+      printProgress(
+          "the site has moved, and is copying "
+              + missingBytes
+              + " more bytes of stored readings; keep its former nodes running");
+    }
   }
 }

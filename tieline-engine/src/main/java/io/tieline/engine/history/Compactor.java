@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class Compactor {
   private static final long INTERVAL_NS = 1_000_000_000;
   private static final int FAN_IN = 8;
+
+  /** A standby has copied a sealed segment by this age, and can then repeat the merge by itself. */
+  private static final int MERGE_DELAY_MS = 15_000;
+
   private static final int MAX_EXPIRING_COUNT = 32;
   private static final long USUAL_SEGMENT_LIMIT_BYTES = 32 << 20;
   private static final long MAX_SEGMENT_LIMIT_BYTES = 1 << 30;
@@ -35,7 +39,7 @@ final class Compactor {
   private static final int MIN_SEGMENTS_PER_SHARE = 8;
 
   /** A merge postpones the expiry of a reading by at most this fraction of the retention period. */
-  private static final int SPANS_PER_RETENTION = 32;
+  static final int SPANS_PER_RETENTION = 32;
 
   private final HistoryService service;
   private final SegmentFiles files;
@@ -135,7 +139,11 @@ final class Compactor {
             service.loop.varyConstant(FAN_IN, 2, 4),
             maxBytes,
             service.getRetentionMs() / SPANS_PER_RETENTION);
-    List<Segment> inputs = policy.selectInputs(catalog, files::hasFile);
+    long maxSavedMs =
+        replica.getMedianWallClockMs() - service.loop.varyConstant(MERGE_DELAY_MS, 0, 2_000);
+    List<Segment> inputs =
+        policy.selectInputs(
+            catalog, segment -> segment.maxSavedMs() <= maxSavedMs && files.hasFile(segment));
     if (!inputs.isEmpty()) {
       files.mergeSegments(
           inputs,

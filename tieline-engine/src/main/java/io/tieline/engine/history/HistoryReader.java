@@ -75,7 +75,9 @@ final class HistoryReader {
               service.runningReadCount--;
               callback.accept(page);
             });
-    if (service.runningReadCount >= HistoryService.MAX_RUNNING_READ_COUNT) {
+    if (state.imports.listParts(request.series()).stream()
+            .anyMatch(part -> part.range().throughMs() >= request.fromMs())
+        || service.runningReadCount >= HistoryService.MAX_RUNNING_READ_COUNT) {
       service.runLater(0, () -> callback.accept(SeriesPage.createUnavailable()));
     } else {
       service.runningReadCount++;
@@ -141,6 +143,7 @@ final class HistoryReader {
         files.runSearch(opener -> batches.forEach(lookup::addStoredBatch), this::continueSearch);
       } else {
         batches.forEach(lookup::addStoredBatch);
+        lookup.addPendingImports(state.imports);
         callback.run();
       }
     }

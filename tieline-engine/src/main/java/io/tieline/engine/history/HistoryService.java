@@ -1,5 +1,7 @@
 package io.tieline.engine.history;
 
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -17,20 +19,20 @@ import io.tieline.store.Segment;
 import io.tieline.store.SegmentName;
 import io.tieline.store.file.SegmentFetcher;
 import io.tieline.store.file.SegmentFiles;
+import io.tieline.store.file.SegmentReceiver;
 import io.tieline.store.file.SegmentScrubber;
 import io.tieline.store.file.SegmentServer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,13 +51,11 @@ public final class HistoryService {
 
   static final int MAX_RUNNING_READ_COUNT = 64;
 
-  /**
-   * The files of a group stay this long after the node's start or the replica's removal, in case it
-   * returns.
-   */
-  private static final long ABSENT_REPLICA_GRACE_NS = 60_000_000_000L;
+  private static final int RECENT_PERIOD_MS = 15 * 60_000;
 
   final EventLoop loop;
+  final AdminClient admin;
+  final HistoryLease.Table leases;
   final String nodeName;
   final LookupQueue lookupQueue = new LookupQueue();
 
@@ -71,9 +71,8 @@ public final class HistoryService {
   private final SegmentFetcher fetcher;
   private final SegmentScrubber scrubber;
   private final Map<Integer, PartitionHistory> histories = new TreeMap<>();
-  private final Map<Integer, Long> removalTimesNs = new HashMap<>();
-  private final long startNs;
-  private IntFunction<List<Endpoint>> extraSources = partitionId -> List.of();
+
+  private final SegmentOfferer offerer;
 
   public HistoryService(
       EventLoop loop,
@@ -85,11 +84,15 @@ public final class HistoryService {
     this.client = client;
     this.nodeName = nodeName;
     this.mapSupplier = mapSupplier;
-    startNs = loop.getNowNs();
+
+    admin = new AdminClient(loop, client, 0);
     files = new SegmentFiles(loop, disk);
     fetcher = new SegmentFetcher(loop, client, files);
     scrubber = new SegmentScrubber(loop, files);
+    leases = new HistoryLease.Table(loop);
+    offerer = new SegmentOfferer(this, mapSupplier);
     files.getInventory().addRetainer(this::needsFile);
+    files.getInventory().addRetainer(leases::needsFile);
   }
 
   public SegmentFiles getFiles() {
@@ -111,14 +114,6 @@ public final class HistoryService {
     return resealCount;
   }
 
-  /**
-   * Sets the nodes that a replica asks for a segment after its peers. A segment counts as lost only
-   * when all of them answer that they lack it, so the list must omit nodes that will not return.
-   */
-  public void setExtraSources(IntFunction<List<Endpoint>> extraSources) {
-    this.extraSources = extraSources;
-  }
-
   /** Creates the history of a new replica. */
   public PartitionHistory createHistory(Replica replica, PartitionHistory.Host host) {
     PartitionHistory history = new PartitionHistory(this, replica, host);
@@ -128,11 +123,19 @@ public final class HistoryService {
 
   void removeHistory(int partitionId, PartitionHistory history) {
     histories.remove(partitionId, history);
-    removalTimesNs.put(partitionId, loop.getNowNs());
   }
 
   public void registerControlMethods(ControlServer server) {
     SegmentServer.registerMethods(server, files, scrubber);
+    server.register(
+        SegmentReceiver.UPLOAD_METHOD, Role.ADMIN, new SegmentReceiver(loop, files)::handleUpload);
+    server.register(HistoryLease.METHOD, Role.ADMIN, leases::handleRequest);
+    server.register(
+        MissingSegments.METHOD,
+        Role.ADMIN,
+        (request, reply) -> MissingSegments.handleRequest(this, request, reply));
+    server.register(
+        HistoryExporter.EXTRACT_METHOD, Role.NODE, new HistoryExporter(this)::handleExtract);
     server.register(
         COPY_METHOD,
         Role.NODE,
@@ -183,10 +186,31 @@ public final class HistoryService {
     if (history != null) {
       return history.needsFile(name);
     }
-    return mapSupplier.get() == null
-        || listAssignedNodes(name.groupId()).contains(nodeName)
-        || loop.getNowNs() - removalTimesNs.getOrDefault(name.groupId(), startNs)
-            < ABSENT_REPLICA_GRACE_NS;
+    return offerer.needsFile(name) || listAssignedNodes(name.groupId()).contains(nodeName);
+  }
+
+  @Nullable PartitionHistory findHistory(int partitionId) {
+    return histories.get(partitionId);
+  }
+
+  CompletableFuture<Endpoint> findOwner(int partitionId) {
+    ClusterMap map = mapSupplier.get();
+    PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
+    return map == null || partition == null
+        ? CompletableFuture.failedFuture(
+            new AdminException("the map lacks partition " + partitionId))
+        : admin.findOwner(map, partition).thenApply(NodeInfo::endpoint);
+  }
+
+  /**
+   * Returns the length of the recent history, which every transfer copies first and at full speed.
+   */
+  public long getRecentPeriodMs() {
+    return loop.varyConstant(RECENT_PERIOD_MS, 1_000, 10_000);
+  }
+
+  long getRecentFromMs() {
+    return loop.getWallClockMs() - getRecentPeriodMs();
   }
 
   int getReplicaCount() {
@@ -206,16 +230,26 @@ public final class HistoryService {
    * Returns the nodes that may have a partition's files. The leader is first, as it is known to
    * run.
    */
-  List<Endpoint> listSources(Replica replica) {
+  List<Endpoint> listSources(Replica replica, Collection<String> offeringNodes) {
     List<String> names = new ArrayList<>(List.of(replica.getLeaderName()));
     names.addAll(replica.getVoters());
     names.addAll(listAssignedNodes(replica.getGroupId()));
     names.removeIf(nodeName::equals);
     names.sort(Comparator.comparing(lateNodes::contains));
-    return Stream.concat(
-            findEndpoints(names).stream(), extraSources.apply(replica.getGroupId()).stream())
-        .distinct()
-        .toList();
+    names.addAll(offeringNodes);
+    return findEndpoints(names).stream().distinct().toList();
+  }
+
+  /** Returns the nodes to which {@code map} assigns a partition; none if it lacks the partition. */
+  public static List<Endpoint> listReplicaEndpoints(ClusterMap map, int partitionId) {
+    PartitionInfo partition = map.findPartition(partitionId);
+    return partition == null
+        ? List.of()
+        : partition.replicas().stream()
+            .map(map::findNode)
+            .filter(Objects::nonNull)
+            .map(NodeInfo::endpoint)
+            .toList();
   }
 
   private List<String> listAssignedNodes(int partitionId) {

@@ -37,15 +37,29 @@ public final class PartitionHistory {
 
     /** Returns the index of the edit's log entry, or -1 if the partition accepts no command now. */
     long proposeHistoryEdit(CatalogEdit edit);
+
+    /** The same for an entry that {@link ReadingHistory#applyImportProgress} applies. */
+    long proposeImportProgress(byte[] progress);
+
+    /** Returns whether this replica serves, with a current proof of its ownership. */
+    boolean isProvenOwner();
+
+    /** Returns whether {@code handle} names a source that has not been removed. */
+    boolean hasSource(int handle);
   }
 
   private record Leadership(
-      EditPublisher publisher, Sealer sealer, Compactor compactor, VoterReports reports) {}
+      EditPublisher publisher,
+      Sealer sealer,
+      Compactor compactor,
+      VoterReports reports,
+      HistoryImporter importer) {}
 
+  final Host host;
+  final SegmentRepairer repairer;
   private final HistoryService service;
   private final Replica replica;
-  private final Host host;
-  private final SegmentRepairer repairer;
+
   private final Resealer resealer;
   private final HistoryReader reader;
   private ReadingHistory lastState = new ReadingHistory();
@@ -147,6 +161,15 @@ public final class PartitionHistory {
   ReadingHistory getState() {
     lastState = Objects.requireNonNullElse(host.findReadingHistory(), lastState);
     return lastState;
+  }
+
+  boolean ownsSeries(long series) {
+    int handle = ReadingHistory.getHandle(series);
+    return host.hasSource(handle) && getState().getSeries(handle) == series;
+  }
+
+  long getEpoch() {
+    return replica.getEpoch();
   }
 
   boolean isLeading() {
@@ -251,13 +274,15 @@ public final class PartitionHistory {
             publisher,
             new Sealer(service, replica.getGroupId(), this::getState, publisher),
             new Compactor(service, replica, this::getState, publisher, repairer, reports),
-            reports);
+            reports,
+            new HistoryImporter(service, replica.getGroupId(), this, publisher));
   }
 
   /** Call this after a leader has applied entries. */
   public void onProgress() {
     if (leadership != null) {
       leadership.sealer().scheduleSeal();
+      leadership.importer().scheduleSteps();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tieline.engine.history;
 
+import io.tieline.protocol.ingest.EventResult;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.CatalogEdit;
@@ -8,6 +9,7 @@ import io.tieline.store.SegmentCatalog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +31,17 @@ public final class ReadingHistory {
     @Nullable Position nextPosition;
   }
 
+  final PendingImports imports = new PendingImports();
+  final FreezeIds freezeIds = new FreezeIds();
+
+  /** The log index of the last applied {@link ImportProgress}. It is not part of a snapshot. */
+  long lastProgressIndex;
+
   private final List<ReadingBatch> unsealedBatches = new ArrayList<>();
   private SegmentCatalog catalog = SegmentCatalog.EMPTY;
   private Incarnations incarnations = new Incarnations();
   private Position endPosition = new Position();
+  private int catalogOffset;
   private long unsealedBytes;
   private long unsealedReadingCount;
 
@@ -42,6 +51,46 @@ public final class ReadingHistory {
   /** Returns the series of the source that has {@code handle} now. No other source ever gets it. */
   public long getSeries(int handle) {
     return incarnations.getSeries(handle);
+  }
+
+  static int getHandle(long series) {
+    return (int) (series >>> Integer.SIZE);
+  }
+
+  /** Call this when sources that will be exported have stopped accepting events. */
+  public void recordFreeze(long wallClockMs) {
+    freezeIds.addFreeze(getLastBatch(), wallClockMs);
+  }
+
+  /** Returns where the readings of a frozen source of this partition, {@code partitionId}, are. */
+  public HistoryReference exportSource(int partitionId, int handle, KeyBounds bounds) {
+    List<HistoryReference.Part> parts = imports.listParts(getSeries(handle));
+    parts.add(
+        new HistoryReference.Part(
+            RemoteRange.createComplete(partitionId, freezeIds.getLastId()),
+            getSeries(handle),
+            bounds));
+    return new HistoryReference(parts);
+  }
+
+  /** Starts to import the readings of a source that has just been added. */
+  public void importSource(int handle, HistoryReference reference) {
+    imports.addSource(getSeries(handle), reference);
+  }
+
+  /** Applies an entry of {@link PartitionHistory.Host#proposeImportProgress}. */
+  public void applyImportProgress(long index, WireReader input) {
+    ImportProgress progress = ImportProgress.read(input);
+    imports.applyProgress(progress);
+    catalog =
+        Objects.requireNonNull(
+            catalog.applyEdit(new CatalogEdit(List.of(), List.of(), progress.retainedFromMs())));
+    lastProgressIndex = index;
+  }
+
+  /** Returns the number of sources whose readings have yet to arrive, once for each origin. */
+  public int countImportingSources() {
+    return imports.listImports().stream().mapToInt(pending -> pending.sources.size()).sum();
   }
 
   /** Call this when the handle of a removed source is used again. */
@@ -134,6 +183,7 @@ public final class ReadingHistory {
   }
 
   public void writeSnapshot(WireWriter output) {
+    catalogOffset = output.getLength();
     catalog.write(output).writeVarLong(unsealedBatches.size());
     Incarnations previous = new Incarnations();
     for (ReadingBatch batch : unsealedBatches) {
@@ -141,6 +191,15 @@ public final class ReadingHistory {
       previous = batch.incarnations;
     }
     incarnations.writeChanges(previous, output);
+    freezeIds.writeSnapshot(output);
+    imports.writeSnapshot(output);
+  }
+
+  /**
+   * Returns where the last written snapshot has the catalog, which can be read without the rest.
+   */
+  public int getCatalogOffset() {
+    return catalogOffset;
   }
 
   /** Fills a new object. */
@@ -152,5 +211,7 @@ public final class ReadingHistory {
       addBatch(batch);
     }
     incarnations = incarnations.readChanges(input);
+    freezeIds.restoreSnapshot(input);
+    imports.restoreSnapshot(input);
   }
 }

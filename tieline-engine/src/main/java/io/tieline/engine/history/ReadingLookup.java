@@ -320,6 +320,37 @@ public final class ReadingLookup {
     }
   }
 
+  /**
+   * Marks each probe whose verdict depends on readings that a former partition has yet to deliver.
+   */
+  void addPendingImports(PendingImports imports) {
+    if (imports.listImports().isEmpty()) {
+      return;
+    }
+    for (SeriesProbes group : listSeries()) {
+      for (HistoryReference.Part part : imports.listParts(group.series)) {
+        for (int index = group.start; index < group.end; index++) {
+          if (mayMatchPart(timeOrder[index], part)) {
+            addFact(timeOrder[index], Fact.UNAVAILABLE);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean mayMatchPart(int probe, HistoryReference.Part part) {
+    long generation = probes.get(probe, ReadingColumns.GENERATION);
+    long sequence = probes.get(probe, ReadingColumns.SEQUENCE);
+    if (searchesAllKeys && hasSequence(probes, probe)) {
+      return part.bounds().mayMatchReading(generation, sequence, 0);
+    }
+    long timestampMs = getTimestampMs(probe);
+    return part.bounds().mayMatchReading(generation, sequence, timestampMs)
+        && (hasSequence(probes, probe)
+            ? part.range().timestamps().overlaps(subtractSkew(timestampMs), addSkew(timestampMs))
+            : part.range().timestamps().overlaps(timestampMs, timestampMs));
+  }
+
   private void addFact(int probe, Fact fact) {
     facts[probe] |= 1 << fact.ordinal();
   }

@@ -35,6 +35,13 @@ final class Sealer {
   private final long intervalNs;
   private final int maxBytes;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /**
+   * A standby requests a seal in each interval. Another one in between would halve the blocks that
+   * it copies.
+   */
+  private long postponedUntilNs = Long.MIN_VALUE;
+
   private boolean scheduled;
   private boolean sealing;
 
@@ -63,13 +70,17 @@ final class Sealer {
       timer.scheduleBy(loop.getNowNs());
     } else if (!scheduled) {
       long phaseNs = (long) (groupId * PHASE_PER_GROUP_ID % 1 * intervalNs);
-      timer.scheduleBy(loop.getNowNs() + intervalNs - (loop.getNowNs() + phaseNs) % intervalNs);
+      timer.scheduleBy(
+          Math.max(
+              postponedUntilNs,
+              loop.getNowNs() + intervalNs - (loop.getNowNs() + phaseNs) % intervalNs));
     }
     scheduled = true;
   }
 
   /** See {@link PartitionHistory#sealNow}. There must be an unsealed batch. */
   void requestSeal(Runnable callback) {
+    postponedUntilNs = loop.getNowNs() + intervalNs + intervalNs / 4;
     waiters.add(new Waiter(stateSupplier.get().getLastBatch(), callback));
     scheduleSeal();
   }

@@ -11,8 +11,10 @@ import io.tieline.store.file.SegmentFiles;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,12 +25,17 @@ import java.util.function.Supplier;
  * the rate is limited.
  */
 final class SegmentRepairer {
-  private static final long RECENT_MS = 15 * 60_000;
+
   private static final long SCAN_INTERVAL_NS = 1_000_000_000;
   private static final long LOST_RETRY_DELAY_NS = 10_000_000_000L;
 
   /** A segment is lost once every source has answered for this long that it lacks the file. */
   private static final long LOSS_TIMEOUT_NS = 20_000_000_000L;
+
+  /**
+   * A node that has offered its files counts as a source for this long, even if it is unreachable.
+   */
+  private static final long OFFER_TIMEOUT_NS = 120_000_000_000L;
 
   private static final int MAX_DEMAND_COUNT = 16;
   private static final long NO_TIME = Long.MAX_VALUE;
@@ -44,6 +51,10 @@ final class SegmentRepairer {
   private final Timer timer;
   private final Set<SegmentName> demandedNames = new HashSet<>();
   private final Map<SegmentName, Failure> failures = new HashMap<>();
+
+  /** By node name, oldest first. */
+  private final SequencedMap<String, Long> offerTimesNs = new LinkedHashMap<>();
+
   private long lastMissingBytes;
   private boolean fetching;
   private boolean closed;
@@ -99,6 +110,23 @@ final class SegmentRepairer {
         .sum();
   }
 
+  /** See {@link MissingSegments#ids}. */
+  List<Long> listMissingIds(int maxCount) {
+    return catalogSupplier.get().segments().reversed().stream()
+        .filter(segment -> segment.byteCount() > 0 && hasRoom(segment) && !files.hasFile(segment))
+        .limit(maxCount)
+        .map(Segment::id)
+        .toList();
+  }
+
+  /** Adds a node without a replica to the sources, unless {@code nodeName} is empty. */
+  void addOffer(String nodeName) {
+    if (!nodeName.isEmpty() && offerTimesNs.putLast(nodeName, loop.getNowNs()) == null) {
+      failures.clear();
+      scheduleScan();
+    }
+  }
+
   /** Returns {@link #countMissingBytes} as of the last scan. */
   long getLastMissingBytes() {
     return lastMissingBytes;
@@ -143,7 +171,7 @@ final class SegmentRepairer {
             .filter(segment -> isFetchDue(segment) && hasRoom(segment))
             .sorted(Comparator.comparingLong(this::getRetryNs))
             .toList();
-    long recentFromMs = loop.getWallClockMs() - loop.varyConstant((int) RECENT_MS, 1_000, 10_000);
+    long recentFromMs = service.getRecentFromMs();
     dueSegments.stream()
         .filter(segment -> !segment.lost() && segment.getName().maxSavedMs() >= recentFromMs)
         .forEach(segment ->
@@ -166,7 +194,14 @@ final class SegmentRepairer {
   }
 
   private void fetchSegment(Segment segment, boolean urgent, Runnable callback) {
-    List<Endpoint> sources = service.listSources(replica);
+    offerTimesNs.values().removeIf(timeNs -> loop.getNowNs() - timeNs > OFFER_TIMEOUT_NS);
+    // Followers copy from the leader, so that a file crosses between sites once.
+    List<Endpoint> sources =
+        service.listSources(
+            replica,
+            replica.getLeaderName().equals(service.nodeName)
+                ? offerTimesNs.reversed().keySet()
+                : Set.of());
     service
         .getFetcher()
         .fetchSegment(
@@ -180,6 +215,7 @@ final class SegmentRepairer {
                 long nowNs = loop.getNowNs();
                 long nowhereSinceNs =
                     result.lackingEndpoints().containsAll(sources)
+                            && !service.leases.hasLease(replica.getGroupId())
                         ? Math.min(nowNs, previous == null ? NO_TIME : previous.nowhereSinceNs())
                         : NO_TIME;
                 failures.put(

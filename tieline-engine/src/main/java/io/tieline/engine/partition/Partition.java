@@ -124,6 +124,30 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   @Override
+  public long proposeImportProgress(byte[] progress) {
+    return serving
+        ? proposeSubmittedCommand(
+            new WireWriter()
+                .writeByte(EntryType.IMPORT_PROGRESS.ordinal())
+                .writeRaw(progress, 0, progress.length)
+                .toByteArray())
+        : -1;
+  }
+
+  @Override
+  public boolean isProvenOwner() {
+    return serving && owner != null && owner.hasCurrentProof();
+  }
+
+  @Override
+  public boolean hasSource(int handle) {
+    ActorGraph graph = state.getGraph();
+    return graph != null
+        && handle < graph.getSources().getCount()
+        && !graph.getSources().isRemoved(handle);
+  }
+
+  @Override
   public @Nullable ReadingHistory findReadingHistory() {
     ActorGraph graph = state.getGraph();
     return graph == null || isStopped() ? null : graph.getSources().getHistory();
@@ -137,7 +161,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   @Nullable PartitionState writeCheckpoint(long pendingSeedId, WireWriter output) {
     boolean current =
         pendingSeedId == 0
-            ? serving && owner != null && owner.hasCurrentProof()
+            ? isProvenOwner()
             : leading && state.getChange().getEpoch().pendingSeedId() == pendingSeedId;
     if (!current || !prepareSnapshot()) {
       return null;
@@ -223,6 +247,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
         && (type.hasOwnerTime()
             || type == EntryType.CHANGE_STEP
             || type == EntryType.HISTORY_EDIT
+            || type == EntryType.IMPORT_PROGRESS
             || PartitionState.isRuleEntry(type))
         && runner.checkpoints.deferCommand();
   }
@@ -265,7 +290,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       }
       return;
     }
-    if (RuleBook.isHoldEntry(type) || type == EntryType.HISTORY_EDIT) {
+    if (RuleBook.isHoldEntry(type)
+        || type == EntryType.HISTORY_EDIT
+        || type == EntryType.IMPORT_PROGRESS) {
       return;
     }
     lossEntryPending &= type != EntryType.VERIFICATION;

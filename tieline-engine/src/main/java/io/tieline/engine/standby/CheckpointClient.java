@@ -14,6 +14,7 @@ import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.SegmentCatalog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -290,6 +291,14 @@ public final class CheckpointClient {
           verifyChecksum(source, checkpoint, CheckpointInfo.computeChecksum(bytes, bytes.length));
           return bytes;
         });
+  }
+
+  /** Returns the segments that the verified {@code bytes} of {@code checkpoint} list. */
+  public static SegmentCatalog decodeCatalog(CheckpointInfo checkpoint, byte[] bytes) {
+    int offset = checkpoint.catalogOffset();
+    return offset == 0
+        ? SegmentCatalog.EMPTY
+        : SegmentCatalog.read(new WireReader(bytes, offset, checkpoint.length() - offset));
   }
 
   CompletableFuture<byte[]> readChunk(

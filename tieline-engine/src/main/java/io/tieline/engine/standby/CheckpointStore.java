@@ -1,8 +1,10 @@
 package io.tieline.engine.standby;
 
 import io.tieline.engine.catalog.CatalogService;
+import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -17,6 +19,7 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.SegmentCatalog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -63,6 +67,11 @@ final class CheckpointStore {
 
   /** The time for a follower's replay. The next copy gets what it applies later. */
   private static final long REPLAY_WAIT_NS = 200_000_000;
+
+  /**
+   * A checkpoint waits this long for a seal, since it includes all readings that are not sealed.
+   */
+  private static final long SEAL_WAIT_NS = 400_000_000;
 
   private static final long UNREAD_TIMEOUT_NS = 120_000_000_000L;
 
@@ -176,11 +185,18 @@ final class CheckpointStore {
 
   /** Returns whether the file {@code name} starts with the bytes of {@code checkpoint}. */
   CompletableFuture<Boolean> verifyFile(String name, CheckpointInfo checkpoint) {
+    return readCatalog(name, checkpoint).thenApply(Optional::isPresent);
+  }
+
+  /** Returns the segments that a checkpoint lists; empty unless its file is intact. */
+  CompletableFuture<Optional<SegmentCatalog>> readCatalog(String name, CheckpointInfo checkpoint) {
     return readFile(name, checkpoint.length())
         .thenApply(bytes ->
             bytes.length >= checkpoint.length()
-                && CheckpointInfo.computeChecksum(bytes, checkpoint.length())
-                    == checkpoint.checksum());
+                    && CheckpointInfo.computeChecksum(bytes, checkpoint.length())
+                        == checkpoint.checksum()
+                ? Optional.of(CheckpointClient.decodeCatalog(checkpoint, bytes))
+                : Optional.empty());
   }
 
   void deleteUnusedFiles() {
@@ -225,12 +241,23 @@ final class CheckpointStore {
       return;
     }
     long pendingSeedId = request.readLong();
-    createPartitionCheckpoint(
-        partitionId,
-        copyId,
-        bytes -> partitions.writeCheckpoint(partitionId, pendingSeedId, bytes),
-        () -> partitions.estimateCheckpointAgeMs(partitionId),
-        reply);
+    Timer creation =
+        loop.createTimer(() ->
+            createPartitionCheckpoint(
+                partitionId,
+                copyId,
+                bytes -> partitions.writeCheckpoint(partitionId, pendingSeedId, bytes),
+                () -> partitions.estimateCheckpointAgeMs(partitionId),
+                reply));
+    CompletableFuture<Boolean> sealed = new CompletableFuture<>();
+    var unused = sealed.thenRun(() -> creation.scheduleBy(loop.getNowNs()));
+    PartitionHistory history = partitions.findHistory(partitionId);
+    if (history == null || pendingSeedId != 0) {
+      sealed.complete(true);
+    } else {
+      history.sealNow(() -> sealed.complete(true));
+      loop.createTimer(() -> sealed.complete(false)).scheduleBy(loop.getNowNs() + SEAL_WAIT_NS);
+    }
   }
 
   private void handleCreateAtReplica(WireReader request, ControlCallback reply) {
@@ -288,6 +315,7 @@ final class CheckpointStore {
     bytes = trimBuffer(bytes);
     buffers.put(partitionId, bytes);
     putEntry(name, bytes.getArray(), bytes.getLength(), UNREAD_TIMEOUT_NS);
+    ActorGraph graph = state.getGraph();
     // A sealed edit counts as applied, since a restored partition activates it by itself.
     ChangeStatus status = state.getChange().getStatus();
     long index = Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex();
@@ -302,7 +330,8 @@ final class CheckpointStore {
                     : state.getChange().getVersions().editVersion(),
                 partitions.isChanging(partitionId),
                 0,
-                state.getChange().getRetainedExports().getReleasedVersions())
+                state.getChange().getRetainedExports().getReleasedVersions(),
+                graph == null ? 0 : graph.getSources().getHistory().getCatalogOffset())
             .write(new WireWriter())
             .writeVarLong(
                 Objects.requireNonNull(replication.findReplica(partitionId)).findEntryTerm(index))

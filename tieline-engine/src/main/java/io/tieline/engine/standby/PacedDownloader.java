@@ -1,13 +1,19 @@
 package io.tieline.engine.standby;
 
+import io.tieline.engine.history.RemoteSegment;
 import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
-import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
+import io.tieline.store.Segment;
+import io.tieline.store.file.SegmentFiles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
@@ -32,6 +38,26 @@ final class PacedDownloader {
   /** Keeps a copy within the site from writing at the disk's full speed. */
   private static final long MIN_CHUNK_INTERVAL_NS = 30_000_000;
 
+  /** Segments follow the checkpoints, so more lanes keep a copy's duration short. */
+  private static final int SEGMENT_BYTES_PER_LANE = 2 << 20;
+
+  private static final int MAX_SEGMENT_LANE_COUNT = 8;
+  private static final int MAX_SEGMENT_CHUNK_COUNT = 4;
+
+  /**
+   * One file to download, {@code parallelChunkCount} chunks at a time.
+   *
+   * @param reader gets an offset and a length
+   * @param writer gets an offset and a chunk
+   * @param finisher gets the checksum, after the last write has started
+   */
+  private record Download(
+      int length,
+      int parallelChunkCount,
+      BiFunction<Integer, Integer, CompletableFuture<byte[]>> reader,
+      BiFunction<Integer, byte[], CompletableFuture<Boolean>> writer,
+      IntFunction<CompletableFuture<Boolean>> finisher) {}
+
   private final AdminClient admin;
   private final EventLoop loop;
   private final CheckpointClient client;
@@ -50,81 +76,131 @@ final class PacedDownloader {
   /** Completes once {@code checkpoints}, which are among those of {@code located}, are durable. */
   CompletableFuture<Boolean> downloadCheckpoints(
       LocatedCopy located, List<CheckpointInfo> checkpoints) {
-    if (checkpoints.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
+    List<Download> downloads = new ArrayList<>();
+    for (CheckpointInfo checkpoint : checkpoints) {
+      Endpoint source = located.getEndpoint(checkpoint);
+      long copyId = checkpoint.getFileIdIn(located.copy().id());
+      downloads.add(
+          new Download(
+              checkpoint.length(),
+              Math.ceilDiv(checkpoint.length(), BYTES_PER_LANE),
+              (offset, length) ->
+                  client.readChunk(source, copyId, checkpoint.groupId(), offset, length),
+              (offset, chunk) -> store.writeFile(copyId, checkpoint.groupId(), offset, chunk),
+              checksum -> {
+                CheckpointClient.verifyChecksum(source, checkpoint, checksum);
+                return CompletableFuture.completedFuture(true);
+              }));
     }
-    SiteCopy copy = located.copy();
-    int laneCount =
+    return downloadFiles(
+        downloads,
         (int)
             Math.max(
-                Math.ceilDiv(copy.countBytes(), BYTES_PER_LANE),
-                Math.ceilDiv(checkpoints.size(), PARTITIONS_PER_LANE));
+                Math.ceilDiv(located.copy().countBytes(), BYTES_PER_LANE),
+                Math.ceilDiv(checkpoints.size(), PARTITIONS_PER_LANE)));
+  }
+
+  /**
+   * Completes once {@code files} has all of {@code segments}, which it downloads in their order.
+   */
+  CompletableFuture<Boolean> downloadSegments(
+      SegmentFiles files, List<Segment> segments, Function<Segment, List<Endpoint>> sourceLister) {
+    long byteCount = segments.stream().mapToLong(Segment::byteCount).sum();
+    return downloadFiles(
+        segments.stream()
+            .map(segment ->
+                createDownload(
+                    files, segment, new RemoteSegment(admin, segment, sourceLister.apply(segment))))
+            .toList(),
+        Math.clamp(
+            Math.ceilDiv(byteCount, SEGMENT_BYTES_PER_LANE) + segments.size() / 2,
+            1,
+            MAX_SEGMENT_LANE_COUNT));
+  }
+
+  private static Download createDownload(
+      SegmentFiles files, Segment segment, RemoteSegment remote) {
+    String temporaryName = files.createTemporaryName();
+    return new Download(
+        segment.byteCount(),
+        Math.min(MAX_SEGMENT_CHUNK_COUNT, Math.ceilDiv(segment.byteCount(), BYTES_PER_LANE)),
+        (offset, length) ->
+            remote
+                .readChunk(offset, length)
+                .whenComplete((chunk, failure) -> {
+                  if (failure != null) {
+                    files.discardFile(temporaryName);
+                  }
+                }),
+        (offset, chunk) -> {
+          CompletableFuture<Boolean> written = new CompletableFuture<>();
+          files.writeChunk(temporaryName, offset, chunk, () -> written.complete(true));
+          return written;
+        },
+        checksum -> {
+          CompletableFuture<Boolean> installed = new CompletableFuture<>();
+          files.installFile(temporaryName, segment, installed::complete);
+          return installed.thenApply(intact -> {
+            if (!intact) {
+              throw remote.reportCorruption();
+            }
+            // The copy retains the file, and a pin would exempt it from the node's limit.
+            files.getInventory().unpinFile(segment.getName());
+            return true;
+          });
+        });
+  }
+
+  private CompletableFuture<Boolean> downloadFiles(List<Download> downloads, int laneCount) {
+    if (downloads.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
     long startNs = loop.getNowNs();
     // An empty chunk measures the round trip again, since the route may have changed.
-    return client
-        .readChunk(
-            located.getEndpoint(checkpoints.getFirst()),
-            checkpoints.getFirst().getFileIdIn(copy.id()),
-            checkpoints.getFirst().groupId(),
-            0,
-            0)
+    return downloads
+        .getFirst()
+        .reader()
+        .apply(0, 0)
         .thenCompose(ignored -> {
           baseRoundTripNs = loop.getNowNs() - startNs;
           return AdminClient.runInLanes(
-              checkpoints.iterator(),
+              downloads.iterator(),
               laneCount,
-              checkpoint -> downloadChunks(located, checkpoint, 0, new CRC32C()));
+              download -> downloadChunks(download, 0, new CRC32C()));
         })
         .whenComplete(
             (result, failure) -> chunkBytes = failure == null ? chunkBytes : MIN_CHUNK_BYTES);
   }
 
   private CompletableFuture<Boolean> downloadChunks(
-      LocatedCopy located, CheckpointInfo checkpoint, int offset, CRC32C checksum) {
-    Endpoint source = located.getEndpoint(checkpoint);
-    if (offset == checkpoint.length()) {
-      CheckpointClient.verifyChecksum(source, checkpoint, (int) checksum.getValue());
-      return CompletableFuture.completedFuture(true);
+      Download download, int offset, CRC32C checksum) {
+    if (offset == download.length()) {
+      return download.finisher().apply((int) checksum.getValue());
     }
-    long copyId = checkpoint.getFileIdIn(located.copy().id());
     long startNs = loop.getNowNs();
     int length = chunkBytes;
     List<Integer> offsets =
-        LongStream.range(0, Math.ceilDiv(checkpoint.length(), BYTES_PER_LANE))
+        LongStream.range(0, download.parallelChunkCount())
             .map(index -> offset + index * length)
-            .filter(start -> start < checkpoint.length())
+            .filter(start -> start < download.length())
             .mapToObj(Math::toIntExact)
             .toList();
     return AdminClient.runForEach(
             offsets,
-            start ->
-                client.readChunk(
-                    source,
-                    copyId,
-                    checkpoint.groupId(),
-                    start,
-                    Math.min(length, checkpoint.length() - start)))
+            start -> download.reader().apply(start, Math.min(length, download.length() - start)))
         .thenCompose(chunks -> {
           long roundTripNs = loop.getNowNs() - startNs;
           adaptChunkSize(chunks.getFirst().length, roundTripNs);
           chunks.forEach(checksum::update);
           return AdminClient.runForEach(
                   offsets,
-                  start ->
-                      store.writeFile(
-                          copyId,
-                          checkpoint.groupId(),
-                          start,
-                          chunks.get((start - offset) / length)))
+                  start -> download.writer().apply(start, chunks.get((start - offset) / length)))
               .thenCombine(
                   admin
                       .waitForDuration(MIN_CHUNK_INTERVAL_NS - roundTripNs)
                       .thenCompose(ignored ->
                           downloadChunks(
-                              located,
-                              checkpoint,
-                              offsets.getLast() + chunks.getLast().length,
-                              checksum)),
+                              download, offsets.getLast() + chunks.getLast().length, checksum)),
                   (written, rest) -> true);
         });
   }

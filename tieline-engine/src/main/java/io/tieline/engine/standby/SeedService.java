@@ -2,6 +2,7 @@ package io.tieline.engine.standby;
 
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.history.ReadingLookup;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
@@ -24,6 +25,8 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.Segment;
+import io.tieline.store.file.SegmentFetcher;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,6 +56,11 @@ final class SeedService implements EpochPolicy {
 
   /** After this long, the state of a trial that no move has followed is freed. */
   private static final long TRIAL_TIMEOUT_NS = 120_000_000_000L;
+
+  /**
+   * A trial copies the readings of this period, which the look-ups of late readings need at once.
+   */
+  private static final long TRIAL_HISTORY_MS = 2 * ReadingLookup.MAX_SKEW_MS;
 
   private record Trial(long timeNs, PartitionState state) {}
 
@@ -106,6 +114,11 @@ final class SeedService implements EpochPolicy {
     store.addRetainer(id ->
         Stream.concat(seeds.stream(), stagingSeeds.keySet().stream())
             .anyMatch(seed -> seed.id() == id));
+    partitions
+        .getHistoryService()
+        .getFiles()
+        .getInventory()
+        .addRetainer(name -> trialsByGroup.containsKey(name.groupId()));
     timer = loop.createTimer(this::followMap);
     trialTimer = loop.createTimer(this::removeExpiredTrials);
     directory.addMapListener(() -> timer.scheduleBy(loop.getNowNs()));
@@ -190,7 +203,10 @@ final class SeedService implements EpochPolicy {
           }
           return seed.trial() ? runTrial(seed, bytes) : bytes;
         })
-        .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes))
+        .thenCompose(bytes ->
+            store
+                .writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes)
+                .thenCombine(fetchTrialHistory(seed, bytes, source), (written, fetched) -> true))
         .thenCompose(ignored -> store.verifyFile(fileName, seed.checkpoint()))
         .thenCompose(intact -> {
           if (!intact) {
@@ -227,6 +243,27 @@ final class SeedService implements EpochPolicy {
     trialsByGroup.put(seed.checkpoint().groupId(), new Trial(loop.getNowNs(), state));
     trialTimer.scheduleBy(loop.getNowNs() + TRIAL_TIMEOUT_NS);
     return bytes;
+  }
+
+  /** Ignores failures: a replica fetches whatever it lacks once it runs. */
+  private CompletableFuture<Boolean> fetchTrialHistory(Seed seed, byte[] bytes, Endpoint source) {
+    List<Segment> segments =
+        seed.trial()
+            ? CheckpointClient.decodeCatalog(seed.checkpoint(), bytes).segments()
+            : List.of();
+    long fromMs =
+        segments.stream().mapToLong(Segment::maxSavedMs).max().orElse(0) - TRIAL_HISTORY_MS;
+    return AdminClient.runInLanes(
+        segments.reversed().stream().filter(segment -> segment.maxSavedMs() >= fromMs).iterator(),
+        2,
+        segment -> {
+          CompletableFuture<SegmentFetcher.Result> result = new CompletableFuture<>();
+          partitions
+              .getHistoryService()
+              .getFetcher()
+              .fetchSegment(segment, () -> List.of(source), true, result::complete);
+          return result;
+        });
   }
 
   private void removeExpiredTrials() {

@@ -1,6 +1,7 @@
 package io.tieline.engine.standby;
 
 import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.history.HistoryService;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
@@ -58,6 +59,7 @@ final class StandbyHolder {
   private final CheckpointStore store;
   private final int siteIndex;
   private final Timer timer;
+  private final StandbyHistory history;
   private final StoredCopy stored;
   private final OwnerCopier ownerCopier;
   private final PacedDownloader peerDownloader;
@@ -76,6 +78,7 @@ final class StandbyHolder {
       NodeDirectory directory,
       AdminClient admin,
       CheckpointStore store,
+      HistoryService historyService,
       int siteIndex,
       boolean hasFile) {
     this.directory = directory;
@@ -85,7 +88,10 @@ final class StandbyHolder {
     loop = admin.getLoop();
     CheckpointClient client =
         new CheckpointClient(admin, () -> Objects.requireNonNull(directory.getMap()));
-    stored = new StoredCopy(loop, disk, directory, store, siteIndex, hasFile);
+    history =
+        new StandbyHistory(
+            admin, directory, historyService, siteIndex, new PacedDownloader(admin, client, store));
+    stored = new StoredCopy(loop, disk, directory, store, history, siteIndex, hasFile);
     ownerCopier = new OwnerCopier(admin, client, store, stored);
     peerDownloader = new PacedDownloader(admin, client, store);
     creationNs = loop.getNowNs();
@@ -183,6 +189,7 @@ final class StandbyHolder {
               predecessors.size() < candidates.size()
                   && reports.size() < StandbyLayout.HOLDER_COUNT;
           reports.stream().filter(createReport()::hasNewerCopyThan).forEach(this::offerCopy);
+          history.updateRole(needed, reports);
           if (!needed) {
             return discardIfSuperseded(reports, predecessors.size());
           }
@@ -283,9 +290,14 @@ final class StandbyHolder {
   private CompletableFuture<Boolean> discardIfSuperseded(
       List<StandbyReport> reports, int candidateCount) {
     stored.markUnneeded();
-    long successorCount = reports.stream().filter(createReport()::isSupersededBy).count();
+    long successorCount =
+        reports.stream()
+            .filter(report -> report.missingHistoryBytes() == 0)
+            .filter(createReport()::isSupersededBy)
+            .count();
     return !stored.hasFiles()
             || isCopying()
+            || history.isMerging()
             || isMoveExpected()
             || successorCount < Math.clamp(candidateCount, 1, StandbyLayout.HOLDER_COUNT)
         ? CompletableFuture.completedFuture(true)

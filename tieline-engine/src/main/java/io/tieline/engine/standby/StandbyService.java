@@ -2,6 +2,7 @@ package io.tieline.engine.standby;
 
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -55,6 +56,7 @@ public final class StandbyService {
   private final NodeDirectory directory;
   private final AdminClient admin;
   private final CheckpointStore store;
+  private final HistoryService history;
   private final Map<Integer, StandbyHolder> holdersBySite = new TreeMap<>();
 
   /**
@@ -70,6 +72,7 @@ public final class StandbyService {
       ReplicationHost replication) {
     this.disk = disk;
     this.directory = directory;
+    history = partitions.getHistoryService();
     admin = new AdminClient(loop, new ControlClient(loop), RETRY_TIMEOUT_NS);
     store = new CheckpointStore(loop, disk, server, partitions, catalogs, replication);
     new SeedService(disk, directory, admin, server, store, partitions, catalogs, replication);
@@ -132,7 +135,7 @@ public final class StandbyService {
   }
 
   private StandbyReport createEmptyReport() {
-    return new StandbyReport(directory.getSelf(), null, List.of(), 0, 0, true);
+    return new StandbyReport(directory.getSelf(), null, List.of(), 0, 0, true, 0);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -220,6 +223,7 @@ public final class StandbyService {
 
   private StandbyHolder addHolder(int siteIndex, boolean hasFile) {
     return holdersBySite.computeIfAbsent(
-        siteIndex, _ -> new StandbyHolder(disk, directory, admin, store, siteIndex, hasFile));
+        siteIndex,
+        _ -> new StandbyHolder(disk, directory, admin, store, history, siteIndex, hasFile));
   }
 }

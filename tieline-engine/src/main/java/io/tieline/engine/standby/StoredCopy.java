@@ -12,10 +12,14 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,7 @@ final class StoredCopy {
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final CheckpointStore store;
+  private final StandbyHistory history;
   private final AtomicFile manifest;
   private final List<SiteCopy> incomingCopies = new ArrayList<>();
   private @Nullable SiteCopy copy;
@@ -62,14 +67,20 @@ final class StoredCopy {
       Disk disk,
       NodeDirectory directory,
       CheckpointStore store,
+      StandbyHistory history,
       int siteIndex,
       boolean hasFile) {
     this.loop = loop;
     this.directory = directory;
     this.store = store;
+    this.history = history;
     manifest = new AtomicFile(loop, disk, FILE_PREFIX + siteIndex, FILE_VERSION);
     WireReader saved = hasFile ? manifest.read() : null;
     copy = saved == null || !saved.hasRemaining() ? null : SiteCopy.readForStandby(saved);
+    history.setCopy(
+        copy,
+        Map.of(),
+        saved != null && saved.hasRemaining() ? saved.readList(Segment::read) : List.of());
     estimatedLagMs = copy == null ? 0 : Math.max(1, loop.getWallClockMs() - copy.completeUnixMs());
     completeNs = loop.getNowNs() - estimatedLagMs * 1_000_000;
     nextVerificationNs = loop.getNowNs();
@@ -134,7 +145,8 @@ final class StoredCopy {
         damaged.stream().map(CheckpointInfo::groupId).toList(),
         lagMs,
         lagMs - estimateMs,
-        failing);
+        failing,
+        history.getMissingBytes());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -151,11 +163,13 @@ final class StoredCopy {
     if (verified == null) {
       return CompletableFuture.completedFuture(true);
     }
-    return listDamagedCheckpoints(verified)
-        .thenAccept(damaged -> {
+    return readCatalogs(verified)
+        .thenAccept(catalogs -> {
           if (!verified.equals(copy)) {
             return;
           }
+          history.setCatalogs(catalogs);
+          List<CheckpointInfo> damaged = listDamagedCheckpoints(verified, catalogs);
           damaged.stream()
               .filter(checkpoint -> !damagedCheckpoints.contains(checkpoint))
               .forEach(checkpoint ->
@@ -168,16 +182,25 @@ final class StoredCopy {
         });
   }
 
-  private CompletableFuture<List<CheckpointInfo>> listDamagedCheckpoints(SiteCopy verified) {
-    List<CheckpointInfo> damaged = new ArrayList<>();
+  /** Returns the catalog of each intact checkpoint, by group id. */
+  private CompletableFuture<Map<Integer, SegmentCatalog>> readCatalogs(SiteCopy verified) {
+    Map<Integer, SegmentCatalog> catalogs = new TreeMap<>();
     return AdminClient.runInLanes(
             verified.checkpoints().iterator(),
             1,
             checkpoint ->
                 store
-                    .verifyFile(checkpoint.getFileNameIn(verified.id()), checkpoint)
-                    .thenApply(intact -> intact || damaged.add(checkpoint)))
-        .thenApply(ignored -> damaged);
+                    .readCatalog(checkpoint.getFileNameIn(verified.id()), checkpoint)
+                    .thenAccept(catalog ->
+                        catalog.ifPresent(intact -> catalogs.put(checkpoint.groupId(), intact))))
+        .thenApply(ignored -> catalogs);
+  }
+
+  private static List<CheckpointInfo> listDamagedCheckpoints(
+      SiteCopy verified, Map<Integer, SegmentCatalog> catalogs) {
+    return verified.checkpoints().stream()
+        .filter(checkpoint -> !catalogs.containsKey(checkpoint.groupId()))
+        .toList();
   }
 
   CompletableFuture<Optional<CheckpointInfo>> findIntactArchive() {
@@ -214,12 +237,24 @@ final class StoredCopy {
                     .filter(located::hasEndpoint)
                     .filter(checkpoint -> !archive.equals(Optional.of(checkpoint)))
                     .toList()))
-        .thenCompose(ignored -> listDamagedCheckpoints(incoming))
-        .thenCompose(damaged -> {
+        .thenCompose(ignored -> readCatalogs(incoming))
+        .thenCompose(catalogs -> {
+          List<CheckpointInfo> damaged = listDamagedCheckpoints(incoming, catalogs);
           corruptCopyCount = damaged.isEmpty() ? 0 : corruptCopyCount + 1;
           if (corruptCopyCount > 0) {
             throw reportCorruption(damaged.getFirst().getFileNameIn(incoming.id()));
           }
+          // The files of a failed attempt were retained until now, so this one continues with them.
+          history.retainIncomingCopies(incomingCopies.stream().map(SiteCopy::id).toList());
+          return history
+              .downloadNewSegments(
+                  downloader,
+                  located,
+                  catalogs,
+                  former == null || former.epoch() < incoming.epoch())
+              .thenApply(ignored -> catalogs);
+        })
+        .thenCompose(catalogs -> {
           lastReplacement =
               lastReplacement.thenCompose(ignored ->
                   !Objects.equals(copy, former)
@@ -228,7 +263,7 @@ final class StoredCopy {
                                   createReport(
                                       incoming, List.of(), newCompleteNs, newEstimatedLagMs, false))
                       ? CompletableFuture.completedFuture(true)
-                      : writeManifest(incoming, newCompleteNs, newEstimatedLagMs));
+                      : writeManifest(incoming, catalogs, newCompleteNs, newEstimatedLagMs));
           return lastReplacement;
         })
         .whenComplete((result, failure) -> {
@@ -262,19 +297,29 @@ final class StoredCopy {
 
   /** Call only while no download runs. */
   CompletableFuture<Boolean> discardCopy() {
-    lastReplacement = writeManifest(null, loop.getNowNs(), 0);
+    history.retainIncomingCopies(List.of());
+    lastReplacement = writeManifest(null, Map.of(), loop.getNowNs(), 0);
     return lastReplacement;
   }
 
   private CompletableFuture<Boolean> writeManifest(
-      @Nullable SiteCopy newCopy, long newCompleteNs, long newEstimatedLagMs) {
+      @Nullable SiteCopy newCopy,
+      Map<Integer, SegmentCatalog> catalogs,
+      long newCompleteNs,
+      long newEstimatedLagMs) {
+    List<Segment> mergeInputs = history.listMergeInputs(catalogs);
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     manifest.write(
-        newCopy == null ? new WireWriter(0) : newCopy.writeForStandby(new WireWriter()),
+        newCopy == null
+            ? new WireWriter(0)
+            : newCopy
+                .writeForStandby(new WireWriter())
+                .writeList(mergeInputs, (writer, input) -> input.write(writer)),
         store.backlog.addJob(
             0,
             () -> {
               copy = newCopy;
+              history.setCopy(newCopy, catalogs, mergeInputs);
               damagedCheckpoints = List.of();
               completeNs = newCompleteNs;
               estimatedLagMs = newEstimatedLagMs;

@@ -18,6 +18,7 @@ import java.util.zip.CRC32C;
  * @param changing whether the partition was in a topology change, or lacked one
  * @param term the term of its last entry; 0 if unknown, as after {@link #read}
  * @param releasedVersions by destination, the last change whose moved actors it no longer retains
+ * @param catalogOffset where its bytes list the segments of stored readings; 0 if they list none
  */
 public record CheckpointInfo(
     int groupId,
@@ -27,7 +28,8 @@ public record CheckpointInfo(
     long editVersion,
     boolean changing,
     long term,
-    PartitionVersions releasedVersions) {
+    PartitionVersions releasedVersions,
+    int catalogOffset) {
   private static final int CHANGING_FLAG = 1;
 
   /** The fields of disk format 4 follow. */
@@ -38,12 +40,20 @@ public record CheckpointInfo(
 
   public CheckpointInfo(
       int groupId, long index, int length, int checksum, long editVersion, boolean changing) {
-    this(groupId, index, length, checksum, editVersion, changing, 0, PartitionVersions.EMPTY);
+    this(groupId, index, length, checksum, editVersion, changing, 0, PartitionVersions.EMPTY, 0);
   }
 
   public CheckpointInfo withTerm(long newTerm) {
     return new CheckpointInfo(
-        groupId, index, length, checksum, editVersion, changing, newTerm, releasedVersions);
+        groupId,
+        index,
+        length,
+        checksum,
+        editVersion,
+        changing,
+        newTerm,
+        releasedVersions,
+        catalogOffset);
   }
 
   public static int computeChecksum(byte[] bytes, int length) {
@@ -85,14 +95,16 @@ public record CheckpointInfo(
   }
 
   public WireWriter write(WireWriter output) {
-    return releasedVersions.write(
-        output
-            .writeVarLong(groupId)
-            .writeVarLong(index)
-            .writeVarLong(length)
-            .writeInt(checksum)
-            .writeVarLong(editVersion)
-            .writeByte(EXTENDED_FLAG | (changing ? CHANGING_FLAG : 0)));
+    return releasedVersions
+        .write(
+            output
+                .writeVarLong(groupId)
+                .writeVarLong(index)
+                .writeVarLong(length)
+                .writeInt(checksum)
+                .writeVarLong(editVersion)
+                .writeByte(EXTENDED_FLAG | (changing ? CHANGING_FLAG : 0)))
+        .writeVarLong(catalogOffset);
   }
 
   public static CheckpointInfo read(WireReader input) {
@@ -110,6 +122,7 @@ public record CheckpointInfo(
         editVersion,
         (flags & CHANGING_FLAG) != 0,
         0,
-        (flags & EXTENDED_FLAG) != 0 ? PartitionVersions.read(input) : PartitionVersions.EMPTY);
+        (flags & EXTENDED_FLAG) != 0 ? PartitionVersions.read(input) : PartitionVersions.EMPTY,
+        (flags & EXTENDED_FLAG) != 0 ? input.readVarInt() : 0);
   }
 }

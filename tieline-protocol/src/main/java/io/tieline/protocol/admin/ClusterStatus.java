@@ -31,8 +31,10 @@ public record ClusterStatus(
    * A site's copy in another site.
    *
    * @param lagMs null if no node of {@code site} reports a copy
+   * @param missingHistoryBytes the size of the older stored readings that the standby has yet to
+   *     copy
    */
-  public record Standby(String site, @Nullable Long lagMs) {}
+  public record Standby(String site, @Nullable Long lagMs, long missingHistoryBytes) {}
 
   /**
    * One site; its first group is the catalog.
@@ -152,7 +154,12 @@ public record ClusterStatus(
                         MergedCopy.mergeReports(reports)
                             .map(MergedCopy::timeSource)
                             .map(report -> report.getCheckedLagMs(admin.getLoop().getWallClockMs()))
-                            .orElse(null))));
+                            .orElse(null),
+                        reports.stream()
+                            .filter(StandbyReport::hasIntactCopy)
+                            .mapToLong(StandbyReport::missingHistoryBytes)
+                            .min()
+                            .orElse(0))));
   }
 
   /** Asks a site's nodes, and once more with their own map if that is newer than {@code known}. */

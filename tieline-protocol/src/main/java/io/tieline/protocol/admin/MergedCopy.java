@@ -45,7 +45,8 @@ public record MergedCopy(
         List.of(),
         timeSource.lagMs(),
         timeSource.minLagMs(),
-        false);
+        false,
+        0);
   }
 
   private static boolean includesCopy(

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param minLagMs the part of the lag that a monotonic clock has measured. The rest spans a
  *     restart, and is an estimate from the wall clock
  * @param failing whether its last attempt to copy from the site's owners failed
+ * @param missingHistoryBytes the size of the older segments that {@code copy} lists, and the node
+ *     has yet to get
  */
 public record StandbyReport(
     NodeInfo node,
@@ -28,7 +30,8 @@ public record StandbyReport(
     List<Integer> damagedGroupIds,
     long lagMs,
     long minLagMs,
-    boolean failing) {
+    boolean failing,
+    long missingHistoryBytes) {
   /** Request: a site index. Reply: the report, without the node. */
   public static final String METHOD = "standby.report";
 
@@ -65,7 +68,8 @@ public record StandbyReport(
                         reply.readList(WireReader::readVarInt),
                         reply.readVarLong(),
                         reply.readVarLong(),
-                        reply.readBoolean())));
+                        reply.readBoolean(),
+                        reply.readVarLong())));
   }
 
   /** Returns the report with the newest intact copy, if any has one. */
@@ -184,6 +188,7 @@ public record StandbyReport(
         .writeList(damagedGroupIds, (writer, id) -> writer.writeVarLong(id))
         .writeVarLong(lagMs)
         .writeVarLong(minLagMs)
-        .writeBoolean(failing);
+        .writeBoolean(failing)
+        .writeVarLong(missingHistoryBytes);
   }
 }

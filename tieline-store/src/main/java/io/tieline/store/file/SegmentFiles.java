@@ -34,6 +34,8 @@ public final class SegmentFiles {
   /** Belongs to the queue {@link Disk.JobQueue#HISTORY_READ}. */
   private final IndexCache indexCache;
 
+  private long repeatedMergeCount;
+
   public SegmentFiles(EventLoop loop, Disk disk) {
     this.loop = loop;
     this.disk = disk;
@@ -78,14 +80,7 @@ public final class SegmentFiles {
     Segment[] built = new Segment[1];
     runJob(
         Disk.JobQueue.HISTORY_MERGE,
-        files ->
-            built[0] =
-                SegmentWriter.writeSegment(
-                    origin,
-                    id,
-                    job.apply(input -> new SegmentReader(files, input.getFileName())),
-                    (position, bytes, length) ->
-                        files.writeFile(temporaryName, position, bytes, 0, length)),
+        files -> built[0] = writeSegment(files, temporaryName, origin, id, job),
         succeeded -> {
           if (succeeded) {
             installFile(
@@ -103,6 +98,48 @@ public final class SegmentFiles {
    */
   public void mergeSegments(List<Segment> inputs, Consumer<@Nullable Segment> callback) {
     buildSegment(Segment.Origin.createMerged(inputs), opener -> opener.mergeRows(inputs), callback);
+  }
+
+  /**
+   * Writes the file of {@code merged}, which another node has built from {@code inputs}. {@code
+   * callback} gets false if an input is corrupt or the checksum differs.
+   */
+  public void repeatMerge(Segment merged, List<Segment> inputs, Consumer<Boolean> callback) {
+    String temporaryName = createTemporaryName();
+    runJob(
+        Disk.JobQueue.HISTORY_MERGE,
+        files ->
+            writeSegment(
+                files,
+                temporaryName,
+                Segment.Origin.createMerged(inputs),
+                merged.id(),
+                opener -> opener.mergeRows(inputs)),
+        succeeded ->
+            installFile(
+                temporaryName,
+                merged,
+                intact -> {
+                  repeatedMergeCount += intact ? 1 : 0;
+                  callback.accept(intact);
+                }));
+  }
+
+  public long getRepeatedMergeCount() {
+    return repeatedMergeCount;
+  }
+
+  private static Segment writeSegment(
+      FileOperations files,
+      String fileName,
+      Segment.Origin origin,
+      long id,
+      Function<SegmentOpener, RowSource> job) {
+    return SegmentWriter.writeSegment(
+        origin,
+        id,
+        job.apply(input -> new SegmentReader(files, input.getFileName())),
+        (position, bytes, length) -> files.writeFile(fileName, position, bytes, 0, length));
   }
 
   /**

@@ -7,11 +7,13 @@ import io.tieline.store.CorruptSegmentException;
 import io.tieline.store.Segment;
 import io.tieline.store.SegmentName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -58,6 +60,7 @@ public final class SegmentInventory {
   private final Disk disk;
   private final Timer sweepTimer;
   private final TreeMap<SegmentName, LocalFile> files = new TreeMap<>();
+  private final TreeMap<Integer, Integer> fileCountsByGroup = new TreeMap<>();
   private final TreeSet<SegmentName> corruptFiles = new TreeSet<>();
 
   /** When a sweep first found each of these files unneeded, in that order. */
@@ -135,6 +138,11 @@ public final class SegmentInventory {
         .toList();
   }
 
+  /** Returns the groups that have a file, in ascending order. */
+  public Set<Integer> listGroupIds() {
+    return Collections.unmodifiableSet(fileCountsByGroup.keySet());
+  }
+
   public int getFileCount() {
     return files.size();
   }
@@ -183,6 +191,7 @@ public final class SegmentInventory {
   /** Adds a file that existed when the free space was first measured. */
   void addFile(SegmentName name, long byteCount) {
     files.put(name, new LocalFile(byteCount));
+    fileCountsByGroup.merge(name.groupId(), 1, Integer::sum);
     totalBytes += byteCount;
     usableBytes += byteCount;
   }
@@ -190,6 +199,7 @@ public final class SegmentInventory {
   void addWrittenFile(SegmentName name, long byteCount) {
     forgetFile(name);
     files.put(name, new LocalFile(byteCount));
+    fileCountsByGroup.merge(name.groupId(), 1, Integer::sum);
     totalBytes += byteCount;
     pinFile(name);
     enforceLimit();
@@ -310,6 +320,8 @@ public final class SegmentInventory {
   private void forgetFile(SegmentName name) {
     LocalFile file = files.remove(name);
     if (file != null) {
+      fileCountsByGroup.computeIfPresent(
+          name.groupId(), (_, count) -> count == 1 ? null : count - 1);
       totalBytes -= file.byteCount;
       unneededBytes -= unneededSinceNs.remove(name) == null ? 0 : file.byteCount;
       corruptFiles.remove(name);

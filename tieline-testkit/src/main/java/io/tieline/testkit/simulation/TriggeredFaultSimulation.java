@@ -4,11 +4,13 @@ import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.HistoryDownloader;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.store.Segment;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -187,8 +189,21 @@ final class TriggeredFaultSimulation implements SeedRun {
               client.downloadCheckpoint(
                   located.getEndpoint(checkpoint), checkpoint.getFileIdIn(copy.id()), checkpoint)));
     }
+    MemoryStorage storage = new MemoryStorage(files);
+    List<Segment> segments =
+        copy.checkpoints().stream()
+            .flatMap(checkpoint ->
+                CheckpointClient.decodeCatalog(
+                    checkpoint, storage.readFile(checkpoint.getFileNameIn(copy.id())))
+                    .segments()
+                    .stream())
+            .toList();
     return new Backup(
-        new MemoryStorage(files), map, Collections.nCopies(map.getSites().size(), copy));
+        storage,
+        map,
+        Collections.nCopies(map.getSites().size(), copy),
+        cluster.waitForResult(
+            new HistoryDownloader(admin, map, storage).downloadSegments(segments)));
   }
 
   /** Cuts {@code nodes} from all other nodes. Clients still reach both sides. */

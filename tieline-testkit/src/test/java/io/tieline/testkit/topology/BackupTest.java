@@ -22,6 +22,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
@@ -184,7 +185,7 @@ final class BackupTest {
             new BackupWriter(
                     original.createAdminClient("a"),
                     original.getNewestMap("a"),
-                    new MemoryBackupStorage(new HashMap<>()))
+                    new MemoryStorage(new HashMap<>()))
                 .writeBackup());
     SimulatedCluster restored = createEmptyCluster();
     List<NodeInfo> nodes = restored.listNodes().stream().map(SimulatedNode::getInfo).toList();

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** Sends a reading for each meter every 200 ms, repeats acknowledged ones, and records results. */
 final class MeterGateway {
@@ -100,6 +101,18 @@ final class MeterGateway {
     return hostName;
   }
 
+  long getTimestampMs(int sequence) {
+    return firstTimestampMs + sequence * timestampStepMs;
+  }
+
+  static long[] createFields(int meter) {
+    return new long[] {1L << meter, ActorSchema.NULL, ActorSchema.NULL};
+  }
+
+  List<Integer> listSentSequences(int meter) {
+    return IntStream.rangeClosed(1, sentCounts[meter]).mapToObj(count -> count * 8 / 7).toList();
+  }
+
   int getSentCount(int meter) {
     return sentCounts[meter];
   }
@@ -113,6 +126,11 @@ final class MeterGateway {
    * Sends every reading again that was not acknowledged before {@code startUnixMs}, as backfill.
    */
   void replayReadings(long startUnixMs) {
+    replayReadings(startUnixMs, false);
+  }
+
+  /** With {@code allowsExpiry}, a reading that is counted but no longer stored may be expired. */
+  void replayReadings(long startUnixMs, boolean allowsExpiry) {
     SimulatedClient client = cluster.addClient("c");
     cluster.waitUntil(
         "the client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
@@ -123,7 +141,12 @@ final class MeterGateway {
                 0,
                 feed,
                 true,
-                (tag, result) -> assertThat(result).isIn(EventResult.SAVED, EventResult.DUPLICATE));
+                (tag, result) ->
+                    assertThat(result)
+                        .isIn(
+                            EventResult.SAVED,
+                            EventResult.DUPLICATE,
+                            allowsExpiry ? EventResult.EXPIRED : EventResult.SAVED));
     EventBuffer events = new EventBuffer(3);
     for (int meter = 0; meter < sentCounts.length; meter++) {
       for (int count =
@@ -172,13 +195,13 @@ final class MeterGateway {
   }
 
   private void addReading(EventBuffer events, int meter, int sequence, long flag) {
-    long[] fields = {1L << meter, ActorSchema.NULL, ActorSchema.NULL};
+
     events.addEvent(
         "M" + meter,
         0,
         sequence,
-        firstTimestampMs + sequence * timestampStepMs,
-        fields,
+        getTimestampMs(sequence),
+        createFields(meter),
         (long) sequence << SEQUENCE_SHIFT | flag | meter);
   }
 

@@ -14,6 +14,7 @@ import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -31,9 +32,16 @@ final class SiteLossFixture {
   final SimulatedWorld world;
 
   SiteLossFixture(long seed) {
-    topology = new TopologyFixture(seed, Map.of(), true, new GridDraft(), true);
+    this(seed, 0);
+  }
+
+  /** {@code constantSeed} is that of {@link SimulatedWorld#setConstantSeed}. */
+  SiteLossFixture(long seed, long constantSeed) {
+    world = new SimulatedWorld(seed);
+    world.setConstantSeed(constantSeed);
+    topology = new TopologyFixture(world, Map.of(), true, new GridDraft(), true);
     cluster = topology.cluster;
-    world = topology.world;
+
     world.runFor(2_000 * MS);
   }
 
@@ -105,7 +113,7 @@ final class SiteLossFixture {
 
   Backup writeBackup(Map<String, byte[]> files) {
     return cluster.waitForResult(
-        new BackupWriter(cluster.createAdminClient("c"), getMap(), new MemoryBackupStorage(files))
+        new BackupWriter(cluster.createAdminClient("c"), getMap(), new MemoryStorage(files))
             .writeBackup());
   }
 
@@ -141,7 +149,8 @@ final class SiteLossFixture {
    * left.
    */
   void checkExactAfterReplay(long completeUnixMs) {
-    GridDraft.SITES.forEach(site -> topology.getGateway(site).replayReadings(completeUnixMs));
+    GridDraft.SITES.forEach(site ->
+        topology.getGateway(site).replayReadings(completeUnixMs, topology.allowsLostHistory));
     topology.checkConvergence();
     assertThat(topology.planDraft(topology.createEditor("c")).edits()).isEmpty();
   }

@@ -53,6 +53,9 @@ final class TopologyFixture {
   /** False while lost readings have not been sent again. Versions are still checked. */
   boolean checksCounts = true;
 
+  /** True in a test that destroys the only copy of some stored readings whose meter survives. */
+  boolean allowsLostHistory;
+
   /** The number of updates that were stale because their inputs disagreed. */
   int mixedUpdateCount;
 
@@ -76,19 +79,28 @@ final class TopologyFixture {
     this(seed, settings, usesFeeds, draft, false);
   }
 
-  /**
-   * A meter without a clock is held for 10 s after its readings were lost, so tests of losses set
-   * {@code hasClocks}.
-   */
   TopologyFixture(
       long seed,
       Map<String, String> settings,
       boolean usesFeeds,
       GridDraft draft,
       boolean hasClocks) {
+    this(new SimulatedWorld(seed), settings, usesFeeds, draft, hasClocks);
+  }
+
+  /**
+   * A meter without a clock is held for 10 s after its readings were lost, so tests of losses set
+   * {@code hasClocks}.
+   */
+  TopologyFixture(
+      SimulatedWorld world,
+      Map<String, String> settings,
+      boolean usesFeeds,
+      GridDraft draft,
+      boolean hasClocks) {
     this.draft = draft;
     this.settings = settings;
-    world = new SimulatedWorld(seed);
+    this.world = world;
     cluster =
         new SimulatedCluster(
             world,
@@ -129,6 +141,10 @@ final class TopologyFixture {
 
   MeterGateway getGateway(String site) {
     return gateways.get(GridDraft.SITES.indexOf(site));
+  }
+
+  MeterGateway getGateway(int meter) {
+    return gateways.get(meter < 12 || meter >= 24 ? 0 : meter < 18 ? 1 : 2);
   }
 
   Graph buildDraft() {
@@ -301,7 +317,10 @@ final class TopologyFixture {
     return sumOverMeters(mask, (gateway, meter) -> gateway.countAcknowledged(meter, timeNs));
   }
 
-  /** Stops the load, and checks that every copy shows the last draft with each reading once. */
+  /**
+   * Stops the load, and checks that every copy shows the last draft, and that each reading is
+   * counted and stored once.
+   */
   void checkConvergence() {
     world.runFor(3_000 * MS);
     gateways.forEach(MeterGateway::stop);
@@ -328,6 +347,12 @@ final class TopologyFixture {
               .as("rejections under %s", view)
               .isZero();
         }
+      }
+    }
+    StoredReadings readings = new StoredReadings(this);
+    for (int meter = 0; meter < GridDraft.MAX_METER_COUNT; meter++) {
+      if (history.getLast().containsKey(new ActorAddress("meter", "M" + meter))) {
+        readings.checkMeter(meter, allowsLostHistory);
       }
     }
   }

@@ -17,9 +17,9 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
-import io.tieline.testkit.topology.MemoryBackupStorage;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -44,7 +44,7 @@ final class CheckpointTransferTest {
             new BackupWriter(
                     cluster.createAdminClient("a"),
                     cluster.getNewestMap("a"),
-                    new MemoryBackupStorage(new HashMap<>()))
+                    new MemoryStorage(new HashMap<>()))
                 .writeBackup());
     SimulatedCluster restored = createEmptyCluster();
     ClusterRestorer restorer =

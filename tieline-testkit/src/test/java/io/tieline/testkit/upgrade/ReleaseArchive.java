@@ -9,6 +9,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
@@ -65,7 +66,12 @@ final class ReleaseArchive implements Backup.Storage {
   }
 
   @Override
-  public void writeFile(String name, byte[] bytes) {
+  public byte[] readChunk(String name, int offset, int length) {
+    return Arrays.copyOfRange(readFile(name), offset, offset + length);
+  }
+
+  @Override
+  public void writeChunk(String name, int offset, byte[] bytes, boolean last) {
     throw new UnsupportedOperationException("the archive is read-only");
   }
 }

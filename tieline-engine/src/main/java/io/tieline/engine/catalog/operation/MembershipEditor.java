@@ -129,7 +129,10 @@ public final class MembershipEditor {
                 ? CompletableFuture.completedFuture(true)
                 : StandbyReport.collectReports(admin, others, site)
                     .thenApply(reports -> {
-                      if (reports.stream().noneMatch(own.getFirst()::isSupersededBy)) {
+                      if (reports.stream()
+                          .filter(report ->
+                              report.missingHistoryBytes() <= own.getFirst().missingHistoryBytes())
+                          .noneMatch(own.getFirst()::isSupersededBy)) {
                         throw new AdminException(
                             "no other node has its standby copy of site " + site.name() + " yet");
                       }

@@ -1,6 +1,7 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.cluster.MapCodec;
@@ -31,6 +32,9 @@ final class ActorState {
    */
   private static final int NO_ACTIVITY = 0x02;
 
+  /** In that byte: the state ends with {@link #history}. */
+  private static final int HAS_HISTORY = 0x08;
+
   final ActorAddress address;
 
   /** A view's fields, or a source's row from {@link SourceTable#SEQUENCE_STATE} on. */
@@ -53,13 +57,14 @@ final class ActorState {
   String feedName = "";
   private boolean feedLost;
   private long feedProofWallClockMs;
+  private HistoryReference history = HistoryReference.EMPTY;
 
   private ActorState(ActorAddress address) {
     this.address = address;
   }
 
   /** Copies the state of an actor that {@code graph} owns. */
-  static ActorState export(ActorGraph graph, ActorAddress address) {
+  static ActorState export(ActorGraph graph, int partitionId, ActorAddress address) {
     ActorState state = new ActorState(address);
     state.version = graph.getNewestVersion();
     int handle = graph.findHandle(address);
@@ -80,6 +85,8 @@ final class ActorState {
     state.lagMs = (short) sources.rows[offset + SourceTable.ACTIVITY];
     state.clockRecord = sources.clocks.exportRecord(handle);
     state.flags = sources.getMetadata(handle) & FLAG_MASK;
+    state.history =
+        sources.getHistory().exportSource(partitionId, handle, sources.getKeyBounds(handle));
     Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
     if (feed != null) {
       state.feedName = feed.getName();
@@ -143,6 +150,7 @@ final class ActorState {
     sources.sequences.importSource(handle, new WireReader(sequences));
     sources.rows[offset + SourceTable.ACTIVITY] = activityMs << SourceTable.LAG_BITS | (char) lagMs;
     sources.clocks.importRecord(handle, clockRecord);
+    sources.getHistory().importSource(handle, history);
     Feed feed = graph.getFeeds().findFeed(feedName);
     // The feed finds this partition when the site's map announces the change.
     if (feed == null && !feedName.isEmpty()) {
@@ -172,6 +180,7 @@ final class ActorState {
         .writeSignedVarLong(timeMs - activityMs)
         .writeByte(
             (int) (flags >>> FLAG_SHIFT)
+                | (history.isEmpty() ? 0 : HAS_HISTORY)
                 | (hasLag ? HAS_LAG : 0)
                 | (activityMs == 0 ? NO_ACTIVITY : 0));
     if (hasLag) {
@@ -179,6 +188,9 @@ final class ActorState {
     }
     SourceClocks.writeRecord(output, clockRecord, timeMs);
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
+    if (!history.isEmpty()) {
+      history.write(output);
+    }
   }
 
   static ActorState read(WireReader input, long timeMs) {
@@ -203,6 +215,9 @@ final class ActorState {
     state.feedName = input.readString();
     state.feedLost = input.readBoolean();
     state.feedProofWallClockMs = input.readVarLong();
+    if ((flagByte & HAS_HISTORY) != 0) {
+      state.history = HistoryReference.read(input);
+    }
     return state;
   }
 }

@@ -377,7 +377,7 @@ public final class ChangeState {
     }
     requirePhase(change.phase(), Phase.DELEGATED);
     return ExportedStates.writeChunk(
-        getEdit().departures(), graph, rules, destinationId, position, output, ruleOutput);
+        getEdit(), graph, rules, destinationId, position, output, ruleOutput);
   }
 
   private void requirePhase(Phase first, Phase last) {

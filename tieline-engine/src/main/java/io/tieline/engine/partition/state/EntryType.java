@@ -66,7 +66,9 @@ public enum EntryType {
   /** A rule's decision, the end of a delivery, or the start or end of its wait for a restore. */
   RULE_EVENT,
   /** The progress of the rules' holds. */
-  RULE_HOLDS;
+  RULE_HOLDS,
+  /** Ends one step of the import of moved sources' readings. */
+  IMPORT_PROGRESS;
 
   @SuppressWarnings("MutablePublicArray")
   public static final EntryType[] VALUES = values();

@@ -28,19 +28,21 @@ public final class ExportedStates {
 
   /** Implements {@link ChangeState#exportStates}. */
   static int writeChunk(
-      List<PartitionEdit.Move> departures,
+      PartitionEdit edit,
       ActorGraph graph,
       RuleBook rules,
       int destinationId,
       int position,
       WireWriter output,
       WireWriter ruleOutput) {
+    List<PartitionEdit.Move> departures = edit.departures();
     for (int next = position; next < departures.size(); next++) {
       if (output.getLength() >= ChangeCommands.CHUNK_BYTES) {
         return next;
       }
       if (departures.get(next).peerId() == destinationId) {
-        ActorState.export(graph, departures.get(next).address()).write(output, graph.getTimeMs());
+        ActorState.export(graph, edit.partitionId(), departures.get(next).address())
+            .write(output, graph.getTimeMs());
       }
     }
     List<byte[]> ruleExports =

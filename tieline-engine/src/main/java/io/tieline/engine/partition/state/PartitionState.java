@@ -171,6 +171,8 @@ public final class PartitionState {
       rules.applyEvent(type, index, graph.getVersion(index), input, graph);
     } else if (graph != null && type == EntryType.HISTORY_EDIT) {
       graph.getSources().getHistory().applyEdit(CatalogEdit.read(input));
+    } else if (graph != null && type == EntryType.IMPORT_PROGRESS) {
+      graph.getSources().getHistory().applyImportProgress(index, input);
     } else if (graph != null && type == EntryType.HELD_VERSION) {
       new HistoryEntries(graph, change).applyHeldVersion(index, input, rules);
     } else if (graph != null && type == EntryType.DEFERRED_JUMP) {

@@ -58,7 +58,7 @@ public final class RetainedExports {
         WireWriter ruleStates = new WireWriter();
         int nextPosition =
             ExportedStates.writeChunk(
-                edit.departures(), graph, rules, destinationId, position, states, ruleStates);
+                edit, graph, rules, destinationId, position, states, ruleStates);
         List<Integer> partitionIds = List.of(destinationId, edit.partitionId());
         addRecord(change, ArchiveKey.Kind.STATES, partitionIds, position, states);
         addRecord(change, ArchiveKey.Kind.RULES, partitionIds, position, ruleStates);

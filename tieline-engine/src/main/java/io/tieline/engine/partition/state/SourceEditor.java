@@ -104,6 +104,9 @@ final class SourceEditor {
             graph.statuses.startTransit(handle, graph.getNewestVersion());
           }
         };
+    if (!movingActors.isEmpty()) {
+      graph.getSources().getHistory().recordFreeze(graph.getWallClockMs());
+    }
     for (ActorAddress actor : movingActors) {
       int view = graph.getViews().findOwnedView(actor);
       if (view >= 0) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.engine.history.KeyBounds;
 import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.runtime.wire.WireReader;
@@ -332,6 +333,10 @@ public final class SourceTable {
     Arrays.fill(rows, handle * stride, (handle + 1) * stride, 0);
     rows[handle * stride + METADATA] = view | (long) typeIndex << TYPE_SHIFT | SILENT;
     return handle;
+  }
+
+  KeyBounds getKeyBounds(int handle) {
+    return KeyBounds.UNBOUNDED;
   }
 
   void setView(int handle, int view) {

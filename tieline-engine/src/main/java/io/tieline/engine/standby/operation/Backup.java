@@ -8,22 +8,38 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.Segment;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * A backup: the map, and a copy of each of its sites. Its checkpoints are files like a standby's.
+ *
+ * @param segments the files of stored readings that it has. The checkpoints list others only if no
+ *     node had those
  */
-public record Backup(Storage storage, ClusterMap map, List<SiteCopy> copies) {
+public record Backup(
+    Storage storage, ClusterMap map, List<SiteCopy> copies, List<Segment> segments) {
   /** The files of one backup. A failure throws an unchecked exception. */
   public interface Storage {
     /** Writes a file durably. */
-    void writeFile(String name, byte[] bytes);
+    default void writeFile(String name, byte[] bytes) {
+      writeChunk(name, 0, bytes, true);
+    }
+
+    /** Writes a part of a file. The whole file is durable after the {@code last} one. */
+    void writeChunk(String name, int offset, byte[] bytes, boolean last);
+
+    /** Returns fewer than {@code length} bytes only at the end of the file. */
+    byte[] readChunk(String name, int offset, int length);
 
     byte[] readFile(String name);
   }
 
   /** It is written last, so a backup that has it is complete. */
   public static final String MANIFEST_NAME = "manifest";
+
+  static final int CHUNK_BYTES = 512 << 10;
 
   private static final int FORMAT_VERSION = 3;
 
@@ -48,10 +64,40 @@ public record Backup(Storage storage, ClusterMap map, List<SiteCopy> copies) {
               + "; this release reads 1 to "
               + FORMAT_VERSION);
     }
-    Backup backup = new Backup(storage, MapCodec.readMap(input), input.readList(SiteCopy::read));
+    Backup backup =
+        new Backup(
+            storage,
+            MapCodec.readMap(input),
+            input.readList(SiteCopy::read),
+            version >= 3 ? input.readList(Segment::read) : List.of());
     backup.copies.forEach(
         copy -> copy.checkpoints().forEach(checkpoint -> backup.readCheckpoint(copy, checkpoint)));
+    backup.segments.forEach(backup::verifySegment);
     return backup;
+  }
+
+  private void verifySegment(Segment segment) {
+    CRC32C checksum = new CRC32C();
+    for (int offset = 0; offset < segment.byteCount(); offset += CHUNK_BYTES) {
+      checksum.update(readChunk(segment, offset));
+    }
+    if ((int) checksum.getValue() != segment.checksum()) {
+      throw createCorruptionException(segment.getFileName());
+    }
+  }
+
+  /** Returns up to {@link #CHUNK_BYTES} of one of {@link #segments}. */
+  byte[] readChunk(Segment segment, int offset) {
+    int length = Math.min(CHUNK_BYTES, segment.byteCount() - offset);
+    byte[] chunk = storage.readChunk(segment.getFileName(), offset, length);
+    if (chunk.length < length) {
+      throw createCorruptionException(segment.getFileName());
+    }
+    return chunk;
+  }
+
+  public long countHistoryBytes() {
+    return segments.stream().mapToLong(Segment::byteCount).sum();
   }
 
   /** Returns the time before which every acknowledged event is included. */
@@ -62,7 +108,8 @@ public record Backup(Storage storage, ClusterMap map, List<SiteCopy> copies) {
   void writeManifest() {
     WireWriter output =
         MapCodec.writeMap(new WireWriter().writeByte(FORMAT_VERSION), map)
-            .writeList(copies, (writer, copy) -> copy.write(writer));
+            .writeList(copies, (writer, copy) -> copy.write(writer))
+            .writeList(segments, (writer, segment) -> segment.write(writer));
     storage.writeFile(
         MANIFEST_NAME,
         output

@@ -1,6 +1,7 @@
 package io.tieline.engine.standby.operation;
 
 import io.tieline.engine.catalog.StoredSchemas;
+import io.tieline.engine.history.HistoryLease;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleStatus;
@@ -11,9 +12,15 @@ import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.store.Segment;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link Backup} of a running cluster. All of its checkpoints have the same topology and
@@ -26,6 +33,8 @@ public final class BackupWriter {
   private final AdminClient admin;
   private final Backup.Storage storage;
   private final CheckpointClient client;
+  private final Map<Integer, List<Segment>> segmentsByPartition = new TreeMap<>();
+  private @Nullable HistoryLease lease;
   private ClusterMap map;
 
   public BackupWriter(AdminClient admin, ClusterMap map, Backup.Storage storage) {
@@ -55,11 +64,26 @@ public final class BackupWriter {
                             site -> downloadCopy(copies.get(site.getIndex()), countLanes(site)))))
         .thenCompose(copies ->
             StoredSchemas.restoreSchemas(admin, map, List.of())
-                .thenApply(stored -> {
-                  Backup backup = new Backup(storage, stored, copies);
-                  backup.writeManifest();
-                  return backup;
-                }));
+                .thenCompose(stored ->
+                    downloadHistory()
+                        .thenApply(segments -> {
+                          Backup backup = new Backup(storage, stored, copies, segments);
+                          backup.writeManifest();
+                          return backup;
+                        })))
+        .whenComplete((backup, failure) -> closeLease());
+  }
+
+  private CompletableFuture<List<Segment>> downloadHistory() {
+    segmentsByPartition.forEach(Objects.requireNonNull(lease)::limitLease);
+    return new HistoryDownloader(admin, map, storage)
+        .downloadSegments(segmentsByPartition.values().stream().flatMap(List::stream).toList());
+  }
+
+  private void closeLease() {
+    if (lease != null) {
+      lease.close();
+    }
   }
 
   private CompletableFuture<?> readSites() {
@@ -82,6 +106,16 @@ public final class BackupWriter {
   }
 
   private CompletableFuture<List<LocatedCopy>> captureSites(List<Rule> expectedRules) {
+    closeLease();
+    lease =
+        new HistoryLease(
+            admin,
+            map,
+            map.getSites().stream()
+                .flatMap(site -> site.partitions().stream())
+                .map(PartitionInfo::id)
+                .toList());
+    lease.renewLease();
     return AdminClient.runForEach(
             map.getSites(), site -> client.captureSite(site.getIndex(), 0, countLanes(site)))
         .thenCompose(this::checkTopology)
@@ -143,8 +177,12 @@ public final class BackupWriter {
                         located.getEndpoint(checkpoint),
                         checkpoint.getFileIdIn(copy.id()),
                         checkpoint)
-                    .thenAccept(
-                        bytes -> storage.writeFile(checkpoint.getFileNameIn(copy.id()), bytes)))
+                    .thenAccept(bytes -> {
+                      storage.writeFile(checkpoint.getFileNameIn(copy.id()), bytes);
+                      segmentsByPartition.put(
+                          checkpoint.groupId(),
+                          CheckpointClient.decodeCatalog(checkpoint, bytes).segments());
+                    }))
         .thenApply(ignored -> copy);
   }
 }

@@ -60,8 +60,13 @@ public final class ClusterRestorer {
                             .map(member -> readCommittedMap(member.node(), statuses))
                             .orElseGet(this::stageAndCommit)))
         .thenCompose(map -> seeder.activateSites(map, map.getSites()))
-        .thenCompose(
-            map -> AdminClient.runForEach(nodes, admin::waitUntilReady).thenApply(ignored -> map));
+        .thenCompose(map ->
+            AdminClient.runForEach(nodes, admin::waitUntilReady)
+                .thenCombine(uploadHistory(map), (ready, uploaded) -> map));
+  }
+
+  private CompletableFuture<Boolean> uploadHistory(ClusterMap map) {
+    return new HistoryUploader(admin, backup, map).uploadSegments(map.getSites());
   }
 
   private CompletableFuture<NodeStatus> checkNode(NodeInfo node) {
@@ -82,7 +87,7 @@ public final class ClusterRestorer {
       NodeInfo member, List<NodeStatus> statuses) {
     return admin
         .getMap(member.endpoint())
-        .thenApply(map -> {
+        .thenCompose(map -> {
           if (map.getSettings().inputChecksum() != getInputChecksum()
               || !map.listNodes().containsAll(nodes)) {
             throw new IllegalArgumentException(
@@ -90,12 +95,18 @@ public final class ClusterRestorer {
                     + member.name()
                     + " already belongs to a cluster; nothing was changed. A restore needs nodes with empty data directories");
           }
-          if (hasChanged(map, statuses)) {
-            throw new IllegalArgumentException(
-                "an earlier command has restored this backup on these nodes, and their cluster has changed since; nothing was restored now. A restore needs nodes with empty data directories");
+          if (!hasChanged(map, statuses)) {
+            return CompletableFuture.completedFuture(map);
           }
-
-          return map;
+          // The cluster serves during the upload, so it may have changed before an interruption.
+          return uploadHistory(map)
+              .thenApply(uploaded -> {
+                if (!uploaded) {
+                  throw new IllegalArgumentException(
+                      "an earlier command has restored this backup on these nodes, and their cluster has changed since; nothing was restored now. A restore needs nodes with empty data directories");
+                }
+                return map;
+              });
         });
   }
 

@@ -106,9 +106,18 @@ public final class SiteTakeover {
                 attempt ->
                     createPlan()
                         .thenCompose(plan -> plan.staging().get().thenApply(ignored -> plan)))
-            .thenCompose(this::commitPlan);
+            .thenCompose(this::commitPlan)
+            .thenCompose(this::uploadHistory);
     silentSiteMap.thenAccept(map -> attestLoss(map, takeover));
     return takeover;
+  }
+
+  private CompletableFuture<Result> uploadHistory(Result result) {
+    return backup == null
+        ? CompletableFuture.completedFuture(result)
+        : new HistoryUploader(admin, backup, result.map())
+            .uploadSegments(List.of(ClusterSurvey.getSite(result.map(), result.site())))
+            .thenApply(uploaded -> result);
   }
 
   private CompletableFuture<Result> commitPlan(Plan plan) {

@@ -1,0 +1,45 @@
+package io.tieline.engine.history;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayDeque;
+
+/**
+ * Identifies the states in which a partition froze sources for an export. A partition that has an
+ * id still has every reading that it saved before; a takeover or a rollback that loses such a
+ * reading loses the id too.
+ */
+final class FreezeIds {
+  private static final int MAX_COUNT = 256;
+
+  /** An id is the last batch's number above this many bits of the wall clock. */
+  private static final int CLOCK_BITS = 20;
+
+  private final ArrayDeque<Long> ids = new ArrayDeque<>();
+
+  void addFreeze(long lastBatch, long wallClockMs) {
+    ids.add(lastBatch << CLOCK_BITS | (wallClockMs & ((1 << CLOCK_BITS) - 1)));
+    if (ids.size() > MAX_COUNT) {
+      ids.remove();
+    }
+  }
+
+  long getLastId() {
+    return ids.isEmpty() ? 0 : ids.getLast();
+  }
+
+  boolean containsId(long id) {
+    long lastBatch = id >>> CLOCK_BITS;
+    return lastBatch == 0
+        || ids.contains(id)
+        || (ids.size() == MAX_COUNT && lastBatch <= ids.getFirst() >>> CLOCK_BITS);
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeList(ids, WireWriter::writeVarLong);
+  }
+
+  void restoreSnapshot(WireReader input) {
+    ids.addAll(input.readList(WireReader::readVarLong));
+  }
+}

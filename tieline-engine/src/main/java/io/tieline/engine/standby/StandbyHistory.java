@@ -1,0 +1,316 @@
+package io.tieline.engine.standby;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.history.HistoryService;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.admin.StandbyReport;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentCatalog;
+import io.tieline.store.SegmentName;
+import io.tieline.store.file.SegmentFiles;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments that the checkpoints of a {@link StoredCopy} list.
+ *
+ * <p>A new copy counts only once this node has the readings that were sealed since the previous
+ * one, as far as they are recent. All other segments follow in the background, newest first, as do
+ * repairs. A merged segment is not copied: this node repeats the merge, so that each reading
+ * crosses between the sites once.
+ */
+final class StandbyHistory {
+  private static final long SCAN_INTERVAL_NS = 5_000_000_000L;
+
+  /**
+   * Without an earlier copy of the epoch, a copy with incomplete history counts after this long.
+   */
+  private static final long FIRST_COPY_WAIT_NS = 10_000_000_000L;
+
+  private final AdminClient admin;
+  private final NodeDirectory directory;
+  private final HistoryService history;
+  private final SegmentFiles files;
+  private final int siteIndex;
+  private final PacedDownloader backgroundDownloader;
+
+  /** The catalogs of the copies that are being downloaded, and of the last one, by copy id. */
+  private final Map<Long, Map<Integer, SegmentCatalog>> incomingCatalogs = new TreeMap<>();
+
+  /** The merged segments for which this node's merge gave other bytes. */
+  private final Set<SegmentName> unmergeableNames = new HashSet<>();
+
+  private final ArrayDeque<Segment> mergeQueue = new ArrayDeque<>();
+  private final ArrayDeque<Segment> downloadQueue = new ArrayDeque<>();
+
+  /** By partition id. A partition of the copy is absent until its checkpoint has been read. */
+  private Map<Integer, SegmentCatalog> catalogs = Map.of();
+
+  private Set<Integer> partitionIds = Set.of();
+
+  /** Segments of earlier copies, which stand for listed ones until those are merged. */
+  private List<Segment> mergeInputs = List.of();
+
+  private List<StandbyReport> predecessors = List.of();
+  private long missingBytes;
+  private long nextScanNs = Long.MIN_VALUE;
+  private boolean needed;
+  private boolean merging;
+  private boolean downloading;
+
+  StandbyHistory(
+      AdminClient admin,
+      NodeDirectory directory,
+      HistoryService history,
+      int siteIndex,
+      PacedDownloader backgroundDownloader) {
+    this.admin = admin;
+    this.directory = directory;
+    this.history = history;
+    this.siteIndex = siteIndex;
+    this.backgroundDownloader = backgroundDownloader;
+
+    files = history.getFiles();
+    files.getInventory().addRetainer(this::needsFile);
+  }
+
+  private boolean needsFile(SegmentName name) {
+    if (PartitionInfo.getSiteIndex(name.groupId()) != siteIndex) {
+      return false;
+    }
+    SegmentCatalog catalog = catalogs.get(name.groupId());
+    return (catalog == null ? partitionIds.contains(name.groupId()) : catalog.containsFile(name))
+        || mergeInputs.stream().anyMatch(input -> input.id() == name.id())
+        || incomingCatalogs.values().stream()
+            .anyMatch(incoming ->
+                incoming.getOrDefault(name.groupId(), SegmentCatalog.EMPTY).containsFile(name));
+  }
+
+  /** Returns the size of the segments that this node has yet to download, and has room for. */
+  long getMissingBytes() {
+    return missingBytes;
+  }
+
+  boolean isMerging() {
+    return merging;
+  }
+
+  /**
+   * Call when {@code copy} has become this node's. {@code newCatalogs} are those that have been
+   * read.
+   */
+  void setCopy(
+      @Nullable SiteCopy copy,
+      Map<Integer, SegmentCatalog> newCatalogs,
+      List<Segment> newMergeInputs) {
+    partitionIds =
+        copy == null
+            ? Set.of()
+            : copy.checkpoints().stream().map(CheckpointInfo::groupId).collect(Collectors.toSet());
+    mergeInputs = newMergeInputs;
+    setCatalogs(newCatalogs);
+  }
+
+  void setCatalogs(Map<Integer, SegmentCatalog> newCatalogs) {
+    catalogs = newCatalogs;
+    scanSegments();
+  }
+
+  /** Stops retaining the files of downloads other than those of {@code copyIds}. */
+  void retainIncomingCopies(Collection<Long> copyIds) {
+    incomingCatalogs.keySet().retainAll(copyIds);
+  }
+
+  /** Completes once {@code located}, which lists {@code incoming}, may replace the present copy. */
+  CompletableFuture<Boolean> downloadNewSegments(
+      PacedDownloader downloader,
+      CheckpointClient.LocatedCopy located,
+      Map<Integer, SegmentCatalog> incoming,
+      boolean firstOfEpoch) {
+    incomingCatalogs.put(located.copy().id(), incoming);
+    long recentFromMs = located.copy().completeUnixMs() - history.getRecentPeriodMs();
+    List<Segment> segments =
+        listMissingSegments(incoming).stream()
+            .filter(segment ->
+                segment.kind() == Segment.Kind.ROWS && segment.maxSavedMs() >= recentFromMs)
+            .filter(segment -> hasNewReadings(segment) && findMergeInputs(segment).isEmpty())
+            .toList();
+    CompletableFuture<Boolean> download =
+        downloader.downloadSegments(
+            files,
+            segments,
+            segment ->
+                listSources(
+                    segment, Stream.ofNullable(located.endpoints().get(segment.groupId()))));
+    return firstOfEpoch
+        ? download
+            .exceptionally(failure -> true)
+            .applyToEither(admin.waitForDuration(FIRST_COPY_WAIT_NS), done -> done)
+        : download;
+  }
+
+  /**
+   * A segment that ends like one of the present copy is that segment, or a merge that ends with it.
+   */
+  private boolean hasNewReadings(Segment segment) {
+    return catalogs.getOrDefault(segment.groupId(), SegmentCatalog.EMPTY).segments().stream()
+        .noneMatch(present ->
+            present.id() == segment.id()
+                || (segment.level() > present.level()
+                    && present.lastBatch() == segment.lastBatch()
+                    && present.maxSavedMs() == segment.maxSavedMs()));
+  }
+
+  /** Returns the segments of earlier copies that a copy with {@code incoming} depends on. */
+  List<Segment> listMergeInputs(Map<Integer, SegmentCatalog> incoming) {
+    return listMissingSegments(incoming).stream()
+        .flatMap(segment -> findMergeInputs(segment).stream())
+        .toList();
+  }
+
+  /** Returns the segments that this node lacks and has room for, newest first. */
+  private List<Segment> listMissingSegments(Map<Integer, SegmentCatalog> listed) {
+    long cutoffMs = files.getInventory().getExpiryCutoffMs();
+    return listed.values().stream()
+        .flatMap(catalog -> catalog.segments().stream())
+        .filter(segment ->
+            !segment.lost() && segment.getName().maxSavedMs() > cutoffMs && !files.hasFile(segment))
+        .sorted(Comparator.comparing(Segment::getName).reversed())
+        .toList();
+  }
+
+  /** Returns local segments that have exactly the rows of {@code merged}; otherwise none. */
+  private List<Segment> findMergeInputs(Segment merged) {
+    SegmentCatalog catalog = catalogs.getOrDefault(merged.groupId(), SegmentCatalog.EMPTY);
+    if (merged.level() == 0
+        || merged.firstBatch() == 0
+        || unmergeableNames.contains(merged.getName())) {
+      return List.of();
+    }
+    List<Segment> inputs = new ArrayList<>();
+    Stream.concat(
+            catalog.containsFile(merged.getName()) ? Stream.empty() : catalog.segments().stream(),
+            mergeInputs.stream())
+        .filter(input ->
+            input.groupId() == merged.groupId()
+                && input.firstBatch() >= merged.firstBatch()
+                && input.lastBatch() <= merged.lastBatch()
+                && files.hasFile(input))
+        .sorted(
+            Comparator.comparingLong(Segment::firstBatch)
+                .thenComparingLong(input -> -input.lastBatch()))
+        .forEachOrdered(input -> {
+          if (inputs.isEmpty() || input.firstBatch() > inputs.getLast().lastBatch()) {
+            inputs.add(input);
+          }
+        });
+    // A rollback gives other readings the same batch numbers.
+    return inputs.stream().mapToLong(Segment::rowCount).sum() == merged.rowCount()
+            && inputs.stream().anyMatch(input -> input.maxSavedMs() == merged.maxSavedMs())
+        ? inputs
+        : List.of();
+  }
+
+  private List<Endpoint> listSources(Segment segment, Stream<Endpoint> preferredSources) {
+    return Stream.concat(
+            preferredSources,
+            HistoryService.listReplicaEndpoints(
+                Objects.requireNonNull(directory.getMap()), segment.groupId())
+                .stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Call periodically.
+   *
+   * @param newNeeded whether this node must keep a copy
+   * @param newPredecessors the candidates that precede this node and answer
+   */
+  void updateRole(boolean newNeeded, List<StandbyReport> newPredecessors) {
+    needed = newNeeded;
+    predecessors = newPredecessors;
+    if (admin.getLoop().getNowNs() >= nextScanNs) {
+      scanSegments();
+    }
+  }
+
+  private void scanSegments() {
+    nextScanNs = admin.getLoop().getNowNs() + SCAN_INTERVAL_NS;
+    mergeQueue.clear();
+    downloadQueue.clear();
+    listMissingSegments(catalogs)
+        .forEach(segment ->
+            (findMergeInputs(segment).isEmpty() ? downloadQueue : mergeQueue).add(segment));
+    unmergeableNames.removeIf(
+        name -> downloadQueue.stream().noneMatch(segment -> segment.id() == name.id()));
+    missingBytes = downloadQueue.stream().mapToLong(Segment::byteCount).sum();
+    startNextMerge();
+    startNextDownload();
+  }
+
+  private void startNextMerge() {
+    while (!merging && !mergeQueue.isEmpty()) {
+      Segment merged = mergeQueue.remove();
+      List<Segment> inputs = findMergeInputs(merged);
+      if (!files.hasFile(merged) && !inputs.isEmpty()) {
+        merging = true;
+        files.repeatMerge(
+            merged,
+            inputs,
+            intact -> {
+              merging = false;
+              files.getInventory().unpinFile(merged.getName());
+              if (!intact) {
+                unmergeableNames.add(merged.getName());
+              }
+              startNextMerge();
+            });
+      }
+    }
+  }
+
+  /** A segment that fails is tried again after the next scan. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startNextDownload() {
+    while (needed && !downloading && !downloadQueue.isEmpty()) {
+      Segment segment = downloadQueue.remove();
+      if (files.hasFile(segment)
+          || segment.getName().maxSavedMs() <= files.getInventory().getExpiryCutoffMs()) {
+        continue;
+      }
+      downloading = true;
+      Stream<Endpoint> peers = predecessors.stream().map(report -> report.node().endpoint());
+      // While a predecessor is still downloading, it brings each file into this site.
+      List<Endpoint> sources =
+          predecessors.stream()
+                  .anyMatch(report -> !report.failing() && report.missingHistoryBytes() > 0)
+              ? peers.toList()
+              : listSources(segment, peers);
+      backgroundDownloader
+          .downloadSegments(files, List.of(segment), _ -> sources)
+          .whenComplete((result, failure) -> {
+            downloading = false;
+            missingBytes =
+                failure == null ? Math.max(0, missingBytes - segment.byteCount()) : missingBytes;
+            startNextDownload();
+          });
+    }
+  }
+}

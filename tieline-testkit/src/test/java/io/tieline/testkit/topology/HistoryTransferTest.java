@@ -1,0 +1,276 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.history.ReadingLookup.Fact;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.HistoryWaiter;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentName;
+import io.tieline.store.file.SegmentFiles;
+import io.tieline.testkit.simulation.MemoryStorage;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Stored readings follow their meters through moves, standbys, takeovers and backups. */
+final class HistoryTransferTest {
+  private final SiteLossFixture fixture = new SiteLossFixture(1);
+  private final TopologyFixture topology = fixture.topology;
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final StoredReadings readings = new StoredReadings(topology);
+
+  @Test
+  void aMovedMeterWaitsForItsHistoryOnlyWithOldReadings() {
+    runForSeconds(20);
+    topology.stopRepeatedReadings();
+    topology.getGateway("a").stop();
+    runForSeconds(12);
+    Map<String, byte[]> deletedFiles = deleteSegmentFiles(locateMeter(0));
+
+    moveMeter(0, 6);
+
+    assertThat(readings.readPage(0).available()).isFalse();
+    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.UNAVAILABLE);
+    assertThat(readings.lookUpReading(18, 1)).containsExactly(Fact.EQUAL);
+    topology.checkSaving(18);
+
+    moveMeter(0, 4);
+    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.UNAVAILABLE);
+    restartWithFiles(cluster.getNode("b-2"), files -> files.putAll(deletedFiles));
+
+    readings.checkMeter(0, false);
+    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.EQUAL);
+    assertThat(readings.lookUpReading(0, 7)).as("a skipped sequence").isEmpty();
+  }
+
+  @Test
+  void historyThatTheOriginHasLostArrivesAsDeleted() {
+    runForSeconds(20);
+    topology.getGateway("a").stop();
+    runForSeconds(12);
+    deleteSegmentFiles(locateMeter(0));
+
+    moveMeter(0, 6);
+
+    assertThat(readings.waitForPage(0).retainedFromMs()).isPositive();
+    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.DELETED);
+    assertThat(readings.lookUpReading(18, 7)).as("a skipped sequence of another meter").isEmpty();
+  }
+
+  @Test
+  void deletedRangesMoveWithTheirGaps() {
+    changeSetting("retention_ms", 60_000);
+    runForSeconds(85);
+
+    moveMeter(0, 4);
+
+    assertThat(StoredReadings.listSequences(readings.waitForPage(0))).doesNotContain(1);
+    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.DELETED);
+    assertThat(IntStream.iterate(7, sequence -> sequence < 80, sequence -> sequence + 8))
+        .anyMatch(sequence -> readings.lookUpReading(0, sequence).isEmpty());
+  }
+
+  @Test
+  void aMeterThatIsAddedAgainHasNoneOfItsFormerReadings() {
+    topology.checksUpdates = false;
+    topology.getGateway("a").stop();
+    for (int transformer : new int[] {4, -1, 4, 0}) {
+      moveMeter(0, transformer);
+    }
+
+    assertThat(StoredReadings.listSequences(readings.waitForPage(0))).isEmpty();
+    assertThat(readings.lookUpReading(0, 1)).isEmpty();
+  }
+
+  @Test
+  void aStandbyRepeatsMergesInsteadOfCopyingThem() {
+
+    runForSeconds(110);
+
+    List<Segment> merged =
+        listSegments(locateMeter(0)).stream().filter(segment -> segment.level() > 0).toList();
+    assertThat(merged).isNotEmpty();
+    for (String holder : List.of("b-2", "b-3")) {
+      assertThat(merged).allMatch(getFiles(holder)::hasFile);
+      assertThat(getFiles(holder).getRepeatedMergeCount()).isGreaterThanOrEqualTo(merged.size());
+    }
+  }
+
+  @Test
+  void aStandbyRepairsACorruptSegment() {
+    runForSeconds(100);
+    Segment segment = listSegments(locateMeter(0)).getFirst();
+    byte[] expectedBytes =
+        Objects.requireNonNull(
+                cluster.getNode("b-2").getDisk().captureImage().get(segment.getFileName()))
+            .clone();
+    byte[] corruptBytes = expectedBytes.clone();
+    corruptBytes[3] ^= 1;
+    for (String holder : List.of("b-2", "b-3")) {
+      restartWithFiles(
+          cluster.getNode(holder), files -> files.put(segment.getFileName(), corruptBytes));
+    }
+
+    runForSeconds(20);
+
+    assertThat(cluster.getNode("b-2").getDisk().captureImage().get(segment.getFileName()))
+        .isEqualTo(expectedBytes);
+    takeOverAndCheck("a");
+  }
+
+  @Test
+  void aStandbyObeysItsLimitAndWhatItLacksCountsAsDeleted() {
+    topology.allowsLostHistory = true;
+    int maxBytes = 6_000;
+    List.of("b-2", "b-3").forEach(holder -> getFiles(holder).getInventory().setMaxBytes(maxBytes));
+    runForSeconds(60);
+    assertThat(getFiles("b-2").getInventory().getEvictionCount()).isPositive();
+    assertThat(Objects.requireNonNull(fixture.getStatus().sites().getFirst().standby()).lagMs())
+        .isLessThan(12_000);
+
+    takeOverAndCheck("a");
+
+    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.DELETED);
+  }
+
+  @Test
+  void historySurvivesATakeoverAndThenTheLossOfItsHost() {
+    runForSeconds(100);
+    fixture.destroySite("a");
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    runForSeconds(20);
+    fixture.destroySite("b");
+    cluster.waitForResult(fixture.startTakeover("b"));
+    cluster.waitForResult(fixture.startTakeover("a"));
+
+    fixture.waitUntilFresh(15_000);
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  @Test
+  void theFormerNodesOfAMovedSiteHandOverAndDeleteItsHistory() {
+    runForSeconds(200);
+    int partitionId = locateMeter(0);
+
+    ClusterMap moved = cluster.waitForResult(fixture.startMove("a", "c"));
+    cluster.waitForResult(
+        HistoryWaiter.waitForHistory(
+            cluster.createAdminClient("c"),
+            moved,
+            moved.getSites().getFirst(),
+            missingBytes -> {}));
+
+    assertThat(cluster.listNodes("c"))
+        .filteredOn(
+            node -> listSegments(partitionId).stream().allMatch(getFiles(node.getName())::hasFile))
+        .hasSizeGreaterThan(1);
+    runForSeconds(45);
+    assertThat(getFiles("a-1").getInventory().listGroupIds()).doesNotContain(partitionId);
+    topology.checkConvergence();
+  }
+
+  @Test
+  void aBackupBringsItsHistoryAndDetectsACorruptSegment() {
+    runForSeconds(100);
+    Map<String, byte[]> files = new HashMap<>();
+    fixture.writeBackup(files);
+    Backup backup = Backup.open(new MemoryStorage(files));
+    fixture.destroySite("a");
+    fixture.destroySite("b");
+
+    for (String site : List.of("b", "a")) {
+      cluster.waitForResult(
+          new SiteTakeover(cluster.createAdminClient("c"), fixture.getMap(), site, backup)
+              .takeOverSite());
+    }
+
+    fixture.waitUntilFresh(15_000);
+    fixture.checkExactAfterReplay(backup.getCompleteUnixMs());
+    String name = backup.segments().getFirst().getFileName();
+    Objects.requireNonNull(files.get(name))[0] ^= 1;
+    assertThatThrownBy(() -> Backup.open(new MemoryStorage(files)))
+        .hasMessage("the backup's file " + name + " does not match its checksum");
+  }
+
+  private void takeOverAndCheck(String site) {
+    fixture.destroySite(site);
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover(site)).completeUnixMs();
+    fixture.waitUntilFresh(15_000);
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  private void runForSeconds(int durationS) {
+    fixture.world.runFor(durationS * 1_000 * MS);
+  }
+
+  private void moveMeter(int meter, int transformer) {
+    topology.draft.transformers[meter] = transformer;
+    topology.applyDraft();
+  }
+
+  private int locateMeter(int meter) {
+    return cluster.locatePartition(new ActorAddress("meter", "M" + meter));
+  }
+
+  private void changeSetting(String name, long value) {
+    ClusterMap map = fixture.getMap();
+    cluster.waitForResult(
+        cluster
+            .createAdminClient("a")
+            .changeSettings(map, map.getSites().getFirst(), Map.of(name, Long.toString(value))));
+  }
+
+  private SegmentFiles getFiles(String nodeName) {
+    return cluster.getNode(nodeName).getNode().getHistoryService().getFiles();
+  }
+
+  private List<Segment> listSegments(int partitionId) {
+    return Objects.requireNonNull(
+            Objects.requireNonNull(topology.findState(partitionId)).getGraph())
+        .getSources()
+        .getHistory()
+        .getCatalog()
+        .segments();
+  }
+
+  /** Restarts every node without the segments of a partition, and returns those files. */
+  private Map<String, byte[]> deleteSegmentFiles(int partitionId) {
+    Map<String, byte[]> deletedFiles = new HashMap<>();
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    for (SimulatedNode node : cluster.listNodes()) {
+      Map<String, byte[]> files = new HashMap<>();
+      node.getDisk()
+          .captureImage()
+          .forEach((fileName, bytes) -> {
+            SegmentName name = SegmentName.parse(fileName);
+            (name != null && name.groupId() == partitionId ? deletedFiles : files)
+                .put(fileName, bytes);
+          });
+      node.getDisk().restoreImage(files);
+    }
+    cluster.listNodes().forEach(SimulatedNode::start);
+    runForSeconds(6);
+    return deletedFiles;
+  }
+
+  private void restartWithFiles(SimulatedNode node, Consumer<Map<String, byte[]>> editor) {
+    node.losePower();
+    Map<String, byte[]> files = new HashMap<>(node.getDisk().captureImage());
+    editor.accept(files);
+    node.getDisk().restoreImage(files);
+    node.start();
+    runForSeconds(3);
+  }
+}
