@@ -26,7 +26,8 @@ public non-sealed interface SourceType extends ActorType {
 
   /**
    * Applies the source's newest event: by generation, then by sequence, and between a counter and a
-   * timestamp that serves as the sequence, by time.
+   * timestamp that serves as the sequence, by time. A later {@code measured_ms} or a restart
+   * overrides that order.
    */
   void applyEvent(Event event, MutableRow row);
 
@@ -47,6 +48,15 @@ public non-sealed interface SourceType extends ActorType {
    * {@code max_held_percent}.
    */
   default boolean isKnownZero(Row row) {
+    return false;
+  }
+
+  /**
+   * Returns whether a source may restart its counter or clock without raising its generation. An
+   * event that reuses a key with another timestamp or other values is then saved as a new one.
+   * Otherwise it is rejected as {@code sequence_conflict}, which suits types that sum their events.
+   */
+  default boolean allowsRestarts() {
     return false;
   }
 

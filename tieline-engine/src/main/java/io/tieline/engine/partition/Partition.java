@@ -451,6 +451,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
               graph,
               state.getChange(),
               host.getRowTables(),
+              history,
               estimateElapsedMs(graph));
       if (closedOwner != null) {
         owner.continueFrom(closedOwner);

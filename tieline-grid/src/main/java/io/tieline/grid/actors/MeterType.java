@@ -13,7 +13,7 @@ import io.tieline.api.Row;
 import io.tieline.api.SourceType;
 import java.util.List;
 
-/** A meter: its highest-sequence reading, and the number of its distinct readings. */
+/** A meter: its newest reading, and the number of its distinct readings. */
 final class MeterType implements SourceType {
   static final int SEQUENCE = 0;
   static final int TIMESTAMP_MS = 1;
@@ -130,6 +130,11 @@ final class MeterType implements SourceType {
 
   @Override
   public boolean isHeldWhileSilent() {
+    return true;
+  }
+
+  @Override
+  public boolean allowsRestarts() {
     return true;
   }
 

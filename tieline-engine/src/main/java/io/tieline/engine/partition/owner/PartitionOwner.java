@@ -1,18 +1,16 @@
 package io.tieline.engine.partition.owner;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ChangeState;
 import io.tieline.engine.partition.state.EntryType;
-import io.tieline.engine.partition.state.EventApplier;
 import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.protocol.cluster.EditVersions;
-import io.tieline.protocol.ingest.EventBatchReader;
-import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTarget.Callback;
@@ -26,8 +24,6 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -39,11 +35,6 @@ import java.util.function.Consumer;
  * After each run of applied entries it publishes the views, and only then renews their proofs.
  */
 public final class PartitionOwner implements IngestTarget {
-  private static final long MAX_PENDING_BYTES = 8 << 20;
-  private static final long MAX_PENDING_BACKFILL_BYTES = 1 << 20;
-  private static final int MAX_PENDING_BATCH_COUNT = 16_384;
-  private static final int MAX_PENDING_BACKFILL_BATCH_COUNT = 2_048;
-
   /** How often feeds and remote inputs are checked for expiry. */
   private static final long CHECK_PERIOD_NS = 100_000_000;
 
@@ -62,8 +53,6 @@ public final class PartitionOwner implements IngestTarget {
    */
   private static final int MAX_PUBLISH_INTERVAL_NS = 150_000_000;
 
-  private record PendingBatch(long index, String feed, Callback callback) {}
-
   private final EventLoop loop;
   private final Replica replica;
   private final ActorGraph graph;
@@ -79,10 +68,7 @@ public final class PartitionOwner implements IngestTarget {
   private final OwnedRowTable table;
   private final Timer checkTimer;
   private final Timer progressTimer;
-  private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
-  private final EventBatchReader reader = new EventBatchReader();
-  private final BitSet implausibleEvents = new BitSet();
-  private final BackfillWindow backfillWindow = new BackfillWindow();
+  private final BatchProposer batches;
   private final WireWriter tickRecords = new WireWriter();
 
   /** The index of the latest tick; 0 before the first is proposed. */
@@ -102,6 +88,7 @@ public final class PartitionOwner implements IngestTarget {
       ActorGraph graph,
       ChangeState change,
       RowTables rowTables,
+      PartitionHistory history,
       long elapsedMs) {
     this.loop = loop;
     this.replica = replica;
@@ -115,6 +102,7 @@ public final class PartitionOwner implements IngestTarget {
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
 
+    batches = new BatchProposer(loop, replica, graph, log, history);
     feedRemovals = new FeedRemovals(log);
     inputs = new RemoteInputs(log, graph, rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, log, feeds, inputs);
@@ -222,37 +210,7 @@ public final class PartitionOwner implements IngestTarget {
 
   @Override
   public void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
-    // A batch that cannot be decoded would stop every replica.
-    reader.openBatch(batch);
-    if ((backfill && backfillWindow.isFull())
-        || replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
-        || pendingBatches.size()
-            >= (backfill
-                ? loop.varyConstant(MAX_PENDING_BACKFILL_BATCH_COUNT, 2, 8)
-                : loop.varyConstant(MAX_PENDING_BATCH_COUNT, 4, 16))) {
-      callback.onRefused(EventResult.OVERLOADED);
-      return;
-    }
-    implausibleEvents.clear();
-    if (!graph.runGuarded(
-        () -> graph.getEventApplier().findImplausibleEvents(reader, implausibleEvents))) {
-      callback.onRefused(EventResult.OWNER_UNREACHABLE);
-      return;
-    }
-    log.startEntry(EntryType.EVENTS)
-        .writeString(feed)
-        .writeBoolean(backfill)
-        .writeBytes(implausibleEvents.toByteArray());
-    long index = log.proposeEntry(batch);
-    reader.closeBatch();
-    if (index < 0) {
-      callback.onRefused(EventResult.OWNER_UNREACHABLE);
-    } else {
-      pendingBatches.add(new PendingBatch(index, feed, callback));
-      if (backfill) {
-        backfillWindow.addBatch(index, batch.limit(), loop.getNowNs());
-      }
-    }
+    batches.submitBatch(feed, backfill, batch, callback);
   }
 
   @Override
@@ -292,8 +250,7 @@ public final class PartitionOwner implements IngestTarget {
 
   /** A closed writer must keep asking for the retirement until its last batch is applied. */
   private boolean isBeingCreated(String feed) {
-    return feed.startsWith(FeedToken.UNNAMED_FEED)
-        && pendingBatches.stream().anyMatch(batch -> batch.feed().equals(feed));
+    return feed.startsWith(FeedToken.UNNAMED_FEED) && batches.hasUnansweredBatch(feed);
   }
 
   @Override
@@ -335,19 +292,13 @@ public final class PartitionOwner implements IngestTarget {
   public void onApplied(long index) {
     log.onApplied(index);
     feedRemovals.onApplied(index);
-    backfillWindow.onApplied(index, loop.getNowNs());
-    PendingBatch batch = pendingBatches.peek();
-    if (batch != null && batch.index() == index) {
-      pendingBatches.poll();
-      EventApplier applier = graph.getEventApplier();
-      batch.callback().onApplied(applier.getResults(), applier.getEventCount());
-    }
+    batches.onApplied(index);
   }
 
   /** Publishes what is applied, and renews the proofs. */
   public void onProgress() {
     progressTimer.cancel();
-    if (!pendingBatches.isEmpty() && replica.hasBacklog()) {
+    if (batches.hasUnappliedBatches() && replica.hasBacklog()) {
       publishDeadlineNs =
           Math.min(
               publishDeadlineNs,
@@ -413,8 +364,6 @@ public final class PartitionOwner implements IngestTarget {
     progressTimer.cancel();
     inputs.close();
     feedRemovals.close();
-    while (!pendingBatches.isEmpty()) {
-      pendingBatches.remove().callback().onRefused(EventResult.OWNER_UNREACHABLE);
-    }
+    batches.close();
   }
 }

@@ -309,7 +309,7 @@ public final class ActorGraph {
     appliedIndex = index;
     setClocks(input.readVarLong(), input.readVarLong());
     switch (type) {
-      case EVENTS, EVENTS_V2, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
+      case EVENTS, EVENTS_V3, EVENTS_V2, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
       case INPUTS -> InputCodec.applyRecords(this, input, version);
       case INPUTS_V1 -> Version1Inputs.applyBlocks(this, input, version);
       default -> statuses.applyFeedStatuses(input, version);
@@ -331,7 +331,6 @@ public final class ActorGraph {
     long stepMs = Math.max(0, newTimeMs - timeMs);
     timeMs += stepMs;
     sources.onTimeAdvanced(timeMs, stepMs, newWallClockMs - wallClockMs, getMinUnknownOutageMs());
-    sources.wallClockOffsetMs = newWallClockMs - timeMs;
     wallClockMs = newWallClockMs;
   }
 
@@ -417,8 +416,12 @@ public final class ActorGraph {
     graph.feeds.restoreSnapshot(input, formatVersion);
     new ViewTableCodec(graph.views, graph.partials, graph.types)
         .restoreSnapshot(input, formatVersion);
-    graph.sources.restoreSnapshot(
-        input, formatVersion, Objects.requireNonNullElse(replaced, graph).sources);
+    if (formatVersion < 4) {
+      graph.sources.restoreLegacySnapshot(input, formatVersion, graph.wallClockMs - graph.timeMs);
+    } else {
+      graph.sources.restoreSnapshot(
+          input, formatVersion, Objects.requireNonNullElse(replaced, graph).sources);
+    }
 
     graph.indexSources();
     return graph;

@@ -2,8 +2,11 @@ package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
+import io.tieline.engine.identity.ArrivalClock;
+import io.tieline.engine.identity.SourceIdentities;
+import io.tieline.engine.migration.LegacyExport;
+import io.tieline.engine.migration.LegacySources;
 import io.tieline.engine.partition.state.FeedTable.Feed;
-import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -12,44 +15,36 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What moves with an actor: a view's fields, or a source's fields, deduplication state, feed and
- * time of last activity. Owner times differ between partitions, so that time is encoded as an age.
+ * What moves with an actor: a view's fields, or a source's fields, identity and feed. Owner times
+ * differ between partitions, so they are encoded as ages.
  */
 final class ActorState {
   private static final long FLAG_MASK =
-      SourceTable.SILENT
-          | SourceTable.NOT_CURRENT
-          | SourceTable.HAS_CLOCK_RECORD
-          | SourceTable.DELAYED;
+      SourceTable.SILENT | SourceTable.NOT_CURRENT | SourceTable.REPORTING;
   private static final int FLAG_SHIFT = Long.numberOfTrailingZeros(FLAG_MASK);
 
-  /** In the byte with the flags: {@link #lagMs} and {@link #stagedShiftMs} follow. */
-  private static final int HAS_LAG = 0x80;
-
-  /**
-   * In that byte: the source has had no current event, so {@link #activityMs} is 0 in any
-   * partition.
-   */
-  private static final int NO_ACTIVITY = 0x02;
+  /** In the byte with the flags: the state is not of the formats 1 to 3. */
+  private static final int FORMAT_4 = 0x04;
 
   /** In that byte: the state ends with {@link #history}. */
   private static final int HAS_HISTORY = 0x08;
 
   final ActorAddress address;
 
-  /** A view's fields, or a source's row from {@link SourceTable#SEQUENCE_STATE} on. */
+  /** The actor's fields. */
   long[] values = new long[0];
 
   /** A bound on the versions in the former partition at the export. */
   long version;
 
-  /** {@link SourceClocks#totalShiftMs} of the importing partition when it staged this state. */
+  /** {@link ArrivalClock#getShiftMs} of the importing partition when it staged this state. */
   long stagedShiftMs;
 
-  private byte[] sequences = new byte[0];
-  private long activityMs;
-  private short lagMs;
-  private long[] clockRecord = new long[0];
+  /** A source's identity, whose owner times are relative to {@link #exportTimeMs}. */
+  private byte[] identity = new byte[0];
+
+  /** The time of the export, as an owner time of the partition that holds this state. */
+  private long exportTimeMs;
 
   /** The source's bits of {@link #FLAG_MASK}. */
   private long flags;
@@ -76,14 +71,11 @@ final class ActorState {
     SourceTable sources = graph.getSources();
     int offset = handle * sources.stride;
     state.values =
-        Arrays.copyOfRange(
-            sources.rows, offset + SourceTable.SEQUENCE_STATE, offset + sources.stride);
-    WireWriter sequences = new WireWriter();
-    sources.sequences.exportSource(handle, sequences);
-    state.sequences = sequences.toByteArray();
-    state.activityMs = sources.getActivityMs(handle);
-    state.lagMs = (short) sources.rows[offset + SourceTable.ACTIVITY];
-    state.clockRecord = sources.clocks.exportRecord(handle);
+        Arrays.copyOfRange(sources.rows, offset + SourceTable.FIRST_FIELD, offset + sources.stride);
+    WireWriter identity = new WireWriter();
+    state.exportTimeMs = graph.getTimeMs();
+    sources.legacy.exportSource(handle, state.exportTimeMs, identity);
+    state.identity = identity.toByteArray();
     state.flags = sources.getMetadata(handle) & FLAG_MASK;
     state.history =
         sources.getHistory().exportSource(partitionId, handle, sources.getKeyBounds(handle));
@@ -105,30 +97,33 @@ final class ActorState {
 
   private static int getValueCount(ActorGraph graph, int typeIndex) {
     return graph.isSourceType(typeIndex)
-        ? graph.getSources().stride - SourceTable.SEQUENCE_STATE
+        ? graph.getSources().stride - SourceTable.FIRST_FIELD
         : graph.types.getSchema(typeIndex).fields().size();
   }
 
   /** Throws unless {@code graph} can import this state, whose address has a known type. */
-  void validate(ActorGraph graph, SequenceTracker scratch) {
+  void validate(ActorGraph graph, LegacySources scratch) {
     int typeIndex = graph.getSettings().findTypeIndex(address.type());
-    int minimumCount = 0;
-    int expectedCount = getValueCount(graph, typeIndex);
+    int maxCount = getValueCount(graph, typeIndex);
     if (graph.isSourceType(typeIndex)) {
-      minimumCount = SequenceTracker.ROW_LENGTH;
-      scratch.importSource(0, new WireReader(sequences));
+      scratch.importSource(0, 0, 0, 0, new WireReader(identity));
     }
-    if (values.length < minimumCount || values.length > expectedCount) {
+    if (values.length > maxCount) {
       throw new IllegalArgumentException(
           "the state of "
               + address
               + " has "
               + values.length
-              + " values; expected "
-              + minimumCount
-              + " to "
-              + expectedCount);
+              + " values; expected at most "
+              + maxCount);
     }
+  }
+
+  /** Returns an argument for any number of calls of {@link #validate}. */
+  static LegacySources createScratch() {
+    SourceIdentities identities = new SourceIdentities();
+    identities.setCapacity(1);
+    return new LegacySources(identities);
   }
 
   /** Marks a state that lacks its source's latest events, so that it is held. */
@@ -138,18 +133,21 @@ final class ActorState {
 
   /** Marks a state whose time of last activity is unknown. */
   void markSilent() {
-    flags |= SourceTable.SILENT;
+    flags = (flags & ~SourceTable.REPORTING) | SourceTable.SILENT;
   }
 
   /** Gives this state to a new source, which stays frozen. */
   void importSource(ActorGraph graph, int handle) {
     SourceTable sources = graph.getSources();
     int offset = handle * sources.stride;
-    System.arraycopy(values, 0, sources.rows, offset + SourceTable.SEQUENCE_STATE, values.length);
-    sources.initializeFields(handle, values.length - SequenceTracker.ROW_LENGTH);
-    sources.sequences.importSource(handle, new WireReader(sequences));
-    sources.rows[offset + SourceTable.ACTIVITY] = activityMs << SourceTable.LAG_BITS | (char) lagMs;
-    sources.clocks.importRecord(handle, clockRecord);
+    System.arraycopy(values, 0, sources.rows, offset + SourceTable.FIRST_FIELD, values.length);
+    sources.initializeFields(handle, values.length);
+    sources.legacy.importSource(
+        handle,
+        exportTimeMs,
+        stagedShiftMs,
+        graph.getWallClockMs() - graph.getTimeMs(),
+        new WireReader(identity));
     sources.getHistory().importSource(handle, history);
     Feed feed = graph.getFeeds().findFeed(feedName);
     // The feed finds this partition when the site's map announces the change.
@@ -163,10 +161,6 @@ final class ActorState {
     }
     graph.statuses.setStatus(
         handle, SourceStatuses.createActiveStatus(feed) | SourceTable.FROZEN | flags);
-    long missedShiftMs = sources.clocks.totalShiftMs - stagedShiftMs;
-    if (missedShiftMs > 0) {
-      sources.clocks.shiftBaseline(handle, new SourceCursor(sources, graph.types), missedShiftMs);
-    }
   }
 
   void write(WireWriter output, long timeMs) {
@@ -174,19 +168,10 @@ final class ActorState {
     for (long value : values) {
       output.writeSignedVarLong(value);
     }
-    boolean hasLag = lagMs != 0 || stagedShiftMs != 0;
-    output
-        .writeBytes(sequences)
-        .writeSignedVarLong(timeMs - activityMs)
-        .writeByte(
-            (int) (flags >>> FLAG_SHIFT)
-                | (history.isEmpty() ? 0 : HAS_HISTORY)
-                | (hasLag ? HAS_LAG : 0)
-                | (activityMs == 0 ? NO_ACTIVITY : 0));
-    if (hasLag) {
-      output.writeSignedVarLong(lagMs).writeVarLong(stagedShiftMs);
-    }
-    SourceClocks.writeRecord(output, clockRecord, timeMs);
+    output.writeBytes(identity).writeSignedVarLong(timeMs - exportTimeMs);
+    output.writeByte(
+        (int) (flags >>> FLAG_SHIFT) | FORMAT_4 | (history.isEmpty() ? 0 : HAS_HISTORY));
+    output.writeVarLong(stagedShiftMs);
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
     if (!history.isEmpty()) {
       history.write(output);
@@ -198,20 +183,21 @@ final class ActorState {
     state.version = input.readVarLong();
     state.values = new long[input.readCount()];
     Arrays.setAll(state.values, index -> input.readSignedVarLong());
-    state.sequences = input.readBytes();
-    state.activityMs = timeMs - input.readSignedVarLong();
-    long flagByte = input.readByte();
-    state.flags = (flagByte << FLAG_SHIFT) & FLAG_MASK;
-    if ((flagByte & NO_ACTIVITY) != 0) {
-      state.activityMs = 0;
-    }
-    if ((flagByte & HAS_LAG) != 0) {
-      state.lagMs = (short) input.readSignedVarLong();
+    state.identity = input.readBytes();
+    long ageMs = input.readSignedVarLong();
+    int flagByte = input.readByte();
+    if ((flagByte & FORMAT_4) != 0) {
+      state.exportTimeMs = timeMs - ageMs;
       state.stagedShiftMs = input.readVarLong();
+    } else {
+      LegacyExport export = LegacyExport.read(state.values, state.identity, ageMs, flagByte, input);
+      state.values = export.fields();
+      state.identity = export.identity();
+      state.exportTimeMs = timeMs;
+      state.stagedShiftMs = export.stagedShiftMs();
+      flagByte = export.statusFlags();
     }
-    if ((state.flags & SourceTable.HAS_CLOCK_RECORD) != 0) {
-      state.clockRecord = SourceClocks.readRecord(input, timeMs);
-    }
+    state.flags = ((long) flagByte << FLAG_SHIFT) & FLAG_MASK;
     state.feedName = input.readString();
     state.feedLost = input.readBoolean();
     state.feedProofWallClockMs = input.readVarLong();

@@ -28,7 +28,7 @@ public enum EntryType {
   CHANGE_STEP,
   /** Applies the sealed edit of a topology change. No earlier owner's entry may follow it. */
   CHANGE_ACTIVATION,
-  /** The body of {@link #EVENTS}, applied as in format version 2, which compares no values. */
+  /** The body of {@link #EVENTS_V3}, applied as in format version 2, which compares no values. */
   EVENTS_V2,
   /** The time, and changes of remote inputs. */
   INPUTS,
@@ -51,8 +51,8 @@ public enum EntryType {
 
   /** The time, and the feeds that were lost, restored or retired. */
   TICK,
-  /** The time, a feed name, whether the events are backfill, and a batch of events. */
-  EVENTS,
+  /** {@link #EVENTS} of format version 3, whose only verdicts are the implausible events. */
+  EVENTS_V3,
   /** Changes whether the partition is known to have every committed topology change. */
   VERIFICATION,
   /** Records the loss of a topology change that no site has archived. */
@@ -68,7 +68,9 @@ public enum EntryType {
   /** The progress of the rules' holds. */
   RULE_HOLDS,
   /** Ends one step of the import of moved sources' readings. */
-  IMPORT_PROGRESS;
+  IMPORT_PROGRESS,
+  /** The time, a feed, whether the events are backfill, their verdicts, and a batch of events. */
+  EVENTS;
 
   @SuppressWarnings("MutablePublicArray")
   public static final EntryType[] VALUES = values();
@@ -83,6 +85,7 @@ public enum EntryType {
    */
   public boolean hasOwnerTime() {
     return this == EVENTS
+        || this == EVENTS_V3
         || this == EVENTS_V2
         || this == INPUTS
         || this == TICK

@@ -1,6 +1,8 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.EventSchema;
+import io.tieline.engine.identity.EntryReplay;
+import io.tieline.engine.identity.VerdictCodec;
 import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventResult;
@@ -9,7 +11,6 @@ import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.runtime.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +21,13 @@ public final class EventApplier {
   /** The ordinal of {@link EventResult#SAVED}. */
   static final byte SAVED = 0;
 
-  private static final BitSet NO_EVENTS = new BitSet(0);
-
   final EventSorter sorter;
   private final ActorGraph graph;
   private final SourceUpdater updater;
-  private final PlausibilityFilter plausibility;
   private final EventValidator[] validators;
   private final EventBatchReader batch = new EventBatchReader();
   private byte @Nullable [] results;
+  private boolean overruledVerdict;
   private int eventCount;
   private long totalEventCount;
 
@@ -36,7 +35,6 @@ public final class EventApplier {
     this.graph = graph;
     sorter = new EventSorter(graph);
     updater = new SourceUpdater(graph);
-    plausibility = new PlausibilityFilter(graph);
     validators = new EventValidator[graph.types.getCount()];
     for (int typeIndex = 0; typeIndex < validators.length; typeIndex++) {
       EventSchema schema = graph.types.getLoggedSchema(typeIndex).events();
@@ -64,37 +62,32 @@ public final class EventApplier {
     return totalEventCount;
   }
 
-  /**
-   * Sets the bit of each implausible event of a batch that the owner is about to log. The entry
-   * carries these bits, so that a replay by another version of the application saves the same
-   * events.
-   */
-  public void findImplausibleEvents(EventBatchReader submitted, BitSet implausibleEvents) {
-    int typeIndex = submitted.getTypeIndex();
-    if (isSourceType(typeIndex)) {
-      plausibility.filterBatch(submitted, validators[typeIndex], implausibleEvents);
-    }
+  /** Returns whether the last batch had an event that was refused despite a verdict to save it. */
+  public boolean hasOverruledVerdict() {
+    return overruledVerdict;
   }
 
-  private boolean isSourceType(int typeIndex) {
-    return typeIndex < validators.length && validators[typeIndex] != null;
+  /** Returns null unless {@code typeIndex} is that of a source type. */
+  @Nullable EventValidator findValidator(int typeIndex) {
+    return typeIndex < validators.length ? validators[typeIndex] : null;
   }
 
   /** Applies the body of an {@link EntryType#EVENTS} entry. */
   void applyBatch(EntryType type, WireReader input, long version) {
     String feedName = input.readString();
     boolean backfill = type != EntryType.EVENTS_V1 && input.readBoolean();
-    BitSet implausibleEvents = type == EntryType.EVENTS_V1 ? NO_EVENTS : readEventSet(input);
+    byte[] verdicts = type == EntryType.EVENTS_V1 ? new byte[0] : input.readBytes();
     ByteBuffer batchBytes = input.readBuffer(input.getRemaining());
     batch.openBatch(batchBytes);
     eventCount = batch.getCount();
     totalEventCount += eventCount;
     ApplyBuffers buffers = ApplyBuffers.getInstance();
     buffers.startBatch(eventCount);
-    EventResult refusal = applyOpenBatch(type, feedName, backfill, implausibleEvents, version);
+    EventResult refusal = applyOpenBatch(type, feedName, backfill, verdicts, version);
     if (refusal != null) {
       Arrays.fill(buffers.results, 0, eventCount, (byte) refusal.ordinal());
     }
+    overruledVerdict = refusal != null || buffers.hasOverruledVerdict;
     results = refusal == null && buffers.allSaved ? null : buffers.results;
     if (type == EntryType.EVENTS) {
       graph.getSources().getHistory().recordBatch(batchBytes, graph.getWallClockMs(), results);
@@ -104,9 +97,9 @@ public final class EventApplier {
 
   /** Returns the result of all events if the batch is refused as a whole; otherwise null. */
   private @Nullable EventResult applyOpenBatch(
-      EntryType type, String feedName, boolean backfill, BitSet implausibleEvents, long version) {
+      EntryType type, String feedName, boolean backfill, byte[] verdicts, long version) {
     int typeIndex = batch.getTypeIndex();
-    if (!isSourceType(typeIndex)) {
+    if (findValidator(typeIndex) == null) {
       return EventResult.UNKNOWN_SOURCE;
     }
     boolean legacy = type == EntryType.EVENTS_V1;
@@ -123,51 +116,36 @@ public final class EventApplier {
     int feedId = feed == null ? FeedTable.NO_FEED : feed.getId();
     // The reference removes a new feed again if it does not become the feed of any source.
     graph.getFeeds().addReferences(feedId, 1);
-    int formatVersion = legacy ? 1 : type == EntryType.EVENTS_V2 ? 2 : 3;
-    updater.startBatch(
-        typeIndex, SourceStatuses.createActiveStatus(feed), version, backfill, formatVersion);
-    if (batch.isIncomplete()) {
-      graph.getSources().sequences.keepExactSteps();
+    EntryReplay replay = null;
+    if (type == EntryType.EVENTS) {
+      VerdictCodec.readVerdicts(
+          new WireReader(verdicts), ApplyBuffers.getInstance().verdictCodes, eventCount);
+      graph
+          .getSources()
+          .getFormerEvents()
+          .expireEvents(
+              graph.getWallClockMs(),
+              graph.getSources().getHistory().getCatalog().retainedFromMs());
+    } else {
+      replay = LegacyEntries.startReplay(graph, type, batch, backfill, verdicts);
     }
+    updater.startBatch(
+        typeIndex, SourceStatuses.createActiveStatus(feed), version, backfill, replay);
     // The owner that logged an entry of format version 1 has already sorted it.
-    applyStages(!legacy, implausibleEvents);
+    applyStages(!legacy);
     graph.getFeeds().addReferences(feedId, -1);
     return null;
   }
 
-  private void applyStages(boolean maySort, BitSet implausibleEvents) {
+  private void applyStages(boolean maySort) {
     ApplyBuffers buffers = ApplyBuffers.getInstance();
-    EventStage stage = buffers.stage;
-    EventValidator validator = validators[batch.getTypeIndex()];
-    long unprovenColumns = validator.findUnprovenColumns(batch);
     int fieldCount = graph.types.getEventFieldCount(batch.getTypeIndex());
-    stage.openBatch(batch);
+    buffers.stage.openBatch(batch);
     boolean sorted = maySort && sorter.sortEvents(batch, buffers);
     graph.evaluator.loadParents(eventCount);
     for (int start = 0; start < eventCount; start += EventStage.CAPACITY) {
-      stage.selectEvents(start, EventStage.CAPACITY);
-      stage.decodeColumns(EventStage.HANDLES, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
-      if (!validator.validateStage(
-              stage, unprovenColumns, graph.getWallClockMs(), buffers.stageResults)
-          || !implausibleEvents.isEmpty()) {
-        refuseEvents(buffers, implausibleEvents);
-      }
+      buffers.decodeStage(start, fieldCount);
       updater.applyStage(sorted && start + EventStage.CAPACITY < eventCount);
     }
-  }
-
-  private void refuseEvents(ApplyBuffers buffers, BitSet implausibleEvents) {
-    for (int index = 0; index < buffers.stage.getCount(); index++) {
-      if (implausibleEvents.get(buffers.stage.getBatchIndex(index))) {
-        updater.refuseInvalidEvent(index, EventResult.IMPLAUSIBLE_VALUE.ordinal());
-      } else if (buffers.stageResults[index] != SAVED) {
-        updater.refuseInvalidEvent(index, buffers.stageResults[index]);
-      }
-    }
-  }
-
-  private static BitSet readEventSet(WireReader input) {
-    int length = input.readVarInt();
-    return length == 0 ? NO_EVENTS : BitSet.valueOf(input.readRaw(length));
   }
 }

@@ -8,7 +8,6 @@ import io.tieline.api.MutableRow;
 import io.tieline.api.Row;
 import io.tieline.api.SourceType;
 import io.tieline.engine.partition.state.ViewAccumulator.Masks;
-import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventStage;
 import java.util.Objects;
 
@@ -30,16 +29,6 @@ final class Flyweights {
     @Override
     public long getSequence() {
       return hasSequence() ? values[EventStage.SEQUENCES + index] : getTimestampMs();
-    }
-
-    /** Absent fields add nothing, so the hash stays the same when the schema gains a field. */
-    long hashValues() {
-      long hash = 0;
-      for (int field = 0; field < fieldCount; field++) {
-        long value = get(field);
-        hash = value == ActorSchema.NULL ? hash : SequenceTracker.addToHash(hash, field, value);
-      }
-      return hash;
     }
 
     /** Returns false if the timestamp serves as the sequence. */

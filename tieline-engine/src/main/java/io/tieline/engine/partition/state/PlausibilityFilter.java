@@ -60,8 +60,8 @@ final class PlausibilityFilter {
       stage.decodeColumns(EventStage.FIELDS, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
       // The entry has no time yet, so no timestamp counts as future.
       long wallClockMs = Long.MAX_VALUE - EventValidator.MAX_FUTURE_MS;
-      validator.validateStage(stage, unprovenColumns, wallClockMs, buffers.stageResults);
-      filterStage(start, stage.getCount(), buffers.stageResults, implausibleEvents);
+      validator.validateStage(stage, unprovenColumns, wallClockMs, buffers.stageCodes);
+      filterStage(start, stage.getCount(), buffers.stageCodes, implausibleEvents);
     }
   }
 
@@ -77,7 +77,12 @@ final class PlausibilityFilter {
           && moveToSource()) {
         implausibleEvents.set(start + index);
         if (rowReadIndex == index) {
-          copiesByHandle.computeIfAbsent(event.getHandle(), _ -> new RowCopy(source));
+          copiesByHandle.computeIfAbsent(
+              event.getHandle(),
+              handle ->
+                  new RowCopy(
+                      source,
+                      graph.getSources().identities.getShownTimestampMs(handle.intValue())));
         }
       }
     }

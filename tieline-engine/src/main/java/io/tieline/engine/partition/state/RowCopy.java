@@ -8,10 +8,10 @@ final class RowCopy implements MutableRow {
   final long[] fields;
   long timestampMs;
 
-  RowCopy(SourceCursor source) {
+  RowCopy(SourceCursor source, long timestampMs) {
     fields = new long[source.getSchema().fields().size()];
     Arrays.setAll(fields, source::get);
-    timestampMs = source.getHeadTimestampMs();
+    this.timestampMs = timestampMs;
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.Input;
 import io.tieline.api.MutableRow;
 import io.tieline.api.SourceType;
-import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.link.RowLayout;
 import java.util.Objects;
 
@@ -108,28 +107,6 @@ final class SourceCursor implements Input, MutableRow {
 
   private SourceType getType() {
     return types.getSourceType(SourceTable.extractTypeIndex(getMetadata()));
-  }
-
-  int getSequenceOffset() {
-    return offset + SourceTable.SEQUENCE_STATE;
-  }
-
-  /** Returns the timestamp that the sequence tracker holds; 0 before the first event. */
-  long getHeadTimestampMs() {
-    return SequenceTracker.getHeadTimestampMs(sources.rows, getSequenceOffset());
-  }
-
-  long getActivityMs() {
-    return sources.rows[offset + SourceTable.ACTIVITY] >> SourceTable.LAG_BITS;
-  }
-
-  long getLagMs() {
-    return (short) sources.rows[offset + SourceTable.ACTIVITY];
-  }
-
-  /** Records a current event; {@code lagMs} must fit in {@link SourceTable#LAG_BITS} bits. */
-  void setActivity(long timeMs, long lagMs) {
-    sources.rows[offset + SourceTable.ACTIVITY] = SourceTable.encodeActivity(timeMs, lagMs);
   }
 
   void setVersion(long version) {

@@ -184,7 +184,9 @@ final class SourceEditor {
     SourceTable sources = graph.getSources();
     graph.statuses.setStatus(handle, SourceTable.SILENT | SourceTable.FROZEN | SourceTable.REMOVED);
     sources.setView(handle, 0);
-    sources.sequences.removeSource(handle);
+    sources.identities.clearSource(handle);
+    sources.legacy.removeSource(handle);
+    sources.removalListener.accept(handle);
     sources.tombstoneCount++;
   }
 

@@ -2,16 +2,22 @@ package io.tieline.engine.partition.state;
 
 import io.tieline.engine.history.KeyBounds;
 import io.tieline.engine.history.ReadingHistory;
-import io.tieline.engine.sequence.SequenceTracker;
+import io.tieline.engine.identity.FormerEvents;
+import io.tieline.engine.identity.SourceIdentities;
+import io.tieline.engine.identity.Verdict;
+import io.tieline.engine.migration.LegacySnapshot;
+import io.tieline.engine.migration.LegacySources;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The sources of a partition, by handle. Everything that the next event in order touches is in one
- * row of one array: 96 bytes for a type with six fields.
+ * The sources of a partition, by handle. Each has a row with its status and fields here, and one in
+ * its {@link SourceIdentities}.
  */
 public final class SourceTable {
   /** Follows the changes of status that no current event causes. It must not change the graph. */
@@ -23,17 +29,8 @@ public final class SourceTable {
   /** The view in bits 0-31, the type index in bits 32-39, and the status above. */
   static final int METADATA = 0;
 
-  /**
-   * The owner time of the last current event, above {@link #LAG_BITS} bits with its signed lag; see
-   * {@link SourceClocks}.
-   */
-  static final int ACTIVITY = 1;
-
-  static final int LAG_BITS = Short.SIZE;
-
-  static final int VERSION = 2;
-  static final int SEQUENCE_STATE = 3;
-  static final int FIRST_FIELD = SEQUENCE_STATE + SequenceTracker.ROW_LENGTH;
+  static final int VERSION = 1;
+  static final int FIRST_FIELD = 2;
 
   static final long SILENT = 1L << 40;
   static final long FEED_LOST = 1L << 41;
@@ -46,12 +43,6 @@ public final class SourceTable {
 
   /** The newest event was not current. */
   static final long NOT_CURRENT = 1L << 44;
-
-  /** {@link SourceClocks} has a record of the source. */
-  static final long HAS_CLOCK_RECORD = 1L << 45;
-
-  /** The timestamp of the newest event, apart from backfill, showed that it was not current. */
-  static final long DELAYED = 1L << 46;
 
   /** The source is {@link #SILENT}, but has had a new event during the silence timeout. */
   static final long REPORTING = 1L << 47;
@@ -67,18 +58,14 @@ public final class SourceTable {
   static final int TYPE_SHIFT = 32;
   static final long TYPE_MASK = 0xFFL << TYPE_SHIFT;
 
-  /** A step of the owner time that exceeds that of the wall clock by more is artificial. */
-  private static final long MAX_TIME_ERROR_MS = 250;
-
-  final SequenceTracker sequences = new SequenceTracker();
-  final SourceClocks clocks = new SourceClocks(this);
+  final SourceIdentities identities = new SourceIdentities();
+  final LegacySources legacy = new LegacySources(identities);
   final SourceIds ids = new SourceIds();
   final List<HeldListener> heldListeners = new ArrayList<>();
   final int stride;
   long[] rows = new long[0];
 
   private final ActorTypes types;
-  private final SourceCursor cursor;
   private final ReadingHistory history = new ReadingHistory();
   final RowLoader loader = new RowLoader();
   private int count;
@@ -86,15 +73,20 @@ public final class SourceTable {
   /** While it is 0, a look-up need not read the row. */
   int tombstoneCount;
 
-  private long lastOutageEndMs = -1;
-
-  /** The wall-clock time minus the owner time. */
-  long wallClockOffsetMs;
+  /** Gets the handle of each source that is removed. */
+  IntConsumer removalListener = handle -> {};
 
   SourceTable(ActorTypes types) {
     this.types = types;
     stride = FIRST_FIELD + types.getMaxFieldCount(true);
-    cursor = new SourceCursor(this, types);
+  }
+
+  public SourceIdentities getIdentities() {
+    return identities;
+  }
+
+  FormerEvents getFormerEvents() {
+    return legacy;
   }
 
   public void addHeldListener(HeldListener listener) {
@@ -116,7 +108,7 @@ public final class SourceTable {
    * -1 if there was none since the table was restored.
    */
   public long getLastOutageEndMs() {
-    return lastOutageEndMs;
+    return identities.getClock().getShortOutageEndMs();
   }
 
   public ReadingHistory getHistory() {
@@ -167,9 +159,12 @@ public final class SourceTable {
     return handle >= 0 && handle < count;
   }
 
-  /** Returns whether a source has the type {@code typeIndex} and is not frozen. */
-  static boolean acceptsEvents(long metadata, int typeIndex) {
-    return (metadata & (FROZEN | TYPE_MASK)) == (long) typeIndex << TYPE_SHIFT;
+  /** Returns why {@code handle} accepts no event of the type {@code typeIndex}, or null. */
+  @Nullable Verdict findRefusal(long handle, int typeIndex) {
+    if (!hasHandle(handle) || isRemoved((int) handle) || getTypeIndex((int) handle) != typeIndex) {
+      return Verdict.DEPARTED;
+    }
+    return isFrozen((int) handle) ? Verdict.MOVED : null;
   }
 
   /** Returns the handle of a source that is not removed, or -1. */
@@ -190,22 +185,12 @@ public final class SourceTable {
 
   /** Returns the owner time of the last current event; 0 before the first. */
   public long getActivityMs(int handle) {
-    return rows[handle * stride + ACTIVITY] >> LAG_BITS;
+    return identities.getActivityMs(handle);
   }
 
   /** Returns the owner time at which the replicas last all restarted; 0 if they never have. */
   public long getLastRestartMs() {
-    return clocks.outageEndMs;
-  }
-
-  /**
-   * Returns the part of the usual age of a source's timestamps that can be a delay as well as an
-   * error of its clock.
-   *
-   * @param wallClockOffsetMs the wall-clock time minus the owner time
-   */
-  public long computePossibleDelayMs(int handle, long wallClockOffsetMs) {
-    return clocks.computePossibleDelayMs(handle, cursor.moveTo(handle), wallClockOffsetMs);
+    return identities.getClock().getOutageEndMs();
   }
 
   /**
@@ -213,11 +198,11 @@ public final class SourceTable {
    * known zero is the source's newest state; {@link Long#MIN_VALUE} without one.
    */
   public long getAmbiguousEventMs(int handle) {
-    return clocks.getAmbiguousEventMs(handle);
+    return identities.getAmbiguousEventMs(handle);
   }
 
   void recordAmbiguousEvent(int handle, long timeMs) {
-    clocks.recordAmbiguousEvent(handle, cursor.moveTo(handle), timeMs);
+    identities.recordAmbiguousEvent(handle, timeMs);
   }
 
   /**
@@ -225,15 +210,12 @@ public final class SourceTable {
    * measured_ms}, or else its timestamp; {@link Long#MAX_VALUE} if that proves nothing.
    */
   public long getClockLagMs(int handle) {
-    return getActivityMs(handle) == 0 || isNotCurrent(handle)
-        ? Long.MAX_VALUE
-        : Math.abs(
-            getActivityMs(handle) + wallClockOffsetMs - cursor.moveTo(handle).getHeadTimestampMs());
+    return identities.getClockLagMs(handle);
   }
 
   /** Returns the owner time of the last event that made the source {@link #isReporting}. */
   long getReportMs(int handle) {
-    return getActivityMs(handle);
+    return identities.getReportMs(handle);
   }
 
   /** See {@link io.tieline.api.Input#isReporting}. */
@@ -247,16 +229,7 @@ public final class SourceTable {
 
   /** Keeps a jump of the owner time after an outage from looking like a delay of every source. */
   void onTimeAdvanced(long timeMs, long stepMs, long wallClockStepMs, long jumpMs) {
-    long excessMs = stepMs - wallClockStepMs;
-    if (stepMs >= jumpMs) {
-      clocks.recordOutage(Math.min(stepMs, wallClockStepMs), timeMs);
-    } else if (Math.abs(excessMs) > SourceClock.RECOVERED_LAG_MS) {
-      clocks.correctOutage(cursor, excessMs, timeMs);
-    }
-    if (stepMs >= jumpMs && excessMs > MAX_TIME_ERROR_MS && excessMs <= jumpMs) {
-      clocks.shiftBaselines(cursor, excessMs);
-      lastOutageEndMs = timeMs;
-    }
+    legacy.shiftClocks(identities.getClock().advanceTime(timeMs, stepMs, wallClockStepMs, jumpMs));
   }
 
   public boolean isSilent(int handle) {
@@ -275,8 +248,11 @@ public final class SourceTable {
 
   /** Loads the row of each handle that is not negative, so that the cache misses overlap. */
   void loadRows(long[] handles, int handleCount) {
-    long[] values = rows;
-    int rowLength = stride;
+    loadRows(rows, stride, handles, handleCount);
+    loadRows(identities.getRows(), SourceIdentities.ROW_LENGTH, handles, handleCount);
+  }
+
+  private void loadRows(long[] values, int rowLength, long[] handles, int handleCount) {
     long sum = 0;
     for (int index = 0; index < handleCount; index++) {
       int offset = (int) handles[index] * rowLength;
@@ -289,11 +265,8 @@ public final class SourceTable {
 
   void loadRange(int firstHandle, int endHandle) {
     loader.loadRange(rows, firstHandle * stride, endHandle * stride);
-  }
-
-  /** {@code lagMs} must fit in {@link #LAG_BITS} bits. */
-  static long encodeActivity(long timeMs, long lagMs) {
-    return timeMs << LAG_BITS | (char) lagMs;
+    int length = SourceIdentities.ROW_LENGTH;
+    loader.loadRange(identities.getRows(), firstHandle * length, endHandle * length);
   }
 
   long getMetadata(int handle) {
@@ -336,7 +309,7 @@ public final class SourceTable {
   }
 
   KeyBounds getKeyBounds(int handle) {
-    return KeyBounds.UNBOUNDED;
+    return identities.getKeyBounds(handle);
   }
 
   void setView(int handle, int view) {
@@ -352,10 +325,11 @@ public final class SourceTable {
   }
 
   void ensureCapacity(int sourceCount) {
-    sequences.setExpectedHandleCount(sourceCount);
-    int length = Math.multiplyExact(sourceCount, stride);
-    if (length > rows.length) {
-      rows = Arrays.copyOf(rows, Math.max(length, rows.length + rows.length / 8));
+    int capacity = rows.length / stride;
+    if (sourceCount > capacity) {
+      capacity = Math.max(sourceCount, capacity + capacity / 8);
+      rows = Arrays.copyOf(rows, Math.multiplyExact(capacity, stride));
+      identities.setCapacity(capacity);
     }
   }
 
@@ -374,10 +348,11 @@ public final class SourceTable {
 
   void writeSnapshot(WireWriter output) {
     RowCodec.writeRows(output.writeVarLong(count).writeVarLong(stride), rows, count, stride);
-    clocks.writeSnapshot(output);
+    RowCodec.writeRows(output, identities.getRows(), count, SourceIdentities.ROW_LENGTH);
+    identities.writeSnapshot(count, output);
     ids.writeSnapshot(output);
+    legacy.writeSnapshot(output);
     history.writeSnapshot(output);
-    sequences.writeSnapshot(output);
   }
 
   /** Fills an empty table. It takes the memory of {@code replaced}, which becomes invalid. */
@@ -386,22 +361,39 @@ public final class SourceTable {
     count = stored.count();
     if (stored.stride() == stride && replaced.stride == stride && replaced.count == count) {
       rows = replaced.rows;
-      sequences.takeMemory(replaced.sequences);
+      identities.takeMemory(replaced.identities);
     }
     ensureCapacity(count);
     stored.readRows(input, rows, stride);
-    clocks.restoreSnapshot(input, formatVersion);
+    int length = SourceIdentities.ROW_LENGTH;
+    RowCodec.readRows(input, length, identities.getRows(), count, length);
+    identities.restoreSnapshot(count, input);
     ids.restoreSnapshot(input, formatVersion, replaced.ids);
-    if (formatVersion >= 4) {
-      history.restoreSnapshot(input);
-    }
-    sequences.restoreSnapshot(input);
+    legacy.restoreSnapshot(input);
+    history.restoreSnapshot(input);
+  }
+
+  /** Like {@link #restoreSnapshot}, for the formats 1 to 3. */
+  void restoreLegacySnapshot(WireReader input, int formatVersion, long wallClockOffsetMs) {
+    SnapshotRows stored =
+        SnapshotRows.read(input, formatVersion, "source", LegacySnapshot.FIRST_FIELD);
+    count = stored.count();
+    ensureCapacity(count);
+    int legacyStride = stride - FIRST_FIELD + LegacySnapshot.FIRST_FIELD;
+    long[] legacyRows = new long[Math.multiplyExact(count, legacyStride)];
+    stored.readRows(input, legacyRows, legacyStride);
+    LegacySnapshot snapshot = new LegacySnapshot(legacy, formatVersion, legacyRows, legacyStride);
+    snapshot.convertRows(rows);
+    snapshot.readClocks(input);
+    ids.restoreSnapshot(input, formatVersion, ids);
+    snapshot.readTracker(input, wallClockOffsetMs);
   }
 
   /** Returns the size of the largest arrays, which is a lower bound on this table's heap. */
   public long countMinHeapBytes() {
     return (long) Long.BYTES * rows.length
         + ids.countMinHeapBytes()
-        + sequences.countMinHeapBytes();
+        + identities.countMinHeapBytes()
+        + legacy.countMinHeapBytes();
   }
 }

@@ -1,26 +1,30 @@
 package io.tieline.engine.partition.state;
 
 import static io.tieline.engine.partition.state.SourceTable.METADATA;
+import static io.tieline.engine.partition.state.SourceTable.NOT_CURRENT;
 import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
 
-import io.tieline.api.ActorSchema;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
+import io.tieline.engine.identity.Display;
+import io.tieline.engine.identity.Effect;
+import io.tieline.engine.identity.EntryReplay;
+import io.tieline.engine.identity.Timestamps;
+import io.tieline.engine.identity.Verdict;
 import io.tieline.engine.partition.state.Flyweights.StagedEvent;
-import io.tieline.engine.sequence.SequenceOutcome;
-import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventStage;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds the events of a stage into their sources' rows and views, in order.
  *
- * <p>It first loads the rows and views, so that the cache misses overlap. The common event is the
- * next in its source's sequence, has the usual delay, and changes no status. Runs of those pass
- * through two loops without a call: the engine's, and then the application's in {@link
- * SourceLoops}. One loop for both would run out of registers.
+ * <p>It first loads the rows and views, so that the cache misses overlap. The common event is
+ * shown, is current, and changes no status. Runs of those pass through two loops without a call:
+ * the engine's, and then the application's in {@link SourceLoops}. One loop for both would run out
+ * of registers.
  */
 final class SourceUpdater {
   /** Up to this many rows per event, a stream of all rows is faster than loading single ones. */
@@ -34,15 +38,15 @@ final class SourceUpdater {
 
   private static final int NO_VIEW = -1;
 
-  private record InvalidEvent(int handle, long timestampMs) {}
+  private record RejectedEvent(int handle, long timestampMs, Verdict verdict) {}
 
-  /** Those of the stage that is about to be applied. */
-  private final List<InvalidEvent> invalidEvents = new ArrayList<>();
+  /** Those of the stage that is being applied. */
+  private final List<RejectedEvent> rejectedEvents = new ArrayList<>();
 
   private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
-  private final SourceClocks clocks;
+  private final Display display;
   private final ViewEvaluator evaluator;
   private final SourceCursor source;
 
@@ -55,41 +59,51 @@ final class SourceUpdater {
   private long version;
   private boolean backfill;
 
-  /** That of the batch's log entry. An entry of an earlier version keeps its old outcomes. */
-  private int formatVersion;
+  /** Null unless the batch is of an earlier disk format. */
+  private @Nullable EntryReplay replay;
+
+  /** The effect of an event that the display has applied, and the row has not. */
+  private @Nullable Effect pendingEffect;
+
+  /** The shown timestamp before the last event that the display has applied. */
+  private long previousTimestampMs;
 
   SourceUpdater(ActorGraph graph) {
     this.graph = graph;
     sources = graph.getSources();
     views = graph.getViews();
-    clocks = sources.clocks;
+    display = new Display(sources.identities, graph.getSettings().silentAfterMs());
     evaluator = graph.evaluator;
     source = new SourceCursor(sources, graph.types);
   }
 
   /** {@code status} is what a source gets with a current event of the batch. */
-  void startBatch(int typeIndex, long status, long version, boolean backfill, int formatVersion) {
+  void startBatch(
+      int typeIndex, long status, long version, boolean backfill, @Nullable EntryReplay replay) {
     this.typeIndex = typeIndex;
     this.backfill = backfill;
-    this.formatVersion = formatVersion;
+    this.replay = replay;
     this.status = status;
     this.version = version;
     buffers = ApplyBuffers.getInstance();
     eventFieldCount = graph.types.getEventFieldCount(typeIndex);
-    sources.sequences.startBatch(graph.getWallClockMs(), backfill, formatVersion);
-    if (formatVersion > 1) {
-      clocks.startBatch(graph.getTimeMs(), graph.getWallClockMs(), backfill, formatVersion);
-    }
+    display.startBatch(
+        graph.getTimeMs(), graph.getWallClockMs(), backfill, getType().isHeldWhileSilent());
+  }
+
+  private SourceType getType() {
+    return graph.types.getSourceType(typeIndex);
   }
 
   /**
-   * Applies the decoded events that have no result yet, or refuses them.
+   * Applies the decoded events, or refuses them.
    *
    * @param continuesView whether the next stage is likely to start in this one's last view
    */
   void applyStage(boolean continuesView) {
     long[] values = buffers.stage.values;
     int count = buffers.stage.getCount();
+    applyVerdicts(values, count);
     loadSources(values, count);
     int runCount = listRuns(values, count, buffers.runViews, buffers.runStarts);
     evaluator.loadViews(buffers.runViews, runCount);
@@ -104,12 +118,8 @@ final class SourceUpdater {
       }
       start = end;
     }
-    for (InvalidEvent event : invalidEvents) {
-      if (!backfill) {
-        updateKnownZero(event.handle(), !precedesHead(event.handle(), event.timestampMs()));
-      }
-    }
-    invalidEvents.clear();
+    rejectedEvents.forEach(this::applyRejection);
+    rejectedEvents.clear();
     for (int index = 0; index < count && graph.observer.observesSources(); index++) {
       if (values[index] >= 0) {
         graph.observer.onSourceChanged((int) values[index]);
@@ -117,88 +127,73 @@ final class SourceUpdater {
     }
   }
 
-  /** Call this before {@link #applyStage}. */
-  void refuseInvalidEvent(int index, int resultOrdinal) {
-    long[] values = buffers.stage.values;
-    if (sources.hasHandle(values[EventStage.HANDLES + index])) {
-      invalidEvents.add(
-          new InvalidEvent(
-              (int) values[EventStage.HANDLES + index], values[EventStage.TIMESTAMPS + index]));
-    }
-    buffers.refuseEvent(index, resultOrdinal);
-  }
-
-  /** Returns false if {@code timestampMs} may be that of a clock which has restarted. */
-  private boolean precedesHead(int handle, long timestampMs) {
-    long ageMs = source.moveTo(handle).getHeadTimestampMs() - timestampMs;
-    return ageMs > 0 && ageMs < MAX_RESEND_AGE_MS && SequenceTracker.isUnixTime(timestampMs);
-  }
-
-  /** Returns whether the event that the tracker has just rejected can be newer than the head. */
-  private boolean mayFollowHead(int handle, StagedEvent event, SequenceOutcome outcome) {
-    if (sources.sequences.isInCurrentSeries()) {
-      return true;
-    }
-    if (outcome == SequenceOutcome.EXPIRED) {
-      long ageMs = source.getHeadTimestampMs() - event.getTimestampMs();
-      return ageMs < 0 || ageMs >= MAX_RESEND_AGE_MS || (ageMs == 0 && !event.hasSequence());
-    }
-    // A counter that contradicts itself may have been reset together with its clock.
-    return event.hasSequence() || !precedesHead(handle, event.getTimestampMs());
-  }
-
-  /**
-   * Records a sign that the silence which a known zero announced may have ended. Without {@code
-   * followsHead} the source is not held, because the event can as well be an old one.
-   */
-  private void updateKnownZero(int handle, boolean followsHead) {
-    if (formatVersion > 2
-        && SourceTable.acceptsEvents(source.moveTo(handle).getMetadata(), typeIndex)
-        && !sources.isNotCurrent(handle)
-        && graph.types.getSourceType(typeIndex).isKnownZero(source)) {
-      if (followsHead) {
-        graph.statuses.markNotCurrent(handle, version);
-      } else {
-        clocks.recordAmbiguousEvent(handle, source, graph.getTimeMs());
+  /** Refuses the events that their verdicts do not save, or whose handle no source has. */
+  private void applyVerdicts(long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      byte code = buffers.verdictCodes[buffers.stage.getBatchIndex(index)];
+      long handle = values[EventStage.HANDLES + index];
+      buffers.stageCodes[index] = code;
+      Verdict verdict = Verdict.fromCode(code);
+      if (!verdict.isSaved()) {
+        if (verdict.isRejection() && !backfill && sources.findRefusal(handle, typeIndex) == null) {
+          rejectedEvents.add(
+              new RejectedEvent((int) handle, values[EventStage.TIMESTAMPS + index], verdict));
+        }
+        buffers.refuseEvent(index, verdict);
+      } else if (!sources.hasHandle(handle)) {
+        buffers.refuseEvent(index, Verdict.DEPARTED);
       }
+    }
+  }
+
+  /** A rejected event is a sign that the silence which a known zero announced may have ended. */
+  private void applyRejection(RejectedEvent event) {
+    int handle = event.handle();
+    if (sources.isNotCurrent(handle) || !getType().isKnownZero(source.moveTo(handle))) {
+      return;
+    }
+    long ageMs = sources.identities.getShownTimestampMs(handle) - event.timestampMs();
+    boolean seemsOlder =
+        event.verdict() == Verdict.SEQUENCE_CONFLICT
+            ? replay == null && getType().allowsRestarts()
+            : ageMs > 0
+                && ageMs < MAX_RESEND_AGE_MS
+                && Timestamps.isFromSetClock(event.timestampMs());
+    if (seemsOlder) {
+      sources.recordAmbiguousEvent(handle, graph.getTimeMs());
+    } else {
+      graph.statuses.markNotCurrent(handle, version);
     }
   }
 
   private void applyEvents(long[] values, int start, int end, boolean hasOneViewType) {
     for (int index = start; index < end; index++) {
-      int commonEnd =
-          backfill || formatVersion == 1 ? index : recordCommonEvents(values, index, end);
+      int commonEnd = replay == null ? recordCommonEvents(values, index, end) : index;
       while (index < commonEnd) {
         index = applyCommonEvents(values, index, hasOneViewType ? commonEnd : index + 1);
       }
-      if (index < end && values[index] >= 0) {
+      if (pendingEffect != null) {
+        applyEffect((int) values[index], index, pendingEffect);
+        pendingEffect = null;
+      } else if (index < end && values[index] >= 0) {
         applyRareEvent((int) values[index], index);
       }
     }
   }
 
-  /** Also refuses the events whose handle no source has. */
   private void loadSources(long[] handles, int count) {
     long firstHandle = Long.MAX_VALUE;
-    long lastHandle = Long.MIN_VALUE;
+    long lastHandle = -1;
     for (int index = 0; index < count; index++) {
-      firstHandle = Math.min(firstHandle, handles[index]);
+      // The mask keeps a refused event from being the first.
+      firstHandle = Math.min(firstHandle, handles[index] & Long.MAX_VALUE);
       lastHandle = Math.max(lastHandle, handles[index]);
     }
-    boolean valid = sources.hasHandle(firstHandle) && sources.hasHandle(lastHandle);
-    for (int index = 0; !valid && index < count; index++) {
-      if (!sources.hasHandle(handles[index])
-          && buffers.results[buffers.stage.getBatchIndex(index)] == EventApplier.SAVED) {
-        buffers.refuseEvent(index, EventResult.DEPARTED.ordinal());
-      }
-    }
-    if (valid && lastHandle - firstHandle < MAX_DENSE_STEP * count) {
+    if (lastHandle >= 0 && lastHandle - firstHandle < MAX_DENSE_STEP * count) {
       sources.loadRange((int) firstHandle, (int) lastHandle + 1);
     } else {
       sources.loadRows(handles, count);
     }
-    sources.sequences.loadSources(handles, count);
-    clocks.loadRecords(handles, count);
   }
 
   /** Lists the runs of events that have one view, and returns their number. */
@@ -230,46 +225,40 @@ final class SourceUpdater {
   }
 
   /**
-   * Updates the engine's part of the rows for the common events from {@code start} on, and returns
-   * the index of the first other event.
+   * Updates the engine's state for the common events from {@code start} on, and returns the index
+   * of the first other event. That one may have a {@link #pendingEffect}.
    */
   private int recordCommonEvents(long[] values, int start, int end) {
-    long[] rows = sources.rows;
-    SequenceTracker tracker = sources.sequences;
-    int commonStatus = (int) (status >>> SourceTable.TYPE_SHIFT) | typeIndex;
-    long timeMs = graph.getTimeMs();
-    int index = start;
-    for (; index < end; index++) {
+    for (int index = start; index < end; index++) {
       int handle = (int) values[EventStage.HANDLES + index];
-      long generation = values[EventStage.GENERATIONS + index];
-      long timestampMs = values[EventStage.TIMESTAMPS + index];
-      long sequence = values[EventStage.SEQUENCES + index];
-      if (sequence == ActorSchema.NULL) {
-        if (SourceClocks.isTooOld(timestampMs, graph.getWallClockMs())) {
-          break;
-        }
-        sequence = timestampMs;
+      if (handle < 0 || !hasBatchStatus(handle)) {
+        return index;
       }
-      if (handle < 0) {
-        break;
+      Effect effect = updateDisplay(values, handle, index);
+      if (effect != Effect.CURRENT) {
+        pendingEffect = effect;
+        return index;
       }
-      int offset = handle * sources.stride;
-      int stateOffset = offset + SourceTable.SEQUENCE_STATE;
-      int sourceStatus = (int) (rows[offset + METADATA] >>> SourceTable.TYPE_SHIFT);
-      long stepMs = timestampMs - SequenceTracker.getHeadTimestampMs(rows, stateOffset);
-      long activity = rows[offset + SourceTable.ACTIVITY];
-      long lagMs = SourceClocks.computeLagMs(activity, timeMs, stepMs);
-      if (sourceStatus != commonStatus
-          || !SourceClocks.isCommonLag(activity, lagMs)
-          || !tracker.isNextEvent(rows, stateOffset, handle, generation, sequence, timestampMs)) {
-        break;
-      }
-      rows[offset + SourceTable.VERSION] = version;
-      rows[offset + SourceTable.ACTIVITY] = SourceClocks.computeActivity(activity, timeMs, lagMs);
-      long valueHash = new StagedEvent(values, index, eventFieldCount).hashValues();
-      tracker.recordNextEvent(rows, stateOffset, handle, sequence, timestampMs, valueHash);
+      sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
     }
-    return index;
+    return end;
+  }
+
+  /** Returns whether a source has the batch's type, and a current event would keep its status. */
+  private boolean hasBatchStatus(int handle) {
+    return sources.getMetadata(handle) >>> SourceTable.TYPE_SHIFT
+        == (status >>> SourceTable.TYPE_SHIFT | typeIndex);
+  }
+
+  private Effect updateDisplay(long[] values, int handle, int index) {
+    previousTimestampMs = sources.identities.getShownTimestampMs(handle);
+    return display.applyEvent(
+        handle,
+        values[EventStage.GENERATIONS + index],
+        values[EventStage.SEQUENCES + index],
+        values[EventStage.TIMESTAMPS + index],
+        values[EventStage.MEASURED_TIMES + index],
+        Verdict.fromCode(buffers.stageCodes[index]));
   }
 
   /** Applies recorded events whose views have one type, and returns {@code end}. */
@@ -294,100 +283,94 @@ final class SourceUpdater {
   }
 
   private void applyRareEvent(int handle, int index) {
-    if (!SourceTable.acceptsEvents(source.moveTo(handle).getMetadata(), typeIndex)) {
-      EventResult refusal =
-          sources.isRemoved(handle) || sources.getTypeIndex(handle) != typeIndex
-              ? EventResult.DEPARTED
-              : EventResult.MOVED;
-      buffers.refuseEvent(index, refusal.ordinal());
-      return;
-    }
-    StagedEvent event = new StagedEvent(buffers.stage.values, index, eventFieldCount);
-    long previousTimestampMs = source.getHeadTimestampMs();
-    SourceType type = graph.types.getSourceType(typeIndex);
-    SequenceOutcome outcome =
-        sources.sequences.recordEvent(
-            sources.rows,
-            source.getSequenceOffset(),
-            handle,
-            event.getGeneration(),
-            event.getSequence(),
-            event.getTimestampMs(),
-            new StagedEvidence(
-                event,
-                type,
-                source,
-                clocks.estimateClockMs(handle, source),
-                clocks.isSetBack(handle)));
-    if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
-      buffers.refuseEvent(index, outcome.getResult().ordinal());
-      if (!outcome.getResult().isAcknowledged() && !backfill) {
-        updateKnownZero(handle, mayFollowHead(handle, event, outcome));
-      }
-      return;
-    }
-    evaluator.retractSource(source, version);
-    boolean ambiguous;
-    if (outcome == SequenceOutcome.LATE) {
-      ambiguous = !backfill || source.getHeadTimestampMs() != previousTimestampMs;
-      type.applyLateEvent(event, source);
-      if (formatVersion > 2 && source.getHeadTimestampMs() != previousTimestampMs) {
-        // Backfill became the head without being shown, so the row no longer implies the clock.
-        long flags =
-            clocks.recordEvent(handle, source, event.getTimestampMs(), true, previousTimestampMs);
-        sources.rows[handle * sources.stride + METADATA] |= flags & SourceTable.HAS_CLOCK_RECORD;
-      }
+    Verdict refusal = sources.findRefusal(handle, typeIndex);
+    if (refusal != null) {
+      buffers.hasOverruledVerdict = true;
+      buffers.refuseEvent(index, refusal);
+    } else if (replay == null) {
+      applyEffect(handle, index, updateDisplay(buffers.stage.values, handle, index));
     } else {
-      long newStatus = recordNewestEvent(handle, event, previousTimestampMs);
-      if ((newStatus & SourceTable.NOT_CURRENT) != 0 && !source.isHeld()) {
-        sources.notifyHeldListeners(handle, true);
+      replayEvent(replay, handle, index);
+    }
+  }
+
+  private void replayEvent(EntryReplay entry, int handle, int index) {
+    StagedEvent event = new StagedEvent(buffers.stage.values, index, eventFieldCount);
+    previousTimestampMs = sources.identities.getShownTimestampMs(handle);
+    Verdict verdict =
+        entry.replayEvent(
+            handle, event, event.hasSequence(), source.moveTo(handle), hasBatchStatus(handle));
+    if (verdict.isSaved()) {
+      applyEffect(handle, index, entry.getEffect());
+    } else {
+      buffers.refuseEvent(index, verdict);
+      if (verdict.isRejection() && !backfill) {
+        applyRejection(new RejectedEvent(handle, event.getTimestampMs(), verdict));
       }
-      ambiguous = (newStatus & SourceTable.NOT_CURRENT) != 0;
-      type.applyEvent(event, source);
-      if (isDelayedKnownZero(type, newStatus) && event.getTimestampMs() >= previousTimestampMs) {
-        // The event can arrive before the silence timeout has passed, so it sets no SILENT.
-        newStatus &= ~SourceTable.NOT_CURRENT;
+    }
+  }
+
+  private void applyEffect(int handle, int index, Effect effect) {
+    StagedEvent event = new StagedEvent(buffers.stage.values, index, eventFieldCount);
+    evaluator.retractSource(source.moveTo(handle), version);
+    long newStatus = selectStatus(handle, effect);
+    if ((newStatus & NOT_CURRENT) != 0 && !source.isHeld()) {
+      sources.notifyHeldListeners(handle, true);
+    }
+    if (effect.isShown()) {
+      getType().applyEvent(event, source);
+    } else {
+      getType().applyLateEvent(event, source);
+      if (!backfill) {
+        buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
       }
-      if ((source.getMetadata() & STATUS_MASK) != newStatus) {
-        graph.statuses.setStatus(handle, newStatus);
+    }
+    if (effect != Effect.CURRENT) {
+      boolean knownZero = getType().isKnownZero(source);
+      if (knownZero) {
+        newStatus = updateKnownZero(handle, event, effect, newStatus);
       }
+      // A known zero, or an event before it, is no sign of life.
+      if (!backfill && !(knownZero && (effect.isShown() || effect == Effect.LATE))) {
+        sources.identities.recordReport(handle, graph.getTimeMs());
+        newStatus |= (newStatus & SourceTable.SILENT) != 0 ? SourceTable.REPORTING : 0;
+      }
+    }
+    if ((source.getMetadata() & STATUS_MASK) != newStatus) {
+      graph.statuses.setStatus(handle, newStatus);
     }
     source.setVersion(version);
     evaluator.addSource(source);
-    if (ambiguous) {
-      // Backfill that became the head without being shown has a higher sequence than the row.
-      updateKnownZero(handle, backfill && outcome == SequenceOutcome.LATE);
-    }
   }
 
-  /**
-   * Returns whether the source's own feed has delivered, with a delay, the announcement of its
-   * silence. No current event can follow that, and the feed's proof shows that none has.
-   */
-  private boolean isDelayedKnownZero(SourceType type, long newStatus) {
-    int feedId = SourceTable.extractFeedId(status);
-    return formatVersion > 2
-        && (newStatus & SourceTable.NOT_CURRENT) != 0
-        && feedId != FeedTable.NO_FEED
-        && feedId == SourceTable.extractFeedId(source.getMetadata())
-        && type.isKnownZero(source);
-  }
-
-  /** Returns the status that a rare newest event gives to the cursor's source. */
-  private long recordNewestEvent(int handle, StagedEvent event, long previousTimestampMs) {
-    if (formatVersion == 1) {
-      source.setActivity(graph.getTimeMs(), 0);
-      return status;
+  /** Returns the status that an event with {@code effect} gives to the cursor's source. */
+  private long selectStatus(int handle, Effect effect) {
+    long oldStatus = source.getMetadata() & STATUS_MASK;
+    if (effect == Effect.CURRENT || (effect == Effect.DELAYED && source.isLive())) {
+      return graph.statuses.selectActiveStatus(handle, status);
     }
-    long flags =
-        clocks.recordEvent(
-            handle, source, event.getTimestampMs(), event.hasSequence(), previousTimestampMs);
-    if ((flags & SourceTable.NOT_CURRENT) == 0) {
-      return graph.statuses.selectActiveStatus(handle, status) | flags;
+    if (effect == Effect.LATE || effect == Effect.AMBIGUOUS) {
+      return oldStatus;
     }
     // The event ends no silence, and takes the source from no feed. A feed that is catching up
     // gets the sources without one, but no feed confirms backfill.
     boolean joinsFeed = !backfill && sources.getFeedId(handle) == FeedTable.NO_FEED;
-    return (source.getMetadata() & STATUS_MASK) | flags | (joinsFeed ? status : 0);
+    return oldStatus | NOT_CURRENT | (joinsFeed ? status : 0);
+  }
+
+  /** Returns the status of a source that shows a known zero after an event that is not current. */
+  private long updateKnownZero(int handle, StagedEvent event, Effect effect, long newStatus) {
+    if (!backfill || effect != Effect.LATE) {
+      sources.recordAmbiguousEvent(handle, graph.getTimeMs());
+    }
+    // If the source's own feed delivers the announcement of its silence with a delay, no current
+    // event can follow, and the feed's proof shows that none has.
+    int feedId = SourceTable.extractFeedId(status);
+    boolean announced =
+        effect.isShown()
+            && event.getTimestampMs() >= previousTimestampMs
+            && feedId != FeedTable.NO_FEED
+            && feedId == sources.getFeedId(handle);
+    return announced ? newStatus & ~NOT_CURRENT : newStatus;
   }
 }

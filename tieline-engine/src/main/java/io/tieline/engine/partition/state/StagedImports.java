@@ -1,9 +1,9 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.migration.LegacySources;
 import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
-import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -40,14 +40,14 @@ final class StagedImports {
   private static List<ActorState> readStates(
       WireReader input, long timeMs, ActorGraph graph, Predicate<ActorAddress> isExpected) {
     List<ActorState> states = new ArrayList<>();
-    SequenceTracker scratch = new SequenceTracker();
+    LegacySources scratch = ActorState.createScratch();
     while (input.hasRemaining()) {
       ActorState state = ActorState.read(input, timeMs);
       if (!isExpected.test(state.address)) {
         throw new IllegalArgumentException("the edit does not import " + state.address);
       }
       state.validate(graph, scratch);
-      state.stagedShiftMs = graph.getSources().clocks.totalShiftMs;
+      state.stagedShiftMs = graph.getSources().identities.getClock().getShiftMs();
       states.add(state);
     }
     return states;

@@ -1,0 +1,311 @@
+package io.tieline.engine.identity;
+
+import static io.tieline.api.ActorSchema.NULL;
+import static io.tieline.engine.identity.IdentityRow.ACTIVITY_MS;
+import static io.tieline.engine.identity.IdentityRow.ATTESTED;
+import static io.tieline.engine.identity.IdentityRow.CONFIRMED_OFFSET;
+import static io.tieline.engine.identity.IdentityRow.FIRST_TIMESTAMP_MS;
+import static io.tieline.engine.identity.IdentityRow.FLAGS;
+import static io.tieline.engine.identity.IdentityRow.FLAG_MASK;
+import static io.tieline.engine.identity.IdentityRow.GENERATION;
+import static io.tieline.engine.identity.IdentityRow.HAS_AMBIGUOUS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_MARKS;
+import static io.tieline.engine.identity.IdentityRow.HAS_OFFSET;
+import static io.tieline.engine.identity.IdentityRow.HAS_PROBATION;
+import static io.tieline.engine.identity.IdentityRow.HAS_RESTART;
+import static io.tieline.engine.identity.IdentityRow.LAG_SHIFT;
+import static io.tieline.engine.identity.IdentityRow.LIVE;
+import static io.tieline.engine.identity.IdentityRow.MAX_LAG_MS;
+import static io.tieline.engine.identity.IdentityRow.REPORT_MS;
+import static io.tieline.engine.identity.IdentityRow.SEQUENCE;
+import static io.tieline.engine.identity.IdentityRow.SHOWN_UNIX_MS;
+import static io.tieline.engine.identity.IdentityRow.TIMELY;
+import static io.tieline.engine.identity.IdentityRow.TIMESTAMP_MS;
+import static io.tieline.engine.identity.IdentityRow.USUAL_OFFSET_MS;
+import static io.tieline.engine.identity.Timestamps.MAX_SKEW_MS;
+import static io.tieline.engine.identity.Timestamps.MEASUREMENT_TOLERANCE_MS;
+
+/**
+ * Applies saved events to {@link SourceIdentities}: decides whether each is shown and current, and
+ * records how well its age is proven. It never changes a verdict.
+ *
+ * <p>An event's <i>offset</i> is its arrival time minus its timestamp, and its <i>delay</i> is its
+ * offset minus the usual one of its source.
+ */
+public final class Display {
+  /** An event is overtaken by at most this many sequences, or by as many as precede it. */
+  private static final long MAX_MISORDER = 100;
+
+  /** The usual offset rises by at most the elapsed time divided by this. */
+  private static final long DRIFT_DIVISOR = 32;
+
+  /** Offsets treat a later timestamp as this one, so that their differences cannot overflow. */
+  private static final long MAX_TIMESTAMP_MS = 1L << 61;
+
+  /** The silence timeout. */
+  final long liveMs;
+
+  private final SourceIdentities identities;
+  private final Probation probation = new Probation();
+
+  // The batch.
+  long timeMs;
+  boolean periodic;
+  private long wallClockMs;
+  private long arrivalMs;
+  private boolean backfill;
+
+  // The event.
+  long timestampMs;
+
+  /** The event's timestamp minus the shown one. */
+  long stepMs;
+
+  /** Whether the event's key is at least the shown one. */
+  boolean higher;
+
+  /** Whether the source was live before the event. */
+  boolean live;
+
+  private long[] rows;
+  private int offset;
+  private long flags;
+  private long delayMs;
+
+  /** Whether both the event and the shown one have a sequence, or neither has. */
+  private boolean sameKind;
+
+  /** Whether the event completes a probation. */
+  private boolean steady;
+
+  public Display(SourceIdentities identities, long silentAfterMs) {
+    this.identities = identities;
+    rows = identities.rows;
+    liveMs = silentAfterMs;
+  }
+
+  /** {@code periodic} is false for sources that report only changes. */
+  public void startBatch(long timeMs, long wallClockMs, boolean backfill, boolean periodic) {
+    this.timeMs = timeMs;
+    this.wallClockMs = wallClockMs;
+    this.backfill = backfill;
+    this.periodic = periodic;
+    arrivalMs = timeMs - identities.getClock().getShiftMs();
+    rows = identities.rows;
+  }
+
+  /** {@code sequence} and {@code measuredMs} may be absent. {@code verdict} must be a saved one. */
+  public Effect applyEvent(
+      int handle,
+      long generation,
+      long sequence,
+      long eventTimestampMs,
+      long measuredMs,
+      Verdict verdict) {
+    offset = handle * IdentityRow.LENGTH;
+    timestampMs = eventTimestampMs;
+    if ((rows[offset + FLAGS] & HAS_EVENT) == 0) {
+      rows[offset + FLAGS] |= HAS_EVENT;
+      rows[offset + FIRST_TIMESTAMP_MS] = timestampMs;
+      setShownKey(generation, sequence);
+    }
+    stepMs = timestampMs - rows[offset + TIMESTAMP_MS];
+    sameKind = (sequence == NULL) == (rows[offset + SEQUENCE] == NULL);
+    flags = rows[offset + FLAGS];
+    Effect effect = decideEffect(handle, generation, sequence, measuredMs, verdict);
+    rows[offset + FLAGS] = flags;
+
+    boolean impliesMarks =
+        effect.isShown()
+            && !hasFlag(HAS_MARKS)
+            && generation == rows[offset + GENERATION]
+            && sequence >= rows[offset + SEQUENCE]
+            && stepMs >= 0;
+    if (impliesMarks) {
+      setShownKey(generation, sequence);
+    } else {
+      identities.raiseMarks(handle, generation, sequence, timestampMs);
+      if (effect.isShown()) {
+        setShownKey(generation, sequence);
+      }
+      identities.compactMarks(handle);
+    }
+    return effect;
+  }
+
+  private Effect decideEffect(
+      int handle, long generation, long sequence, long measuredMs, Verdict verdict) {
+    higher = hasHigherKey(handle, generation, sequence);
+    if (verdict == Verdict.OVERTAKEN && !higher) {
+      return Effect.LATE;
+    }
+    loadClock(handle);
+    boolean measuredInFuture = Timestamps.isInFuture(measuredMs, wallClockMs);
+    long attestedMs = measuredInFuture ? NULL : measuredMs;
+    Effect effect = decideShown(generation, sequence, attestedMs, verdict);
+    if (effect.isShown()) {
+      long lagMs = Math.abs(wallClockMs - (attestedMs == NULL ? timestampMs : attestedMs));
+      effect = decideLive(sequence != NULL, attestedMs != NULL, lagMs <= liveMs);
+      recordProof(attestedMs, measuredInFuture ? MAX_LAG_MS : lagMs);
+      if (!higher) {
+        flags |= HAS_RESTART;
+        identities.restarts.setValue(handle, 0, timeMs);
+      }
+    }
+    if (effect == Effect.HELD || effect == Effect.CONTRADICTORY) {
+      flags &= ~LIVE;
+    }
+    setFlag(HAS_PROBATION, probation.isStarted());
+    if (probation.isStarted()) {
+      probation.storeRecord(identities.probations, handle);
+    }
+    return effect;
+  }
+
+  private void loadClock(int handle) {
+    long offsetMs = arrivalMs - Math.min(timestampMs, MAX_TIMESTAMP_MS);
+    if (!hasFlag(HAS_OFFSET) && !backfill) {
+      // An old first event is taken for a delayed one of a correct clock, until its probation ends.
+      flags |= HAS_OFFSET;
+      rows[offset + USUAL_OFFSET_MS] = isOld() ? arrivalMs - wallClockMs : offsetMs;
+    }
+    delayMs = offsetMs - rows[offset + USUAL_OFFSET_MS];
+    live = hasFlag(LIVE) && timeMs <= rows[offset + ACTIVITY_MS] + liveMs;
+    if (hasFlag(HAS_PROBATION)) {
+      probation.loadRecord(identities.probations, handle);
+    } else {
+      probation.clear();
+    }
+  }
+
+  private boolean hasHigherKey(int handle, long generation, long sequence) {
+    long shownSequence = rows[offset + SEQUENCE];
+    if (generation != rows[offset + GENERATION]) {
+      return generation > rows[offset + GENERATION];
+    }
+    if (sequence == NULL || shownSequence == NULL) {
+      return stepMs >= 0;
+    }
+    boolean precedesRestart =
+        stepMs < 0
+            && hasFlag(HAS_RESTART)
+            && (hasFlag(TIMELY) || hasRecentRestart(handle))
+            && isFarBelow(shownSequence, sequence);
+    return sequence >= shownSequence && !precedesRestart;
+  }
+
+  /** Returns {@link Effect#HELD} for any event that is shown. */
+  private Effect decideShown(long generation, long sequence, long attestedMs, Verdict verdict) {
+    boolean sameGeneration = generation == rows[offset + GENERATION];
+    boolean mayRestart = verdict != Verdict.NEW || isFarBelow(sequence, rows[offset + SEQUENCE]);
+    boolean eligible = higher || mayRestart || !sameKind || !sameGeneration;
+    steady = eligible && !backfill && probation.addEvent(this);
+    if (attestedMs != NULL) {
+      long leadMs = attestedMs - rows[offset + SHOWN_UNIX_MS];
+      if (leadMs > MEASUREMENT_TOLERANCE_MS) {
+        return Effect.HELD;
+      }
+      if (leadMs < -MEASUREMENT_TOLERANCE_MS && hasFlag(ATTESTED)) {
+        return Effect.LATE;
+      }
+    }
+    if (higher || steady || (mayRestart && sameGeneration && isRestart(verdict))) {
+      return Effect.HELD;
+    }
+    if (stepMs > 0) {
+      return backfill || attestedMs != NULL ? Effect.AMBIGUOUS : Effect.CONTRADICTORY;
+    }
+    boolean justOvertaken = sequence == NULL && stepMs >= -liveMs;
+    return eligible && !justOvertaken ? Effect.AMBIGUOUS : Effect.LATE;
+  }
+
+  /** Returns whether a possible restart needs no probation. */
+  private boolean isRestart(Verdict verdict) {
+    return !backfill
+        && verdict != Verdict.REPEATED
+        && (verdict == Verdict.CERTAIN_RESTART || (stepMs > 0 && Math.abs(delayMs) <= liveMs));
+  }
+
+  /** {@code timely} is whether the event's clock lag is within the silence timeout. */
+  private Effect decideLive(boolean numbered, boolean attested, boolean timely) {
+    if (backfill) {
+      return Effect.HELD;
+    }
+    if (attested ? !timely : !isCurrent(timely) || (!numbered && isOld())) {
+      // Without silence, nothing would hold a source that reports only changes.
+      return periodic && isInOrder() && hasFlag(CONFIRMED_OFFSET) ? Effect.DELAYED : Effect.HELD;
+    }
+    rows[offset + ACTIVITY_MS] = timeMs;
+    rows[offset + REPORT_MS] = 0;
+    flags = (flags & ~HAS_AMBIGUOUS_EVENT) | LIVE | (steady || timely ? CONFIRMED_OFFSET : 0);
+    setFlag(TIMELY, timely);
+    if (hasFlag(CONFIRMED_OFFSET)) {
+      boolean jitter = delayMs <= liveMs && !steady;
+      rows[offset + USUAL_OFFSET_MS] +=
+          jitter ? Math.min(delayMs, getElapsedMs() / DRIFT_DIVISOR) : delayMs;
+      probation.clear();
+    }
+    return Effect.CURRENT;
+  }
+
+  /** Judges an event without {@code measured_ms} by the clock of its source. */
+  private boolean isCurrent(boolean timely) {
+    if (steady || (Math.abs(delayMs) <= liveMs && (higher || stepMs > 0))) {
+      return true;
+    }
+    boolean corrected = timely && ((higher && live) || delayMs < 0);
+    boolean setForward = delayMs < 0 && hasFlag(CONFIRMED_OFFSET);
+    return corrected
+        || (isInOrder() && (setForward || Probation.isStopped(stepMs, getElapsedMs())));
+  }
+
+  /** Returns whether the event continues a live source, by its key and its timestamp. */
+  private boolean isInOrder() {
+    return higher
+        && live
+        && stepMs >= 0
+        && sameKind
+        && !(delayMs < 0 && hasRecentRestart(offset / IdentityRow.LENGTH));
+  }
+
+  private void recordProof(long attestedMs, long lagMs) {
+    flags = (flags & FLAG_MASK) | Math.min(lagMs, MAX_LAG_MS) << LAG_SHIFT;
+    setFlag(ATTESTED, attestedMs != NULL);
+    rows[offset + SHOWN_UNIX_MS] = attestedMs == NULL ? wallClockMs : attestedMs;
+  }
+
+  private void setShownKey(long generation, long sequence) {
+    rows[offset + GENERATION] = generation;
+    rows[offset + SEQUENCE] = sequence;
+    rows[offset + TIMESTAMP_MS] = timestampMs;
+  }
+
+  /**
+   * Returns whether a counter that fell from {@code high} to {@code low} has probably restarted.
+   */
+  private static boolean isFarBelow(long low, long high) {
+    return low != NULL && high != NULL && high - low > Math.max(MAX_MISORDER, low);
+  }
+
+  private boolean hasRecentRestart(int handle) {
+    return hasFlag(HAS_RESTART) && timeMs <= identities.restarts.getValue(handle, 0) + MAX_SKEW_MS;
+  }
+
+  private boolean isOld() {
+    return wallClockMs - timestampMs > MAX_SKEW_MS;
+  }
+
+  /** Returns the time since the shown event, up to the silence timeout. */
+  private long getElapsedMs() {
+    return Math.max(0, Math.min(wallClockMs - rows[offset + SHOWN_UNIX_MS], liveMs));
+  }
+
+  private boolean hasFlag(long flag) {
+    return (flags & flag) != 0;
+  }
+
+  private void setFlag(long flag, boolean value) {
+    flags = value ? flags | flag : flags & ~flag;
+  }
+}

@@ -1,0 +1,315 @@
+package io.tieline.engine.identity;
+
+import static io.tieline.engine.identity.IdentityRow.ACTIVITY_MS;
+import static io.tieline.engine.identity.IdentityRow.FIRST_TIMESTAMP_MS;
+import static io.tieline.engine.identity.IdentityRow.FLAGS;
+import static io.tieline.engine.identity.IdentityRow.GENERATION;
+import static io.tieline.engine.identity.IdentityRow.HAS_AMBIGUOUS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_LOST_RANGE;
+import static io.tieline.engine.identity.IdentityRow.HAS_MARKS;
+import static io.tieline.engine.identity.IdentityRow.HAS_OFFSET;
+import static io.tieline.engine.identity.IdentityRow.HAS_PROBATION;
+import static io.tieline.engine.identity.IdentityRow.HAS_RESTART;
+import static io.tieline.engine.identity.IdentityRow.LAG_SHIFT;
+import static io.tieline.engine.identity.IdentityRow.LIVE;
+import static io.tieline.engine.identity.IdentityRow.MAX_LAG_MS;
+import static io.tieline.engine.identity.IdentityRow.RECORD_MASK;
+import static io.tieline.engine.identity.IdentityRow.REPORT_MS;
+import static io.tieline.engine.identity.IdentityRow.SEQUENCE;
+import static io.tieline.engine.identity.IdentityRow.SHOWN_UNIX_MS;
+import static io.tieline.engine.identity.IdentityRow.TIMESTAMP_MS;
+import static io.tieline.engine.identity.IdentityRow.USUAL_OFFSET_MS;
+
+import io.tieline.engine.history.KeyBounds;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The replicated identity state of a partition's sources, by handle. A source whose events are in
+ * order and current has only an {@link IdentityRow}, whose shown event implies its {@link Marks}.
+ */
+public final class SourceIdentities {
+  public static final int ROW_LENGTH = IdentityRow.LENGTH;
+
+  /** The offset of a source that has sent only backfill. */
+  public static final long NO_OFFSET = Long.MIN_VALUE;
+
+  // A lost range.
+  private static final int LOST_GENERATION = 0;
+  private static final int LOST_SEQUENCE = 1;
+  private static final int LOST_FROM_MS = 2;
+  private static final int LOST_THROUGH_MS = 3;
+
+  long[] rows = new long[0];
+  final RecordTable probations =
+      new RecordTable(HAS_PROBATION, Probation.LENGTH, Probation.FIRST_ARRIVAL_MS);
+
+  /** The owner time at which a lower key was last shown. */
+  final RecordTable restarts = new RecordTable(HAS_RESTART, 1, 0);
+
+  private final RecordTable ambiguousEvents = new RecordTable(HAS_AMBIGUOUS_EVENT, 1, 0);
+  private final RecordTable marks = new RecordTable(HAS_MARKS, Marks.LENGTH, Marks.LENGTH);
+  private final RecordTable lostRanges = new RecordTable(HAS_LOST_RANGE, 4, 4);
+  private final List<RecordTable> tables =
+      List.of(probations, restarts, ambiguousEvents, marks, lostRanges);
+  private final ArrivalClock clock = new ArrivalClock();
+
+  public ArrivalClock getClock() {
+    return clock;
+  }
+
+  /**
+   * Returns the array of all rows, which the caller loads into the cache and stores in snapshots.
+   */
+  public long[] getRows() {
+    return rows;
+  }
+
+  /** Gives an empty instance the rows of {@code replaced}, which becomes invalid. */
+  public void takeMemory(SourceIdentities replaced) {
+    rows = replaced.rows;
+  }
+
+  public void setCapacity(int sourceCount) {
+    rows = Arrays.copyOf(rows, Math.multiplyExact(sourceCount, ROW_LENGTH));
+  }
+
+  public void clearSource(int handle) {
+    Arrays.fill(rows, handle * ROW_LENGTH, (handle + 1) * ROW_LENGTH, 0);
+  }
+
+  private long getValue(int handle, int index) {
+    return rows[handle * ROW_LENGTH + index];
+  }
+
+  private boolean hasFlag(int handle, long flag) {
+    return (getValue(handle, FLAGS) & flag) != 0;
+  }
+
+  /** Returns the timestamp of the shown event; 0 before the first. */
+  public long getShownTimestampMs(int handle) {
+    return getValue(handle, TIMESTAMP_MS);
+  }
+
+  long getShownSequence(int handle) {
+    return getValue(handle, SEQUENCE);
+  }
+
+  long getFirstTimestampMs(int handle) {
+    return getValue(handle, FIRST_TIMESTAMP_MS);
+  }
+
+  /** Returns the owner time of the last current event; 0 before the first. */
+  public long getActivityMs(int handle) {
+    return getValue(handle, ACTIVITY_MS);
+  }
+
+  /** Returns the later of {@link #getActivityMs} and the time of the last {@link #recordReport}. */
+  public long getReportMs(int handle) {
+    long reportMs = getValue(handle, REPORT_MS);
+    return reportMs == 0 ? getActivityMs(handle) : reportMs;
+  }
+
+  public void recordReport(int handle, long timeMs) {
+    rows[handle * ROW_LENGTH + REPORT_MS] = timeMs;
+  }
+
+  /**
+   * Returns the distance between the cluster time at which the shown event arrived and its {@code
+   * measured_ms}, or else its timestamp; {@link Long#MAX_VALUE} if that proves nothing.
+   */
+  public long getClockLagMs(int handle) {
+    long lagMs = getValue(handle, FLAGS) >>> LAG_SHIFT;
+    return hasFlag(handle, HAS_EVENT) && lagMs < MAX_LAG_MS ? lagMs : Long.MAX_VALUE;
+  }
+
+  /** Records {@code timeMs} for {@link #getAmbiguousEventMs}, until the next current event. */
+  public void recordAmbiguousEvent(int handle, long timeMs) {
+    rows[handle * ROW_LENGTH + FLAGS] |= HAS_AMBIGUOUS_EVENT;
+    ambiguousEvents.setValue(handle, 0, timeMs);
+  }
+
+  /** Returns {@link Long#MIN_VALUE} without such an event. */
+  public long getAmbiguousEventMs(int handle) {
+    return hasFlag(handle, HAS_AMBIGUOUS_EVENT)
+        ? ambiguousEvents.getValue(handle, 0)
+        : Long.MIN_VALUE;
+  }
+
+  void copyMarks(int handle, long[] target, int offset) {
+    if (hasFlag(handle, HAS_MARKS)) {
+      System.arraycopy(
+          marks.getPage(handle), marks.getOffset(handle), target, offset, Marks.LENGTH);
+    } else {
+      long generation = hasFlag(handle, HAS_EVENT) ? getValue(handle, GENERATION) : Marks.NONE;
+      Marks.resetMarks(
+          target, offset, generation, getShownSequence(handle), getShownTimestampMs(handle));
+    }
+  }
+
+  /**
+   * Makes the marks cover an event, and independent of the shown one until {@link #compactMarks}.
+   */
+  public void raiseMarks(int handle, long generation, long sequence, long timestampMs) {
+    long[] page = marks.getPage(handle);
+    if (!hasFlag(handle, HAS_MARKS)) {
+      copyMarks(handle, page, marks.getOffset(handle));
+      rows[handle * ROW_LENGTH + FLAGS] |= HAS_MARKS;
+    }
+    Marks.addEvent(page, marks.getOffset(handle), generation, sequence, timestampMs);
+  }
+
+  /** Drops the record of {@link #raiseMarks} if the shown event implies it. */
+  public void compactMarks(int handle) {
+    if (Marks.matchesEvent(
+        marks.getPage(handle),
+        marks.getOffset(handle),
+        getValue(handle, GENERATION),
+        getShownSequence(handle),
+        getShownTimestampMs(handle))) {
+      rows[handle * ROW_LENGTH + FLAGS] &= ~HAS_MARKS;
+    }
+  }
+
+  public KeyBounds getKeyBounds(int handle) {
+    long[] copy = new long[Marks.LENGTH];
+    copyMarks(handle, copy, 0);
+    return new KeyBounds(copy[Marks.GENERATION], copy[Marks.SEQUENCE], copy[Marks.TIMESTAMP_MS]);
+  }
+
+  /** Records that any event in {@code range} may be saved but not stored. */
+  public void addLostRange(int handle, KeyRange range) {
+    KeyRange merged =
+        hasFlag(handle, HAS_LOST_RANGE) ? range.mergeWith(getLostRange(handle)) : range;
+    rows[handle * ROW_LENGTH + FLAGS] |= HAS_LOST_RANGE;
+    lostRanges.setValue(handle, LOST_GENERATION, merged.maxGeneration());
+    lostRanges.setValue(handle, LOST_SEQUENCE, merged.maxSequence());
+    lostRanges.setValue(handle, LOST_FROM_MS, merged.minTimestampMs());
+    lostRanges.setValue(handle, LOST_THROUGH_MS, merged.maxTimestampMs());
+  }
+
+  private KeyRange getLostRange(int handle) {
+    return new KeyRange(
+        lostRanges.getValue(handle, LOST_GENERATION),
+        lostRanges.getValue(handle, LOST_SEQUENCE),
+        lostRanges.getValue(handle, LOST_FROM_MS),
+        lostRanges.getValue(handle, LOST_THROUGH_MS));
+  }
+
+  boolean isInLostRange(int handle, long generation, long sequence, long timestampMs) {
+    return hasFlag(handle, HAS_LOST_RANGE)
+        && getLostRange(handle).containsEvent(generation, sequence, timestampMs);
+  }
+
+  /** Shows an event of an earlier disk format, which the marks already cover. */
+  public void adoptEvent(
+      int handle, long generation, long sequence, long timestampMs, long firstTimestampMs) {
+    int offset = handle * ROW_LENGTH;
+    if (!hasFlag(handle, HAS_EVENT)) {
+      rows[offset + FIRST_TIMESTAMP_MS] = firstTimestampMs;
+    }
+    rows[offset + FLAGS] |= HAS_EVENT;
+    rows[offset + GENERATION] = generation;
+    rows[offset + SEQUENCE] = sequence;
+    rows[offset + TIMESTAMP_MS] = timestampMs;
+  }
+
+  /**
+   * Follows {@link #adoptEvent} with what that format knew of the source's clock.
+   *
+   * @param activityUnixMs the wall-clock time at the owner time {@code activityMs}
+   * @param offsetMs the usual owner time minus timestamp, or {@link #NO_OFFSET}
+   * @param current whether the shown event was current
+   */
+  public void adoptClock(
+      int handle, long activityMs, long activityUnixMs, long offsetMs, boolean current) {
+    int offset = handle * ROW_LENGTH;
+    long lagMs = current ? Math.abs(activityUnixMs - getShownTimestampMs(handle)) : MAX_LAG_MS;
+    rows[offset + FLAGS] &=
+        HAS_EVENT | HAS_MARKS | HAS_LOST_RANGE | (current ? 0 : HAS_AMBIGUOUS_EVENT);
+    rows[offset + FLAGS] |=
+        Math.clamp(lagMs, 0, MAX_LAG_MS) << LAG_SHIFT
+            | (current ? LIVE : 0)
+            | (offsetMs == NO_OFFSET ? 0 : HAS_OFFSET);
+    rows[offset + SHOWN_UNIX_MS] = activityUnixMs;
+    rows[offset + USUAL_OFFSET_MS] = offsetMs == NO_OFFSET ? 0 : offsetMs - clock.getShiftMs();
+    rows[offset + ACTIVITY_MS] = activityMs;
+    rows[offset + REPORT_MS] = 0;
+  }
+
+  /** Writes a source's state, with its times relative to the present owner time {@code timeMs}. */
+  public void exportSource(int handle, long timeMs, WireWriter output) {
+    for (int index = 0; index < ROW_LENGTH; index++) {
+      long value = getValue(handle, index);
+      if (index == ACTIVITY_MS || index == REPORT_MS) {
+        output.writeBoolean(value != 0);
+      }
+      output.writeSignedVarLong(value - getOrigin(index, timeMs, clock.getShiftMs()));
+    }
+    for (RecordTable table : tables) {
+      if (hasFlag(handle, table.flag)) {
+        table.writeRecord(handle, table.createBase(timeMs), output);
+      }
+    }
+  }
+
+  /**
+   * Replaces a source's state by one that was exported when this partition had the owner time
+   * {@code timeMs} and the {@link ArrivalClock#getShiftMs} {@code shiftMs}.
+   */
+  public void importSource(int handle, long timeMs, long shiftMs, WireReader input) {
+    for (int index = 0; index < ROW_LENGTH; index++) {
+      boolean absent = (index == ACTIVITY_MS || index == REPORT_MS) && !input.readBoolean();
+      long value = input.readSignedVarLong() + getOrigin(index, timeMs, shiftMs);
+      rows[handle * ROW_LENGTH + index] = absent ? 0 : value;
+    }
+    for (RecordTable table : tables) {
+      if (hasFlag(handle, table.flag)) {
+        table.readRecord(handle, table.createBase(timeMs), input);
+      }
+    }
+  }
+
+  private static long getOrigin(int index, long timeMs, long shiftMs) {
+    return switch (index) {
+      case ACTIVITY_MS, REPORT_MS -> timeMs;
+      case USUAL_OFFSET_MS -> timeMs - shiftMs;
+      default -> 0;
+    };
+  }
+
+  /** Writes everything but the rows. */
+  public void writeSnapshot(int sourceCount, WireWriter output) {
+    clock.writeSnapshot(output);
+    visitRecords(sourceCount, (table, handle, base) -> table.writeRecord(handle, base, output));
+  }
+
+  /** Call this once the rows are restored. */
+  public void restoreSnapshot(int sourceCount, WireReader input) {
+    clock.restoreSnapshot(input);
+    visitRecords(sourceCount, (table, handle, base) -> table.readRecord(handle, base, input));
+  }
+
+  private interface RecordVisitor {
+    void visitRecord(RecordTable table, int handle, long[] base);
+  }
+
+  private void visitRecords(int sourceCount, RecordVisitor visitor) {
+    List<long[]> bases = tables.stream().map(table -> table.createBase(0)).toList();
+    for (int handle = 0; handle < sourceCount; handle++) {
+      for (int index = 0; hasFlag(handle, RECORD_MASK) && index < tables.size(); index++) {
+        if (hasFlag(handle, tables.get(index).flag)) {
+          visitor.visitRecord(tables.get(index), handle, bases.get(index));
+        }
+      }
+    }
+  }
+
+  public long countMinHeapBytes() {
+    return (long) Long.BYTES * rows.length
+        + tables.stream().mapToLong(RecordTable::countMinHeapBytes).sum();
+  }
+}

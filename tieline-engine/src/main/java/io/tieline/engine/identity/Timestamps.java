@@ -1,0 +1,24 @@
+package io.tieline.engine.identity;
+
+/** What is assumed of the clocks of sources and gateways. */
+public final class Timestamps {
+  /** Two clocks that are set differ by at most this. */
+  public static final long MAX_SKEW_MS = 60_000;
+
+  /** Two values of {@code measured_ms}, or one and the cluster time, have no order within this. */
+  static final long MEASUREMENT_TOLERANCE_MS = 1_000;
+
+  private static final long MIN_SET_CLOCK_MS = 900_000_000_000L;
+
+  private Timestamps() {}
+
+  /** Returns whether {@code measuredMs}, which may be absent, is too late to prove anything. */
+  static boolean isInFuture(long measuredMs, long wallClockMs) {
+    return measuredMs > wallClockMs + MEASUREMENT_TOLERANCE_MS;
+  }
+
+  /** Returns false if {@code timestampMs} counts from the start of a device, and so can recur. */
+  public static boolean isFromSetClock(long timestampMs) {
+    return timestampMs >= MIN_SET_CLOCK_MS;
+  }
+}

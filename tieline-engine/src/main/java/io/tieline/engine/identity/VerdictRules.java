@@ -1,0 +1,105 @@
+package io.tieline.engine.identity;
+
+import static io.tieline.api.ActorSchema.NULL;
+
+import io.tieline.engine.history.ReadingLookup.Fact;
+import io.tieline.engine.identity.UndecidedEvents.Cursor;
+
+/**
+ * Decides whether the events of a completed look-up are saved. Their arrival times never matter.
+ *
+ * @param retainedFromMs the wall-clock time before which retention may have deleted events
+ */
+public record VerdictRules(
+    UndecidedEvents events,
+    SourceIdentities identities,
+    FormerEvents formerEvents,
+    boolean allowsRestarts,
+    long wallClockMs,
+    long retainedFromMs,
+    long silentAfterMs) {
+  /** Returns {@link Verdict#UNDECIDED} if the verdict depends on history that has yet to arrive. */
+  public Verdict judgeEvent(Cursor event) {
+    if (hasFact(event, Fact.EQUAL)) {
+      return Verdict.DUPLICATE;
+    }
+    Verdict former =
+        formerEvents.judgeEvent(
+            event.getHandle(), event, events.getFieldCount(), events.isBackfill());
+    if (former == Verdict.DUPLICATE) {
+      return former;
+    }
+    if (hasFact(event, Fact.UNAVAILABLE)) {
+      return Verdict.UNDECIDED;
+    }
+    if (event.getVerdictIfNew() != Verdict.NEW) {
+      return event.getVerdictIfNew();
+    }
+    if (isConflict(event, former)) {
+      return Verdict.SEQUENCE_CONFLICT;
+    }
+    if ((former == Verdict.EXPIRED && !isJustMeasured(event)) || mayBeDeleted(event)) {
+      return Verdict.EXPIRED;
+    }
+    return classifyRestart(event, former);
+  }
+
+  private boolean isConflict(Cursor event, Verdict former) {
+    if (former == Verdict.SEQUENCE_CONFLICT) {
+      return true;
+    }
+    // Another gateway may have given its own timestamp to a copy.
+    return allowsRestarts
+        ? hasFact(event, Fact.NEAR_COPY) && Timestamps.isFromSetClock(event.getTimestampMs())
+        : hasFact(event, Fact.SAME_KEY) || (former.isSaved() && former != Verdict.NEW);
+  }
+
+  private boolean mayBeDeleted(Cursor event) {
+    if (allowsRestarts
+        && !events.isBackfill()
+        && !Timestamps.isFromSetClock(event.getTimestampMs())) {
+      return false;
+    }
+    return (hasFact(event, Fact.DELETED)
+            && !isMeasuredAfter(event, retainedFromMs + Timestamps.MAX_SKEW_MS))
+        || (!isJustMeasured(event)
+            && identities.isInLostRange(
+                event.getHandle(),
+                event.getGeneration(),
+                event.getOptionalSequence(),
+                event.getTimestampMs()));
+  }
+
+  /** An upgrade or a loss of history takes longer than the age of such an event. */
+  private boolean isJustMeasured(Cursor event) {
+    return isMeasuredAfter(event, wallClockMs - Timestamps.MEASUREMENT_TOLERANCE_MS);
+  }
+
+  private boolean isMeasuredAfter(Cursor event, long unixMs) {
+    return event.getMeasuredMs() > unixMs
+        && !Timestamps.isInFuture(event.getMeasuredMs(), wallClockMs);
+  }
+
+  private Verdict classifyRestart(Cursor event, Verdict former) {
+    if (hasFact(event, Fact.SAME_KEY_NOT_FAR_EARLIER) || former == Verdict.CERTAIN_RESTART) {
+      return Verdict.CERTAIN_RESTART;
+    }
+    if (hasFact(event, Fact.SAME_KEY_AND_VALUES)) {
+      return Verdict.REPEATED;
+    }
+    boolean usedKey = hasFact(event, Fact.SAME_KEY) || former != Verdict.NEW;
+    return usedKey || (!event.hasSequence() && !fillsGap(event))
+        ? Verdict.POSSIBLE_RESTART
+        : Verdict.NEW;
+  }
+
+  private boolean fillsGap(Cursor event) {
+    long nextTimestampMs = events.getLookup().getNextTimestampMs(event.getProbe());
+    return identities.getFirstTimestampMs(event.getHandle()) < event.getTimestampMs()
+        && (nextTimestampMs == NULL || nextTimestampMs - event.getTimestampMs() > silentAfterMs);
+  }
+
+  private boolean hasFact(Cursor event, Fact fact) {
+    return events.getLookup().hasFact(event.getProbe(), fact);
+  }
+}

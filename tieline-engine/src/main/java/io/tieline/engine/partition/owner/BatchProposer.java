@@ -1,0 +1,273 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.engine.history.PartitionHistory;
+import io.tieline.engine.identity.ProposedEvents;
+import io.tieline.engine.identity.UndecidedEvents;
+import io.tieline.engine.identity.UndecidedEvents.Cursor;
+import io.tieline.engine.identity.Verdict;
+import io.tieline.engine.identity.VerdictCodec;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.state.EventApplier;
+import io.tieline.engine.partition.state.EventJudge;
+import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventBatchReader;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestTarget.Callback;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the batches of one owner with their verdicts, and answers them.
+ *
+ * <p>A batch is logged at once. Its events that need a look-up follow in a second entry, so they
+ * delay no other event. An entry in which no event would have an effect is omitted. A batch is
+ * answered only after every entry that was proposed before its last verdict is applied.
+ */
+final class BatchProposer {
+  private static final long MAX_PENDING_BYTES = 8 << 20;
+  private static final long MAX_PENDING_BACKFILL_BYTES = 1 << 20;
+  private static final int MAX_PENDING_BATCH_COUNT = 16_384;
+  private static final int MAX_PENDING_BACKFILL_BATCH_COUNT = 2_048;
+
+  /**
+   * A submission that waits for the entry at {@code index}.
+   *
+   * @param endPosition that of the proposed events up to the entry
+   * @param events the submission's events in the entry, after their look-up; null for its batch
+   */
+  private record Part(
+      long index, long endPosition, Submission submission, @Nullable List<Cursor> events) {}
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private final ActorGraph graph;
+  private final OwnerLog log;
+  private final PartitionHistory history;
+  private final EventJudge judge;
+  private final ProposedEvents proposed;
+  private final ArrayDeque<Part> parts = new ArrayDeque<>();
+  private final Map<UndecidedEvents, Submission> lookups = new LinkedHashMap<>();
+  private final BackfillWindow backfillWindow = new BackfillWindow();
+  private final EventBatchReader reader = new EventBatchReader();
+  private final WireWriter encodedVerdicts = new WireWriter();
+
+  /** The {@link Verdict} codes of the batch in {@link #reader}. */
+  private byte[] codes = new byte[0];
+
+  private List<UndecidedEvents> undecided = List.of();
+
+  /**
+   * The verdicts of this many of the first {@link #parts} may rest on an event that is not stored.
+   */
+  private int doubtfulPartCount;
+
+  BatchProposer(
+      EventLoop loop, Replica replica, ActorGraph graph, OwnerLog log, PartitionHistory history) {
+    this.loop = loop;
+    this.replica = replica;
+    this.graph = graph;
+    this.log = log;
+    this.history = history;
+    judge = new EventJudge(graph, () -> doubtfulPartCount = parts.size());
+    proposed = judge.getProposedEvents();
+  }
+
+  /** Implements {@link io.tieline.protocol.ingest.IngestTarget#submit}. */
+  void submitBatch(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
+    // A batch that cannot be decoded would stop every replica.
+    int eventCount = reader.openBatch(batch).getCount();
+    if (isOverloaded(backfill)) {
+      callback.onRefused(EventResult.OVERLOADED);
+      return;
+    }
+    Submission submission = new Submission(feed, backfill, eventCount, callback);
+    if (eventCount > codes.length) {
+      codes = new byte[2 * Integer.highestOneBit(eventCount)];
+    }
+    if (!graph.runGuarded(
+        () ->
+            undecided =
+                judge.judgeBatch(reader, backfill, replica.getMedianWallClockMs(), codes))) {
+      submission.abandon();
+      return;
+    }
+    if (hasEffectiveEvent(eventCount)) {
+      proposeEvents(submission, batch, null);
+    } else {
+      for (int index = 0; index < eventCount; index++) {
+        submission.setResult(index, Verdict.fromCode(codes[index]).getResult().ordinal());
+      }
+    }
+    reader.closeBatch();
+    boolean searching = false;
+    for (UndecidedEvents events : undecided) {
+      searching |= startLookup(submission, events);
+    }
+    undecided = List.of();
+    if (!searching) {
+      awaitProof(submission);
+    }
+  }
+
+  private boolean isOverloaded(boolean backfill) {
+    int maxBatchCount =
+        backfill
+            ? loop.varyConstant(MAX_PENDING_BACKFILL_BATCH_COUNT, 2, 8)
+            : loop.varyConstant(MAX_PENDING_BATCH_COUNT, 4, 16);
+    return (backfill && backfillWindow.isFull())
+        || replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
+        || parts.size() >= maxBatchCount
+        || graph.getSources().getHistory().isFull();
+  }
+
+  private boolean hasEffectiveEvent(int eventCount) {
+    for (int index = 0; index < eventCount; index++) {
+      if (Verdict.fromCode(codes[index]).hasEffect()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns false if too many look-ups are waiting. The events then get a retry. */
+  private boolean startLookup(Submission submission, UndecidedEvents events) {
+    boolean started =
+        history.lookUpReadings(
+            events.getLookup(),
+            () -> {
+              if (lookups.remove(events) != null) {
+                completeLookup(submission, events);
+                submission.completePart();
+              }
+            });
+    if (started) {
+      lookups.put(events, submission);
+      submission.startPart();
+    }
+    return started;
+  }
+
+  private void completeLookup(Submission submission, UndecidedEvents events) {
+    Verdict[] verdicts = judge.judgeUndecidedEvents(events, replica.getMedianWallClockMs());
+    List<Cursor> effectiveEvents = new ArrayList<>();
+    for (int index = 0; index < verdicts.length; index++) {
+      submission.setLookupResult(
+          events.getEvent(index).getBatchIndex(), verdicts[index].getResult().ordinal());
+      if (verdicts[index].hasEffect()) {
+        codes[effectiveEvents.size()] = verdicts[index].getCode();
+        effectiveEvents.add(events.getEvent(index));
+      }
+    }
+    if (effectiveEvents.isEmpty()) {
+      awaitProof(submission);
+      if (!parts.isEmpty()) {
+        addPart(parts.getLast().index(), submission, List.of());
+      }
+      return;
+    }
+    EventColumns columns =
+        new EventColumns().reset(events.getTypeIndex(), events.getFieldCount(), 0);
+    effectiveEvents.forEach(event -> event.appendTo(columns));
+    WireWriter batch = new WireWriter();
+    EventBatchCodec.encode(columns, batch);
+    judge.recordLoggedEvents(
+        reader.openBatch(batch.toBuffer()), effectiveEvents, codes, submission.backfill);
+    proposeEvents(submission, batch.toBuffer(), effectiveEvents);
+    reader.closeBatch();
+  }
+
+  private void proposeEvents(
+      Submission submission, ByteBuffer batch, @Nullable List<Cursor> events) {
+    VerdictCodec.writeVerdicts(encodedVerdicts.reset(), codes, reader.getCount());
+    log.startEntry(EntryType.EVENTS)
+        .writeString(submission.feed)
+        .writeBoolean(submission.backfill)
+        .writeVarLong(encodedVerdicts.getLength())
+        .writeRaw(encodedVerdicts.getArray(), 0, encodedVerdicts.getLength());
+    long index = log.proposeEntry(batch);
+    if (index < 0) {
+      proposed.withdrawEvents(proposed.getEndPosition() - reader.getCount());
+    } else if (submission.backfill) {
+      backfillWindow.addBatch(index, batch.limit(), loop.getNowNs());
+    }
+    addPart(index, submission, events);
+  }
+
+  /** Keeps a deposed owner from answering a batch that has no entry. */
+  private void awaitProof(Submission submission) {
+    if (!submission.logged) {
+      addPart(log.proposeEntry(EntryType.TICK, new WireWriter(0)), submission, List.of());
+    }
+  }
+
+  private void addPart(long index, Submission submission, @Nullable List<Cursor> events) {
+    submission.logged = true;
+    if (index < 0) {
+      submission.abandon();
+    } else {
+      submission.startPart();
+      parts.add(new Part(index, proposed.getEndPosition(), submission, events));
+    }
+  }
+
+  /** Call this right after an entry with an owner time was applied to the graph. */
+  void onApplied(long index) {
+    backfillWindow.onApplied(index, loop.getNowNs());
+    while (!parts.isEmpty() && parts.element().index() == index) {
+      Part part = parts.element();
+      if (part.events() == null || !part.events().isEmpty()) {
+        copyResults(part, graph.getEventApplier());
+      }
+      parts.remove();
+      proposed.releaseEvents(part.endPosition());
+      if (doubtfulPartCount > 0) {
+        doubtfulPartCount--;
+        part.submission().withdrawComparisons();
+      }
+      part.submission().completePart();
+    }
+  }
+
+  private void copyResults(Part part, EventApplier applier) {
+    if (applier.hasOverruledVerdict()) {
+      doubtfulPartCount = parts.size();
+    }
+    byte[] results = applier.getResults();
+    for (int index = 0; results != null && index < applier.getEventCount(); index++) {
+      if (part.events() == null) {
+        part.submission().setResult(index, results[index]);
+      } else {
+        part.submission().setLookupResult(part.events().get(index).getBatchIndex(), results[index]);
+      }
+    }
+  }
+
+  boolean hasUnappliedBatches() {
+    return !parts.isEmpty();
+  }
+
+  boolean hasUnansweredBatch(String feed) {
+    return parts.stream().anyMatch(part -> part.submission().feed.equals(feed))
+        || lookups.values().stream().anyMatch(submission -> submission.feed.equals(feed));
+  }
+
+  /** Refuses the batches whose outcome is unknown, and discards their look-ups. */
+  void close() {
+    judge.close();
+    List<Submission> submissions = new ArrayList<>(lookups.values());
+    parts.forEach(part -> submissions.add(part.submission()));
+    parts.clear();
+    lookups.clear();
+    submissions.forEach(Submission::abandon);
+  }
+}
