@@ -42,6 +42,7 @@ final class ScriptedCluster {
   static final long NS_PER_MS = 1_000_000;
   static final long NULL = ActorSchema.NULL;
 
+  private static final int MAX_LOOKUP_MS = 1_000;
   private static final long MIRROR_PERIOD_NS = 20 * NS_PER_MS;
 
   /** An event of a source of type 0, with its application fields. */
@@ -181,8 +182,17 @@ final class ScriptedCluster {
         getPartitionId(
             new ActorAddress(settings.schemas().getFirst().name(), readings.getFirst().id()));
     List<EventResult> results = submit(id, feed, false, readings);
-    getPartition(id).commitProposals();
+    commitBatch(id, results);
     return results;
+  }
+
+  /** Commits the batch for which {@link #submit} returned {@code results}, and its look-ups. */
+  void commitBatch(int id, List<EventResult> results) {
+    getPartition(id).commitProposals();
+    for (int elapsedMs = 0; results.isEmpty() && elapsedMs < MAX_LOOKUP_MS; elapsedMs++) {
+      runForMs(1);
+      getPartition(id).commitProposals();
+    }
   }
 
   /** Submits a batch, and returns a list that gets its results when they are known. */
