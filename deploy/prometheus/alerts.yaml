@@ -103,6 +103,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} reaches another site only through a third. GET /v1/sites shows the cut."
+      - alert: TielineSiteUnconfirmed
+        expr: max by (owner_site) (tieline_site_unconfirmed) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.owner_site }} has restarted and serves nothing until its standby answers. If it was not taken over, moved or
+            force-recovered, run 'tieline cluster confirm-site {{ $labels.owner_site }}'.
       - alert: TielineStandbyBehind
         # Only the holders of a copy report its lag, so the series ends when they are all down.
         expr: >-

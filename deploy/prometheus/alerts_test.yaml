@@ -75,6 +75,20 @@ tests:
           - exp_labels: {severity: warning, site: a, kind: queue_limit}
             exp_annotations:
               summary: "A Kafka or MQTT source that reports to a may miss messages: queue_limit. Its log has the cause."
+  - name: a site waits for its confirmation, and another is confirmed after its restart
+    interval: 15s
+    input_series:
+      - {series: 'tieline_site_unconfirmed{node="a-1", owner_site="a"}', values: 1+0x4}
+      - {series: 'tieline_site_unconfirmed{node="b-1", owner_site="b"}', values: 1 stale}
+    alert_rule_test:
+      - eval_time: 60s
+        alertname: TielineSiteUnconfirmed
+        exp_alerts:
+          - exp_labels: {severity: critical, owner_site: a}
+            exp_annotations:
+              summary: >-
+                a has restarted and serves nothing until its standby answers. If it was not taken over, moved or
+                force-recovered, run 'tieline cluster confirm-site a'.
   - name: the newest copy of a site decides its lag
     interval: 1m
     input_series:

@@ -322,6 +322,7 @@ final class Election {
     return group.log.getConfiguration().hasVoter(context.nodeName)
         && (group.log.getLastIndex() > 0 || getRank(context.nodeName) == 0)
         && pendingVoteSyncCount == 0
+        && context.epochPolicy.isEpochConfirmed(group.getGroupId())
         && group.conflicts.listPeerNames(RecoveryConflicts.Kind.LATER_CANDIDATE).isEmpty()
         && group.conflicts.listPeerNames(RecoveryConflicts.Kind.SUCCESSOR_CANDIDATE).isEmpty()
         && !group.snapshots.isInstalling()

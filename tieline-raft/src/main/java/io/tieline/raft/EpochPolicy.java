@@ -18,8 +18,8 @@ public interface EpochPolicy {
   }
 
   /**
-   * Returns whether a later epoch is ruled out. Until then, a node without a replica does not vote:
-   * it would count as a lost disk, and could revive a group that continues elsewhere.
+   * Returns whether this process knows that the group does not continue elsewhere. Until then its
+   * replica votes and follows, but does not campaign.
    */
   default boolean isEpochConfirmed(int groupId) {
     return true;

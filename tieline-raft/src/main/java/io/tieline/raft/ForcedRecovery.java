@@ -40,6 +40,10 @@ final class ForcedRecovery {
     String prefix = "the replica of group " + expected.groupId();
     if (group == null || group.log.getConfiguration().isEmpty()) {
       reply.onFailure(prefix + " has no data on this node");
+    } else if (!group.context.epochPolicy.isEpochConfirmed(group.getGroupId())) {
+      reply.onFailure(
+          prefix
+              + " is in an unconfirmed site; first reconnect its standby or run 'tieline cluster confirm-site'");
     } else if (group.election.getLeaderlessNs() < MIN_LEADERLESS_NS
         || group.snapshots.isInstalling()) {
       reply.onFailure(prefix + " had a leader or started less than 2 s ago");

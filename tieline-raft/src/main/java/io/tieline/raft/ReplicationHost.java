@@ -527,10 +527,6 @@ public final class ReplicationHost {
     /** Handles a request of an existing group that counts this node as a member. */
     private void handleWithoutReplica(
         PeerChannel peer, Header header, Message message, GroupMetadata metadata) {
-      if (message instanceof Message.VoteRequest
-          && !context.epochPolicy.isEpochConfirmed(header.groupId())) {
-        return;
-      }
       if (message instanceof Message.VoteRequest request && request.preVote()) {
         sendWithoutReplica(peer, header, context.createVoteResponse(header, true, true));
       } else if (message instanceof Message.VoteRequest || message instanceof Message.Append) {

@@ -113,6 +113,9 @@ final class WaitReasons {
     if (configuration.isEmpty()) {
       return "this replica is empty, and waits for the other members to elect one";
     }
+    if (!group.context.epochPolicy.isEpochConfirmed(group.getGroupId())) {
+      return "the site is unconfirmed";
+    }
     String conflict = describeConflict(group);
     if (!conflict.isEmpty()) {
       return conflict;

@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.AcknowledgeLoss.class,
       ClusterCommand.SkipVerification.class,
       SplitCommand.class,
+      ConfirmSiteCommand.class,
       ForceRecoverCommand.class,
       TakeOverSiteCommand.class,
       MoveSiteCommand.class,

@@ -2,6 +2,7 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -75,6 +76,10 @@ abstract class ClusterSubcommand extends SessionSubcommand {
               + ")");
       if (!site.hostSite().equals(site.name())) {
         lines.add("  hosted by site " + site.hostSite() + ", in epoch " + site.epoch());
+      }
+      ConfirmationWait wait = site.confirmationWait();
+      if (wait != null) {
+        lines.add("  UNCONFIRMED: " + wait.describeWait());
       }
       ClusterStatus.Standby standby = site.standby();
       if (standby != null) {

@@ -31,7 +31,6 @@ public final class CatalogService {
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final StatusReporter statusReporter;
-  private final PowerLossDetector powerLossDetector;
   private final Function<String, SiteCatalog> catalogFactory;
   private final Map<String, SiteCatalog> catalogsBySite = new HashMap<>();
 
@@ -48,7 +47,6 @@ public final class CatalogService {
     this.directory = directory;
     statusReporter = new StatusReporter(loop, directory, replication, partitions);
     AdminClient admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
-    powerLossDetector = new PowerLossDetector(disk, directory, admin, server, replication);
     directory.setServiceRecorder(
         new ServiceRecorder(disk, directory, admin, replication, partitions));
     String ownSite = directory.getSelf().site();
@@ -108,9 +106,17 @@ public final class CatalogService {
     }
   }
 
-  /** Returns whether a majority of the group's voters is known to have stopped together. */
-  public boolean hasCommonStop(int groupId) {
-    return powerLossDetector.hasCommonStop(groupId);
+  /** Returns the leader of the catalog of this node's site; empty if this node knows none. */
+  public String getOwnCatalogLeader() {
+    return getCatalog(directory.getSelf().site()).getLeaderName();
+  }
+
+  /**
+   * Tells {@code callback} whether this node leads the catalog of its site. If so, its map has all
+   * that the catalog had committed at this call.
+   */
+  public void proveOwnCatalog(Consumer<Boolean> callback) {
+    getCatalog(directory.getSelf().site()).proveLeadership(callback);
   }
 
   public NodeStatus getStatus() {

@@ -56,7 +56,7 @@ final class CatalogStateMachine implements StateMachine {
     this.loop = loop;
     this.replica = replica;
     this.directory = directory;
-    publishTimer = loop.createTimer(this::publishSite);
+    publishTimer = loop.createTimer(() -> publishCommittedMaps(replica.isLeader()));
   }
 
   Replica getReplica() {
@@ -265,12 +265,12 @@ final class CatalogStateMachine implements StateMachine {
     onLeadershipLost();
   }
 
-  /** Runs from a timer, because map listeners call into replication. */
-  private void publishSite() {
+  /** Must not run inside a callback of replication, into which map listeners call. */
+  void publishCommittedMaps(boolean notifiesOtherSites) {
     List.copyOf(takenOverSites.values())
         .forEach(other -> directory.acceptCommittedSite(other, false));
     if (site != null && recoveredSite == null) {
-      directory.acceptCommittedSite(site, replica.isLeader());
+      directory.acceptCommittedSite(site, notifiesOtherSites);
     }
   }
 

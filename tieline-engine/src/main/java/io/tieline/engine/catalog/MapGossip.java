@@ -5,7 +5,6 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCopy;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads site maps. In an exchange two nodes compare versions, and each sends the deltas that the
@@ -39,15 +36,6 @@ final class MapGossip {
   private static final long INTERVAL_NS = 1_000_000_000;
   private static final long CALL_TIMEOUT_NS = 1_800_000_000;
 
-  /**
-   * A node that starts waits this long for another site, so that an isolated site still resumes.
-   */
-  private static final long FIRST_CONTACT_TIMEOUT_NS = 2_000_000_000L;
-
-  private static final long FIRST_CONTACT_INTERVAL_NS = 200_000_000;
-
-  private record SkippedWitness(String siteName, long epoch, String witnessName) {}
-
   private final EventLoop loop;
   private final ControlClient control;
   private final NodeDirectory directory;
@@ -55,18 +43,15 @@ final class MapGossip {
   private final Timer periodicTimer;
   private final Timer siteTimer;
   private final Timer crossSiteTimer;
-  private final Timer firstContactTimer;
+
   private final Set<String> busyPeers = new HashSet<>();
 
   /** By site name: when this process last compared its map with one of that site's nodes. */
   private final Map<String, Long> contactTimesNs = new HashMap<>();
 
-  private final Set<SkippedWitness> skippedWitnesses = new HashSet<>();
   private String lastRefusal = "";
   private boolean siteExchangeFailed;
   private int idleContactCount;
-  private boolean firstContactPending = true;
-  private int firstContactAttemptCount;
 
   MapGossip(EventLoop loop, ControlClient control, NodeDirectory directory, MapCopy copy) {
     this.loop = loop;
@@ -75,42 +60,8 @@ final class MapGossip {
     this.copy = copy;
     periodicTimer = loop.createTimer(this::exchangePeriodically);
     siteTimer = loop.createTimer(this::exchangeInSite);
-    firstContactTimer = loop.createTimer(this::requestFirstContact);
     crossSiteTimer = loop.createTimer(this::exchangeAcrossSites);
     periodicTimer.scheduleBy(loop.getNowNs());
-  }
-
-  /** Returns whether this process has yet to compare its map with another site's, or to give up. */
-  boolean isFirstContactPending() {
-    return firstContactPending;
-  }
-
-  /**
-   * Returns a site that would know of a later epoch of {@code site}, and with which this process
-   * has not compared its map; otherwise null. The standby commits a takeover and is told of every
-   * pending move.
-   */
-  @Nullable String findUnreachedWitness(SiteMap site) {
-    return Stream.concat(
-            StandbyLayout.findStandbySite(Objects.requireNonNull(directory.getMap()), site)
-                .map(SiteMap::name)
-                .stream(),
-            Stream.ofNullable(site.epoch().pendingMove()).map(SiteEpoch.Move::destinationSite))
-        .filter(name ->
-            !name.equals(directory.getSelf().site())
-                && !contactTimesNs.containsKey(name)
-                && !skippedWitnesses.contains(
-                    new SkippedWitness(site.name(), site.epoch().number(), name)))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /**
-   * Stops {@link #findUnreachedWitness} from returning {@code witnessName} for one epoch of one
-   * site.
-   */
-  void skipWitness(String siteName, long epoch, String witnessName) {
-    skippedWitnesses.add(new SkippedWitness(siteName, epoch, witnessName));
   }
 
   /** Returns whether this node's exchanges with the standby of its own site go unanswered. */
@@ -128,29 +79,6 @@ final class MapGossip {
 
   private boolean exchangesAcrossSites(SiteMap ownSite) {
     return ownSite.isHosted() || ownSite.catalog().replicas().contains(directory.getSelf().name());
-  }
-
-  /** Call this when the process gets its first map. */
-  void startFirstContact(ClusterMap map) {
-    firstContactPending =
-        map.getSites().stream()
-            .anyMatch(site -> !site.getHostName().equals(directory.getSelf().site()));
-    firstContactTimer.scheduleBy(loop.getNowNs());
-  }
-
-  private void requestFirstContact() {
-    // Attempts are counted, because recovering the disk can block the loop for longer than the
-    // timeout.
-    firstContactPending &=
-        firstContactAttemptCount++ < FIRST_CONTACT_TIMEOUT_NS / FIRST_CONTACT_INTERVAL_NS;
-    if (firstContactPending) {
-      firstContactTimer.scheduleBy(loop.getNowNs() + FIRST_CONTACT_INTERVAL_NS);
-      for (SiteMap site : Objects.requireNonNull(directory.getMap()).getSites()) {
-        if (!site.getHostName().equals(directory.getSelf().site())) {
-          exchangeWith(site.nodes().get(loop.getRandom().nextInt(site.nodes().size())), () -> {});
-        }
-      }
-    }
   }
 
   void requestSiteExchange() {
@@ -172,24 +100,8 @@ final class MapGossip {
       siteExchangeFailed = false;
       exchangeWith(site.nodes().get(loop.getRandom().nextInt(site.nodes().size())), () -> {});
     }
-    if (exchangesAcrossSites(site)) {
+    if (exchangesAcrossSites(site) || isStandbyUnreachable()) {
       exchangeAcrossSites();
-    }
-    exchangeWithWitnesses();
-  }
-
-  private void exchangeWithWitnesses() {
-    ClusterMap map = Objects.requireNonNull(directory.getMap());
-    for (SiteMap site : map.getSites()) {
-      String witness =
-          site.getHostName().equals(directory.getSelf().site()) ? findUnreachedWitness(site) : null;
-      List<NodeInfo> nodes =
-          witness == null
-              ? List.of()
-              : map.listNodes().stream().filter(node -> node.site().equals(witness)).toList();
-      if (!nodes.isEmpty()) {
-        exchangeWith(nodes.get(loop.getRandom().nextInt(nodes.size())), () -> {});
-      }
     }
   }
 
@@ -246,7 +158,6 @@ final class MapGossip {
       directory.acceptMap(updated);
     }
     if (peerVersions.clusterId() != 0 && !peer.site().equals(directory.getSelf().site())) {
-      firstContactPending = false;
       contactTimesNs.put(peer.site(), loop.getNowNs());
     }
     ClusterMap map = copy.getMap();

@@ -1,6 +1,7 @@
 package io.tieline.engine.catalog;
 
 import io.tieline.api.Application;
+import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.AbstractDirectory;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
@@ -27,6 +28,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +42,6 @@ import org.jspecify.annotations.Nullable;
  * only once it is durable. Later ones are published at once, because an old map only costs time.
  */
 public final class NodeDirectory extends AbstractDirectory {
-  /**
-   * Request: a site's name, its epoch, and the name of a site that, by the operator's word, is lost
-   * or knows no later one. The node stops waiting for it. Reply: empty.
-   */
-  public static final String SKIP_WITNESS_METHOD = "map.skip-witness";
-
   private static final String FILE_NAME = "cluster-map";
   private static final int FILE_VERSION = 3;
 
@@ -56,6 +54,9 @@ public final class NodeDirectory extends AbstractDirectory {
 
   /** The version of {@link #copy} that was published last. */
   private @Nullable ClusterMap publishedCopy;
+
+  private Function<SiteMap, @Nullable ConfirmationWait> confirmationCheck =
+      site -> new ConfirmationWait(site.name(), List.of());
 
   /**
    * Reads the map from {@code disk}. Listeners that are added in the same loop cycle see it arrive.
@@ -79,13 +80,6 @@ public final class NodeDirectory extends AbstractDirectory {
     server.register(MapCopy.PULL_METHOD, this::handlePull);
     server.register(MapCopy.PUSH_METHOD, Role.ADMIN, this::handlePush);
     server.register(
-        SKIP_WITNESS_METHOD,
-        Role.ADMIN,
-        (request, reply) -> {
-          gossip.skipWitness(request.readString(), request.readVarLong(), request.readString());
-          reply.onSuccess(new WireWriter(0));
-        });
-    server.register(
         StoredSchemas.METHOD,
         Role.ADMIN,
         (request, reply) -> {
@@ -103,31 +97,53 @@ public final class NodeDirectory extends AbstractDirectory {
     }
   }
 
-  public static WireWriter encodeSkipRequest(SiteMap site, String witnessName) {
-    return new WireWriter()
-        .writeString(site.name())
-        .writeVarLong(site.epoch().number())
-        .writeString(witnessName);
-  }
-
   /** Sets what ends the process once this node learns that its site has been taken over. */
   public void setStopHandler(Consumer<StorageException> handler) {
     fence.setStopHandler(handler);
   }
 
-  /**
-   * Returns whether this node may own partitions. One that has just started first asks another
-   * site, which may know that this site was taken over or rolled back.
-   */
-  public boolean mayServe() {
-    return !fence.isStopping() && !gossip.isFirstContactPending();
+  /** Returns whether this process may own the partitions of {@code site}. */
+  public boolean mayServe(SiteMap site) {
+    return !isObsolete() && confirmationCheck.apply(site) == null;
   }
 
-  /**
-   * Returns the name of a site that may know a later epoch of {@code site}, or null once none can.
-   */
-  public @Nullable String findUnreachedWitness(SiteMap site) {
-    return gossip.findUnreachedWitness(site);
+  /** Returns whether this node is stopping, because its site was taken over. */
+  public boolean isObsolete() {
+    return fence.isStopping();
+  }
+
+  /** {@code check} gives what this process waits for before it may own a site's partitions. */
+  public void setConfirmationCheck(Function<SiteMap, @Nullable ConfirmationWait> check) {
+    confirmationCheck = check;
+  }
+
+  /** Returns the waits of the sites that run on this node. */
+  public List<ConfirmationWait> listConfirmationWaits() {
+    ClusterMap map = getMap();
+    return map == null
+        ? List.of()
+        : map.getSites().stream()
+            .filter(site -> site.getHostName().equals(self.site()))
+            .flatMap(site -> Stream.ofNullable(confirmationCheck.apply(site)))
+            .toList();
+  }
+
+  /** Writes this node's map versions, and the changes that a holder of {@code peer} lacks. */
+  public WireWriter writeUpdate(WireWriter output, MapVersions peer) {
+    return copy.writeUpdate(copy.getVersions().write(output), peer);
+  }
+
+  /** Reads {@link #writeUpdate}, and returns whether the map now has the writer's epochs. */
+  public boolean acceptUpdate(WireReader input) {
+    MapVersions offered = MapVersions.read(input);
+    ClusterMap updated = copy.readUpdate(input);
+    if (updated != null) {
+      acceptMap(updated);
+    }
+    List<Long> epochs = copy.getVersions().siteEpochs();
+    return epochs.size() == offered.siteEpochs().size()
+        && IntStream.range(0, epochs.size())
+            .allMatch(index -> epochs.get(index) >= offered.siteEpochs().get(index));
   }
 
   boolean isStandbyUnreachable() {
@@ -249,7 +265,7 @@ public final class NodeDirectory extends AbstractDirectory {
           new ClusterMap(settings, map.getSites()), self.site(), site.findNodeIndex(self.name()));
       gossip.requestSiteExchange();
       if (previous == null) {
-        gossip.startFirstContact(map);
+        gossip.requestCrossSiteExchange();
       }
     }
   }

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Records when this node's groups last served, and turns that time of an obsolete peer into a
  * reported loss.
  *
- * <p>The former nodes of a site that was taken over serve while they are isolated, because they
- * cannot tell that from a cut. The time is kept on disk while the standby is unreachable, so that a
- * restart before the first contact does not hide it.
+ * <p>The former nodes of a site that was taken over serve while they are isolated if they kept
+ * running, or if an operator has confirmed them. The time is kept on disk while the standby is
+ * unreachable, so that a restart before the first contact does not hide it.
  */
 final class ServiceRecorder {
   private static final String FILE_NAME = "isolated-service";
@@ -174,8 +174,8 @@ final class ServiceRecorder {
     ClusterMap map = directory.getMap();
     boolean serving =
         map != null
-            && directory.mayServe()
             && streamLocalSites(map)
+                .filter(directory::mayServe)
                 .flatMap(site -> site.listGroups().stream())
                 .map(group -> replication.findReplica(group.id()))
                 .anyMatch(replica -> replica != null && isServing(replica));
@@ -185,7 +185,7 @@ final class ServiceRecorder {
     return serving;
   }
 
-  static boolean isServing(Replica replica) {
+  private static boolean isServing(Replica replica) {
     return replica.hasJoined() && !replica.getLeaderName().isEmpty();
   }
 

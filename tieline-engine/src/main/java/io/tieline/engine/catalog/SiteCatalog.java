@@ -137,6 +137,20 @@ final class SiteCatalog implements SiteController.Catalog {
         });
   }
 
+  String getLeaderName() {
+    return catalog == null ? "" : catalog.getReplica().getLeaderName();
+  }
+
+  /** Implements {@link CatalogService#proveOwnCatalog}. */
+  void proveLeadership(Consumer<Boolean> callback) {
+    readCurrentSite(
+        ControlCallback.of(ignored -> {}, message -> callback.accept(false)),
+        site -> {
+          Objects.requireNonNull(catalog).publishCommittedMaps(false);
+          callback.accept(true);
+        });
+  }
+
   /** Creates the state machine of the group with number 0. */
   StateMachine createStateMachine(Replica replica) {
     catalog = new CatalogStateMachine(loop, replica, directory);
@@ -198,6 +212,10 @@ final class SiteCatalog implements SiteController.Catalog {
         reply,
         site -> {
           ClusterMap map = Objects.requireNonNull(directory.getMap()).withSite(site);
+          if (!directory.mayServe(site)) {
+            reply.onFailure("site " + siteName + " is unconfirmed; see 'tieline cluster status'");
+            return;
+          }
           String problem = findSettingsProblem(map.getSettings(), values);
           if (!problem.isEmpty()) {
             reply.onSuccess(new WireWriter().writeString(problem));

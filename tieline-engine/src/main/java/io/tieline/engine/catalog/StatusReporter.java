@@ -4,6 +4,7 @@ import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.rule.RuleEvaluator;
+import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.admin.DeposedStatus;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
@@ -75,7 +76,8 @@ final class StatusReporter {
             .map(history ->
                 new DeposedStatus(
                     history.id(), history.groupId(), history.unixMs(), history.reason()))
-            .toList());
+            .toList(),
+        directory.listConfirmationWaits());
   }
 
   String findReadinessProblem() {
@@ -108,6 +110,12 @@ final class StatusReporter {
     if (!site.isLoaded()) {
       return "'cluster init' has not finished with site " + site.name();
     }
+    for (ConfirmationWait wait :
+        joinedAllGroups ? List.<ConfirmationWait>of() : directory.listConfirmationWaits()) {
+      if (wait.site().equals(self.site())) {
+        return wait.describeWait();
+      }
+    }
     for (PartitionInfo group : joinedAllGroups ? List.<PartitionInfo>of() : site.listGroups()) {
       String problem = group.replicas().contains(self.name()) ? findJoinProblem(group.id()) : "";
       if (!problem.isEmpty()) {
@@ -121,15 +129,7 @@ final class StatusReporter {
   private String findJoinProblem(int groupId) {
     GroupStatus status = replication.findStatus(groupId);
     if (status == null) {
-      String witness = directory.findUnreachedWitness(getHomeSite(groupId));
-      return "this node has no replica yet, and waits for the group's leader"
-          + (witness == null
-              ? ""
-              : ". It does not vote until it reaches site "
-                  + witness
-                  + ", which would know of a move or takeover; if there was none, 'tieline cluster skip-verification "
-                  + getHomeSite(groupId).name()
-                  + "' ends the wait without a loss");
+      return "this node has no replica yet, and waits for the group's leader";
     }
     if (!status.joined()) {
       return status.waitReason().isEmpty() ? "the replica has not joined yet" : status.waitReason();

@@ -12,6 +12,7 @@ import io.tieline.engine.partition.VoterVersions;
 import io.tieline.engine.partition.explain.PartitionQueries;
 import io.tieline.engine.query.ParentService;
 import io.tieline.engine.query.QueryService;
+import io.tieline.engine.recovery.RecoveryService;
 import io.tieline.engine.relay.FallbackService;
 import io.tieline.engine.relay.LinkService;
 import io.tieline.engine.rule.ScanService;
@@ -97,7 +98,7 @@ public final class Node {
         new VoterVersions(partitionHost, controlServer, controlClient, directory::findEndpoint);
     partitionHost.setVoterVersions(voterVersions);
     partitionHost.setMapSupplier(directory::getMap);
-    partitionHost.setServingCheck(directory::mayServe);
+    partitionHost.setServingCheck(() -> !directory.isObsolete());
     partitionHost.setFeedTokenExchange(
         new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
     logStore = new WriteAheadLog(loop, disk);
@@ -120,6 +121,7 @@ public final class Node {
             replicationHost,
             partitionHost,
             topologyService::splitPartition);
+    new RecoveryService(loop, directory, controlServer, controlClient, catalogService);
     linkService = new LinkService(detourLoop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
 

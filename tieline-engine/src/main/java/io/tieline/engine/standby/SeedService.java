@@ -1,6 +1,5 @@
 package io.tieline.engine.standby;
 
-import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.history.ReadingLookup;
 import io.tieline.engine.partition.PartitionHost;
@@ -71,7 +70,6 @@ final class SeedService implements EpochPolicy {
   private final CheckpointStore store;
   private final ReplicationHost replication;
   private final PartitionHost partitions;
-  private final CatalogService catalogs;
   private final RestoreHeapCheck heapCheck;
   private final AtomicFile file;
   private final Timer timer;
@@ -95,9 +93,7 @@ final class SeedService implements EpochPolicy {
       ControlServer server,
       CheckpointStore store,
       PartitionHost partitions,
-      CatalogService catalogs,
       ReplicationHost replication) {
-    this.catalogs = catalogs;
     this.partitions = partitions;
     this.directory = directory;
     this.admin = admin;
@@ -142,8 +138,7 @@ final class SeedService implements EpochPolicy {
   @Override
   public boolean isEpochConfirmed(int groupId) {
     SiteMap site = findHomeSite(groupId);
-    return site != null
-        && (directory.findUnreachedWitness(site) == null || catalogs.hasCommonStop(groupId));
+    return site != null && (PartitionInfo.isCatalog(groupId) || directory.mayServe(site));
   }
 
   private @Nullable SiteMap findHomeSite(int groupId) {

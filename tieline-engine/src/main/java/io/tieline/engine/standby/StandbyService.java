@@ -75,7 +75,7 @@ public final class StandbyService {
     history = partitions.getHistoryService();
     admin = new AdminClient(loop, new ControlClient(loop), RETRY_TIMEOUT_NS);
     store = new CheckpointStore(loop, disk, server, partitions, catalogs, replication);
-    new SeedService(disk, directory, admin, server, store, partitions, catalogs, replication);
+    new SeedService(disk, directory, admin, server, store, partitions, replication);
     for (String name : disk.getBlockingOperations().listFiles()) {
       if (name.matches(StoredCopy.FILE_PREFIX + "[0-9]{1,4}")) {
         addHolder(Integer.parseInt(name.substring(StoredCopy.FILE_PREFIX.length())), true);

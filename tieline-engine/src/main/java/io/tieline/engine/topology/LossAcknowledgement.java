@@ -1,6 +1,5 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.state.HistoryEntries;
 import io.tieline.protocol.admin.AdminClient;
@@ -15,10 +14,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LossAcknowledgement {
   private LossAcknowledgement() {}
 
-  /**
-   * Lets the unverified partitions of a site serve; see {@link Verification#SKIPPED}. Its nodes
-   * without a replica then also vote without having reached another site.
-   */
+  /** Lets the unverified partitions of a site serve; see {@link Verification#SKIPPED}. */
   public static CompletableFuture<?> skipVerification(
       AdminClient admin, ClusterMap map, String siteName) {
     SiteMap site = map.findSite(siteName);
@@ -27,26 +23,9 @@ public final class LossAcknowledgement {
           "unknown site '" + siteName + "'; the sites are " + map.listSiteNames());
     }
     PartitionClient partitions = new PartitionClient(admin, () -> map);
-    return skipWitnesses(admin, map, site)
-        .thenCompose(ignored ->
-            AdminClient.runForEach(
-                site.partitions(),
-                partition ->
-                    partitions.submitCommand(partition.id(), Verification.SKIPPED.encodeEntry())));
-  }
-
-  private static CompletableFuture<?> skipWitnesses(
-      AdminClient admin, ClusterMap map, SiteMap site) {
-    return AdminClient.collectResults(
-        site.nodes(),
-        node ->
-            AdminClient.runForEach(
-                map.listSiteNames(),
-                name ->
-                    admin.call(
-                        node.endpoint(),
-                        NodeDirectory.SKIP_WITNESS_METHOD,
-                        NodeDirectory.encodeSkipRequest(site, name))));
+    return AdminClient.runForEach(
+        site.partitions(),
+        partition -> partitions.submitCommand(partition.id(), Verification.SKIPPED.encodeEntry()));
   }
 
   /** Returns the ids of the partitions that reported a loss. */

@@ -42,6 +42,7 @@ public record ClusterStatus(
    * @param hostSite the site whose nodes run its groups
    * @param standby null if no other site can keep a copy
    * @param placementWarnings the hosts and racks whose loss it would not survive
+   * @param confirmationWait null unless every reachable node waits for the site's confirmation
    */
   public record Site(
       String name,
@@ -50,6 +51,7 @@ public record ClusterStatus(
       long epoch,
       String hostSite,
       @Nullable Standby standby,
+      @Nullable ConfirmationWait confirmationWait,
       List<Node> nodes,
       List<Group> groups,
       List<String> placementWarnings) {
@@ -61,6 +63,7 @@ public record ClusterStatus(
           epoch,
           hostSite,
           found.orElse(null),
+          confirmationWait,
           nodes,
           groups,
           placementWarnings);
@@ -230,11 +233,22 @@ public record ClusterStatus(
                 site.epoch().number(),
                 site.getHostName(),
                 null,
+                findConfirmationWait(site, statuses),
                 nodes,
                 site.listGroups().stream()
                     .map(group -> createGroup(site, group, statuses))
                     .toList(),
                 PlacementWarnings.listWarnings(site)));
+  }
+
+  private static @Nullable ConfirmationWait findConfirmationWait(
+      SiteMap site, Map<String, NodeStatus> statuses) {
+    List<ConfirmationWait> waits =
+        statuses.values().stream()
+            .flatMap(status -> status.confirmationWaits().stream())
+            .filter(wait -> wait.site().equals(site.name()))
+            .toList();
+    return waits.isEmpty() || waits.size() < statuses.size() ? null : waits.get(0);
   }
 
   private static Node createNode(

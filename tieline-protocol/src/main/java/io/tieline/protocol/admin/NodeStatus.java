@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param readinessProblem why the node is not ready; empty if it is
  * @param slow whether it has lost ownership for being slow, and should not get any yet
  * @param busyNs the CPU time that its event loop has used
+ * @param confirmationWaits the sites whose partitions this process must not own yet
  */
 public record NodeStatus(
     NodeInfo node,
@@ -30,7 +31,8 @@ public record NodeStatus(
     boolean slow,
     long busyNs,
     List<ReplicaStatus> replicas,
-    List<DeposedStatus> deposedHistories) {
+    List<DeposedStatus> deposedHistories,
+    List<ConfirmationWait> confirmationWaits) {
   public static NodeStatus read(WireReader input) {
     return new NodeStatus(
         MapCodec.readNode(input).withRack(input.readString()).withHost(input.readString()),
@@ -43,7 +45,8 @@ public record NodeStatus(
         input.readBoolean(),
         input.readVarLong(),
         input.readList(ReplicaStatus::read),
-        input.readList(DeposedStatus::read));
+        input.readList(DeposedStatus::read),
+        input.readList(ConfirmationWait::read));
   }
 
   public WireWriter write(WireWriter output) {
@@ -60,7 +63,15 @@ public record NodeStatus(
         .writeBoolean(slow)
         .writeVarLong(busyNs)
         .writeList(replicas, (writer, replica) -> replica.write(writer))
-        .writeList(deposedHistories, (writer, history) -> history.write(writer));
+        .writeList(deposedHistories, (writer, history) -> history.write(writer))
+        .writeList(confirmationWaits, (writer, wait) -> wait.write(writer));
+  }
+
+  /** Returns whether the node is ready, or only waits for the confirmation of its site. */
+  public boolean acceptsReplicas() {
+    return readinessProblem.isEmpty()
+        || confirmationWaits.stream()
+            .anyMatch(wait -> wait.describeWait().equals(readinessProblem));
   }
 
   /** Throws {@link IllegalArgumentException} unless this is the node and application expected. */

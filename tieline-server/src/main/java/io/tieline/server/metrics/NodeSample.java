@@ -1,6 +1,7 @@
 package io.tieline.server.metrics;
 
 import io.tieline.engine.node.Node;
+import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.Copy;
@@ -34,6 +35,7 @@ record NodeSample(
     int clientConnectionCount,
     Map<String, ViewCounts> pinnedViews,
     Map<String, Long> standbyLagsMs,
+    List<ConfirmationWait> confirmationWaits,
     OwnerSample owners) {
 
   /** {@code maxAgeNs} covers only the copies that have a proof. */
@@ -83,6 +85,7 @@ record NodeSample(
         loop.getClientConnectionCount(),
         pinnedViews,
         node.getStandbyService().listLagsMs(),
+        node.getDirectory().listConfirmationWaits(),
         new OwnerSample(loop, node.getPartitionHost()));
   }
 }

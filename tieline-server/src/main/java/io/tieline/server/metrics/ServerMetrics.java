@@ -12,6 +12,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.node.Node;
 import io.tieline.formats.EventErrors;
+import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.raft.GroupStatus;
 import io.tieline.server.configuration.ServerConfiguration;
@@ -230,6 +231,13 @@ public final class ServerMetrics {
                             entry.getValue() == Long.MAX_VALUE
                                 ? Double.POSITIVE_INFINITY
                                 : entry.getValue() / 1e3)));
+    addLabelledGauge(
+        "tieline.site.unconfirmed",
+        "1 while this node waits for the confirmation of a site that has restarted",
+        "owner_site",
+        state ->
+            state.confirmationWaits().stream()
+                .collect(Collectors.toMap(ConfirmationWait::site, wait -> 1.0)));
     NodeSecurity security = configuration.security();
     if (security != null) {
       addGauge(

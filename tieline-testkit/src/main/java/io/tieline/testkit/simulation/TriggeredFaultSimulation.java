@@ -2,6 +2,7 @@ package io.tieline.testkit.simulation;
 
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.HistoryDownloader;
@@ -121,7 +122,7 @@ final class TriggeredFaultSimulation implements SeedRun {
     siteLoss.restartFormerNodes(formerNodes);
   }
 
-  /** Forces another election before the first leaders of a restarted site may serve. */
+  /** Forces another election as the first leaders of a restarted and confirmed site start. */
   private void crashNodesAfterIsolatedRestart() {
     Disruptions disruptions = siteLoss.simulation.getDisruptions();
     disruptions.exemptSite(siteLoss.site, world.getTimeNs() + 20 * SECOND_NS);
@@ -129,7 +130,11 @@ final class TriggeredFaultSimulation implements SeedRun {
     long outageNs = random.nextLong(SECOND_NS, 3 * SECOND_NS);
     isolateNodes(nodes, outageNs + 3 * SECOND_NS);
     faults.injectFault(FaultKind.SITE_POWER_LOSS, nodes.getFirst(), outageNs);
-    world.runFor(outageNs + random.nextLong(SECOND_NS / 5, 3 * SECOND_NS / 2));
+    world.runFor(outageNs);
+    var _ =
+        SiteConfirmation.confirmSite(
+            cluster.createAdminClient(siteLoss.site), siteLoss.getMap(), siteLoss.site);
+    world.runFor(random.nextLong(SECOND_NS / 5, 3 * SECOND_NS / 2));
     faults.injectFault(
         random.nextBoolean() ? FaultKind.KILL : FaultKind.TWO_NODE_CRASH,
         nodes.get(random.nextInt(nodes.size())),

@@ -47,6 +47,7 @@ final class MapDistributionTest {
     nodes.forEach(SimulatedNode::losePower);
     nodes.forEach(SimulatedNode::start);
 
+    grid.cluster.confirmSite(nodes.getFirst());
     grid.cluster.waitUntil(
         "the site is ready", 5 * SECOND, () -> nodes.stream().allMatch(SimulatedNode::isReady));
     grid.checkLocations(

@@ -2,11 +2,13 @@ package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.topology.LossAcknowledgement;
+import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.control.ControlCallback;
@@ -52,12 +54,12 @@ final class FormerEpochTest {
     nodes.get(0).losePower();
     nodes.get(0).start();
     assertThat(fixture.world.runUntil(this::acceptsEvents, 6_000 * MS)).isFalse();
-    assertThat(nodes.get(0).getNode().getReadinessProblem()).contains("until it reaches site b");
+    assertThat(nodes.get(0).getNode().getReadinessProblem())
+        .contains("until the sites [b] confirm");
     cluster.getNetwork().heal();
     topology.checkConvergence();
   }
 
-  /** These disks are also those of {@link #aCutOffSiteResumesAfterAPowerLossWithALostDisk}. */
   @Test
   void formerReplicasOfTheSameInstantAndAnEmptyNodeElectNoOwnerAfterAMove() {
     Map<String, byte[]> image = nodes.get(1).getDisk().captureImage();
@@ -71,8 +73,7 @@ final class FormerEpochTest {
     cluster.getNetwork().isolate("a");
     nodes.forEach(SimulatedNode::start);
     boolean accepted = fixture.world.runUntil(this::acceptsEvents, 6_000 * MS);
-    KnownIssue.expectFailure(
-        "second owner", () -> assertThat(accepted).as("second owner").isFalse());
+    assertThat(accepted).as("second owner").isFalse();
   }
 
   @Test
@@ -91,33 +92,19 @@ final class FormerEpochTest {
     cluster.waitUntil("the site accepts events", 5_000 * MS, this::acceptsEvents);
   }
 
-  @Test
-  void aCutOffSiteResumesAfterAPowerLossWithALostDisk() {
-    cluster.getNetwork().isolate("a");
-    nodes.forEach(SimulatedNode::losePower);
-    nodes.getFirst().getDisk().erase();
-    nodes.forEach(SimulatedNode::start);
-    assertThat(fixture.world.runUntil(this::acceptsEvents, 5_000 * MS)).isTrue();
-    topology.checkSaving(0, 3, 9);
-    cluster.getNetwork().heal();
-    topology.checkConvergence();
-  }
-
-  @Test
-  void anOperatorResumesACutOffSiteWhoseRemainingDisksStoppedAtDifferentTimes() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 21_000})
+  void anOperatorResumesACutOffSiteAfterAPowerLossWithALostDisk(int stopDifferenceMs) {
     nodes.getLast().losePower();
-    fixture.world.runFor(21_000 * MS);
+    fixture.world.runFor(stopDifferenceMs * MS);
     cluster.getNetwork().isolate("a");
     nodes.forEach(SimulatedNode::losePower);
     nodes.getFirst().getDisk().erase();
     nodes.forEach(SimulatedNode::start);
-    boolean resumed = fixture.world.runUntil(this::acceptsEvents, 5_000 * MS);
-    KnownIssue.expectFailure(
-        "resumes unaided", () -> assertThat(resumed).as("resumes unaided").isTrue());
+    assertThat(fixture.world.runUntil(this::acceptsEvents, 5_000 * MS)).isFalse();
 
-    cluster.waitForResult(
-        LossAcknowledgement.skipVerification(
-            cluster.createAdminClient("a"), fixture.getMap(), "a"));
+    cluster.confirmSite(nodes.getLast());
+
     fixture.world.runFor(1_000 * MS);
     topology.checkSaving(0, 3, 9);
     cluster.getNetwork().heal();
@@ -126,32 +113,36 @@ final class FormerEpochTest {
   }
 
   @Test
-  void skippingTheVerificationOfAHostedSiteKeepsTheWitnessOfItsHost() {
+  void confirmingAHostedSiteDoesNotConfirmItsHost() {
     cluster.waitForResult(fixture.startMove("a", "b"));
     fixture.world.runFor(2_000 * MS);
     NodeDirectory directory = restartInIsolation("b");
-    SiteMap host = fixture.getMap().getSites().get(1);
-    assertThat(directory.findUnreachedWitness(host)).isEqualTo("c");
+    assertThat(directory.listConfirmationWaits())
+        .extracting(ConfirmationWait::site)
+        .containsExactly("a", "b");
 
     cluster.waitForResult(
-        LossAcknowledgement.skipVerification(
-            cluster.createAdminClient("b"), fixture.getMap(), "a"));
-    assertThat(directory.findUnreachedWitness(fixture.getMap().getSites().getFirst())).isNull();
-    assertThat(directory.findUnreachedWitness(host)).isEqualTo("c");
+        SiteConfirmation.confirmSite(cluster.createAdminClient("b"), fixture.getMap(), "a"));
+
+    assertThat(directory.listConfirmationWaits())
+        .containsExactly(new ConfirmationWait("b", List.of("c")));
   }
 
   @Test
-  void aSkippedVerificationCoversOnlyTheEpochThatTheOperatorSaw() {
+  void aConfirmationCoversOnlyTheEpochThatTheOperatorSaw() {
     ClusterMap formerMap = fixture.getMap();
     cluster.waitForResult(fixture.startMove("a", "b"));
     cluster.waitForResult(fixture.startMove("a", "a"));
     fixture.world.runFor(2_000 * MS);
     NodeDirectory directory = restartInIsolation("a");
 
-    cluster.waitForResult(
-        LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), formerMap, "a"));
-    assertThat(directory.findUnreachedWitness(fixture.getMap().getSites().getFirst()))
-        .isEqualTo("b");
+    assertThatThrownBy(() ->
+            cluster.waitForResult(
+                SiteConfirmation.confirmSite(cluster.createAdminClient("a"), formerMap, "a")))
+        .hasMessageContaining("does not have epoch 0 of site a");
+
+    assertThat(directory.listConfirmationWaits())
+        .containsExactly(new ConfirmationWait("a", List.of("b")));
   }
 
   @ParameterizedTest
@@ -169,8 +160,7 @@ final class FormerEpochTest {
     cluster.getNetwork().isolate("a");
     restartFromImages(images);
     boolean accepted = fixture.world.runUntil(this::acceptsEvents, 5_000 * MS);
-    KnownIssue.expectFailure(
-        "second owner", () -> assertThat(accepted).as("second owner").isFalse());
+    assertThat(accepted).as("second owner").isFalse();
   }
 
   @Test
@@ -204,6 +194,7 @@ final class FormerEpochTest {
     takeOverSite();
     cluster.getNetwork().isolate("a");
     nodes.forEach(SimulatedNode::start);
+    cluster.confirmSite(nodes.getLast());
     cluster.waitUntil("a former node accepts events", 5_000 * MS, this::acceptsEvents);
     fixture.world.runFor(100 * MS);
     if (restarts) {
@@ -241,6 +232,7 @@ final class FormerEpochTest {
     topology.stopRepeatedReadings();
     cluster.getNetwork().isolate("a");
     restartFromImages(images);
+    cluster.confirmSite(nodes.getLast());
     cluster.waitUntil("a former replica accepts events", 5_000 * MS, this::acceptsEvents);
     fixture.world.runFor(500 * MS);
     if (restarts) {
@@ -336,8 +328,6 @@ final class FormerEpochTest {
   }
 
   private boolean acceptsEvents() {
-    return nodes.stream()
-        .anyMatch(node ->
-            node.isRunning() && node.getNode().getPartitionHost().findIngestTarget(1) != null);
+    return SiteLossFixture.acceptsEvents(nodes);
   }
 }

@@ -44,13 +44,16 @@ final class OwnerTimeTest {
       node.addStartListener(() -> node.getLoop().stepWallClock(clockStepMs));
       node.start();
     }
-    // The first leader waits for a contact with another site, and loses its quorum meanwhile.
+    // The first leader may not serve yet, and loses its quorum meanwhile.
+    nodes.forEach(node -> node.getNode().getPartitionHost().setServingCheck(() -> false));
+    cluster.confirmSite(nodes.getFirst());
     cluster.waitUntil(
         "a replica leads", 1_500 * MS, () -> nodes.stream().anyMatch(OwnerTimeTest::isLeader));
     List<SimulatedNode> followers = nodes.stream().filter(node -> !isLeader(node)).toList();
     followers.forEach(SimulatedNode::losePower);
     fixture.world.runFor(700 * MS);
     followers.forEach(SimulatedNode::start);
+    nodes.forEach(node -> node.getNode().getPartitionHost().setServingCheck(() -> true));
     assertThat(measureOffsetMs()).isGreaterThan(offsetMs - 50);
   }
 

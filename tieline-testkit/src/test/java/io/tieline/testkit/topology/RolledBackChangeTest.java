@@ -69,6 +69,7 @@ final class RolledBackChangeTest {
     fixture.world.runFor(1_000 * MS);
     fixture.isolateNodes("a");
     rollback.run();
+    fixture.cluster.confirmSite(fixture.cluster.listNodes("a").getFirst());
     fixture.world.runFor(2_000 * MS);
 
     fixture.getGateway("a").restart();

@@ -45,6 +45,13 @@ final class SiteLossFixture {
     world.runFor(2_000 * MS);
   }
 
+  /** Returns whether one of {@code nodes} accepts the events of the first partition of site a. */
+  static boolean acceptsEvents(List<SimulatedNode> nodes) {
+    return nodes.stream()
+        .anyMatch(node ->
+            node.isRunning() && node.getNode().getPartitionHost().findIngestTarget(1) != null);
+  }
+
   ClusterMap getMap() {
     return Objects.requireNonNull(
         cluster.listNodes("c").getFirst().getNode().getDirectory().getMap());

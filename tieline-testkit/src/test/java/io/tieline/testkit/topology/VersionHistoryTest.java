@@ -110,6 +110,7 @@ class VersionHistoryTest {
     for (int count = 0; count <= restartCount; count++) {
       long heldVersion = Objects.requireNonNull(meter.getSnapshot()).getVersion();
       restartSite("b", count == restartCount ? images : captureImages("b"), 0);
+      cluster.confirmSite(cluster.listNodes("b").getFirst());
       cluster.waitUntil(
           "a version above " + heldVersion,
           10_000 * MS,
@@ -132,6 +133,7 @@ class VersionHistoryTest {
     // Without its inputs from site b, the region keeps their old rows and gets no new proof.
     isolateSite("b");
     restartSite(site, images, 0);
+    cluster.confirmSite(cluster.listNodes(site).getFirst());
     cluster.waitUntil(
         "the old row",
         700 * MS,

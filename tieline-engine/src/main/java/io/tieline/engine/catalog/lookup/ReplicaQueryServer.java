@@ -140,7 +140,7 @@ final class ReplicaQueryServer {
   /** The nodes of an epoch that has ended can still elect leaders. */
   private boolean mayServe(Replica replica) {
     SiteMap site = peers.getSite();
-    return directory.mayServe() && site != null && site.epoch().number() == replica.getEpoch();
+    return site != null && directory.mayServe(site) && site.epoch().number() == replica.getEpoch();
   }
 
   /** This node's map may not yet show a topology change that the partition's log does. */

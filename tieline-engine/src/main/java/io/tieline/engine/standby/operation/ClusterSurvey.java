@@ -70,7 +70,7 @@ record ClusterSurvey(ClusterMap map, List<NodeStatus> statuses) {
   List<NodeInfo> listUsableNodes(SiteMap site) {
     Set<String> readyNames =
         statuses.stream()
-            .filter(status -> status.readinessProblem().isEmpty())
+            .filter(NodeStatus::acceptsReplicas)
             .map(status -> status.node().name())
             .collect(Collectors.toSet());
     return site.listAllNodes().stream()

@@ -1,6 +1,5 @@
 package io.tieline.engine.standby.operation;
 
-import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.standby.StandbyService;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -66,16 +65,11 @@ public final class SiteTakeover {
   /** Keeps the map's version above those that the lost catalog may have reached. */
   private static final long VERSION_MARGIN = 1 << 20;
 
-  private static final long ATTESTATION_INTERVAL_NS = 2_000_000_000L;
-
   private final AdminClient admin;
   private final ClusterMap knownMap;
   private final SiteMap knownSite;
   private final @Nullable Backup backup;
   private final SiteSeeder seeder;
-
-  /** Completes with the newest map once no probe has reached the site. */
-  private final CompletableFuture<ClusterMap> silentSiteMap = new CompletableFuture<>();
 
   /** Uses {@code backup} in place of the standby's copy, unless it is null. */
   public SiteTakeover(AdminClient admin, ClusterMap map, String siteName, @Nullable Backup backup) {
@@ -97,19 +91,14 @@ public final class SiteTakeover {
   }
 
   /** Completes once every group of the site has an owner. Fails like {@link #describeTakeover}. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   public CompletableFuture<Result> takeOverSite() {
-    CompletableFuture<Result> takeover =
-        admin
-            .retryStep(
-                "take over site " + knownSite.name(),
-                attempt ->
-                    createPlan()
-                        .thenCompose(plan -> plan.staging().get().thenApply(ignored -> plan)))
-            .thenCompose(this::commitPlan)
-            .thenCompose(this::uploadHistory);
-    silentSiteMap.thenAccept(map -> attestLoss(map, takeover));
-    return takeover;
+    return admin
+        .retryStep(
+            "take over site " + knownSite.name(),
+            attempt ->
+                createPlan().thenCompose(plan -> plan.staging().get().thenApply(ignored -> plan)))
+        .thenCompose(this::commitPlan)
+        .thenCompose(this::uploadHistory);
   }
 
   private CompletableFuture<Result> uploadHistory(Result result) {
@@ -162,38 +151,11 @@ public final class SiteTakeover {
                   return CompletableFuture.completedFuture(
                       planRepetition(survey, site, contact.get()));
                 }
-                silentSiteMap.complete(survey.map());
                 long requestUnixMs = admin.getLoop().getWallClockMs();
                 return StandbyReport.collectVerifiedReports(admin, reachableNodes, site)
                     .thenApply(reports -> selectCopy(survey, site, reports, requestUnixMs));
               });
         });
-  }
-
-  /**
-   * The host's elections may wait for the lost site, if that is the host's own standby. A node
-   * forgets the attestation at a restart, so it is repeated until {@code takeover} is done.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void attestLoss(ClusterMap map, CompletableFuture<?> takeover) {
-    SiteMap site = ClusterSurvey.getSite(map, knownSite.name());
-    if (takeover.isDone() || site.isHosted()) {
-      return;
-    }
-    for (NodeInfo node :
-        StandbyLayout.findStandbySite(map, site).map(SiteMap::nodes).orElse(List.of())) {
-      admin
-          .pushMap(node.endpoint(), map)
-          .thenCompose(ignored ->
-              AdminClient.runForEach(
-                  map.getSites(),
-                  other ->
-                      admin.call(
-                          node.endpoint(),
-                          NodeDirectory.SKIP_WITNESS_METHOD,
-                          NodeDirectory.encodeSkipRequest(other, site.name()))));
-    }
-    admin.waitForDuration(ATTESTATION_INTERVAL_NS).thenRun(() -> attestLoss(map, takeover));
   }
 
   /**

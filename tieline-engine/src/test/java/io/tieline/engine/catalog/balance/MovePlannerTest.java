@@ -151,6 +151,7 @@ class MovePlannerTest {
               false,
               busyNs,
               replicas,
+              List.of(),
               List.of()));
     }
     return statuses;

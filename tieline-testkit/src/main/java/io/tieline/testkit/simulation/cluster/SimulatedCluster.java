@@ -3,9 +3,11 @@ package io.tieline.testkit.simulation.cluster;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
+import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.catalog.operation.ClusterDefinition;
 import io.tieline.engine.catalog.operation.ClusterInitializer;
 import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -230,5 +232,16 @@ public final class SimulatedCluster {
 
   private SimulatedLoop startAdminProcess(String site) {
     return world.startProcess("admin-" + ++hostCount, new Peer("", site, Role.ADMIN));
+  }
+
+  /** Runs {@code cluster confirm-site} for the site of {@code node}, with that node's map. */
+  public void confirmSite(SimulatedNode node) {
+    NodeDirectory directory = node.getNode().getDirectory();
+    waitUntil("a map on " + node.getName(), 1_000_000_000L, () -> directory.getMap() != null);
+    waitForResult(
+        SiteConfirmation.confirmSite(
+            createAdminClient(node.getSite()),
+            Objects.requireNonNull(directory.getMap()),
+            node.getSite()));
   }
 }

@@ -34,6 +34,7 @@ public final class FaultInjector {
     nodeFaults = new NodeFaults(context);
     networkFaults = new NetworkFaults(context);
     operations = new NodeOperations(context);
+    new SiteConfirmations(cluster).schedulePoll();
     topologyChanges = workload == null ? null : new TopologyChanges(context, workload.getGrid());
   }
 

@@ -1,0 +1,32 @@
+package io.tieline.cli.cluster;
+
+import io.tieline.admin.AdminSession;
+import io.tieline.engine.recovery.SiteConfirmation;
+import io.tieline.protocol.cluster.ClusterMap;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "confirm-site",
+    description = {
+      "Let a site whose nodes have all restarted serve without the confirmation of its standby.",
+      "You attest that it was not taken over, moved or force-recovered on other nodes. Otherwise it becomes a second owner."
+    })
+final class ConfirmSiteCommand extends ClusterSubcommand {
+  @Parameters(
+      paramLabel = "SITE",
+      description = "The site that 'cluster status' shows as unconfirmed.")
+  String siteName = "";
+
+  @Override
+  ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+    ClusterMap map = session.fetchMap(connection.getUrls());
+    List<String> nodeNames =
+        session.runOperation(admin -> SiteConfirmation.confirmSite(admin, map, siteName));
+    printProgress("confirmed site " + siteName + " on the nodes " + nodeNames);
+    session.runOperation(admin -> SiteConfirmation.waitForOwners(admin, map, siteName));
+    return map;
+  }
+}

@@ -1,0 +1,69 @@
+package io.tieline.engine.recovery;
+
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The operator's override of the {@link RestartFence}. */
+public final class SiteConfirmation {
+  /** Request: a site's name and epoch. Reply: empty; a failure if the node knows another epoch. */
+  static final String METHOD = "recovery.confirm-site";
+
+  /** Outlasts an election after a restart. */
+  private static final long ELECTION_TIMEOUT_NS = 3_000_000_000L;
+
+  private SiteConfirmation() {}
+
+  /**
+   * Confirms the epoch that {@code siteName} has in {@code map}. Returns the nodes that accepted
+   * it, from which the others learn it, and fails if there is none.
+   */
+  public static CompletableFuture<List<String>> confirmSite(
+      AdminClient admin, ClusterMap map, String siteName) {
+    SiteMap site = getSite(map, siteName);
+    WireWriter request = new WireWriter().writeString(siteName).writeVarLong(site.epoch().number());
+    return AdminClient.runForEach(
+            site.nodes(),
+            node ->
+                admin
+                    .call(node.endpoint(), METHOD, request, reply -> "")
+                    .exceptionally(failure ->
+                        node.name() + ": " + AdminClient.unwrapFailure(failure).getMessage()))
+        .thenApply(failures -> {
+          if (!failures.contains("")) {
+            throw new AdminException(
+                "no node of site " + siteName + " accepted the confirmation: " + failures);
+          }
+          return IntStream.range(0, failures.size())
+              .filter(index -> failures.get(index).isEmpty())
+              .mapToObj(index -> site.nodes().get(index).name())
+              .toList();
+        });
+  }
+
+  /** Returns whether every partition of {@code siteName} has an owner within 3 s. */
+  public static CompletableFuture<Boolean> waitForOwners(
+      AdminClient admin, ClusterMap map, String siteName) {
+    return AdminClient.runForEach(
+            getSite(map, siteName).partitions(),
+            partition ->
+                admin
+                    .withRetryTimeout(ELECTION_TIMEOUT_NS)
+                    .retryStep("find an owner", attempt -> admin.findOwner(map, partition)))
+        .handle((owners, failure) -> failure == null);
+  }
+
+  private static SiteMap getSite(ClusterMap map, String siteName) {
+    SiteMap site = map.findSite(siteName);
+    if (site == null) {
+      throw new IllegalArgumentException(
+          "unknown site '" + siteName + "'; the sites are " + map.listSiteNames());
+    }
+    return site;
+  }
+}
