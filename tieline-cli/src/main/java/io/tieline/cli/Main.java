@@ -16,6 +16,7 @@ import io.tieline.cli.verify.VerifyCommand;
 import io.tieline.cli.view.ExplainCommand;
 import io.tieline.cli.view.GetCommand;
 import io.tieline.cli.view.QueryCommand;
+import io.tieline.cli.view.ReadingsCommand;
 import io.tieline.cli.view.WatchCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -48,6 +49,7 @@ public final class Main {
           WatchCommand.class,
           ExplainCommand.class,
           QueryCommand.class,
+          ReadingsCommand.class,
           FeedsCommand.class,
           SourceCommand.class,
           RulesCommand.class,

@@ -164,6 +164,34 @@ paths:
                           description: By other site, null for one that did not answer within 800 ms. Null if this node cannot reach the site.
                           additionalProperties: {type: [integer, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/readings/{type}/{id}:
+    get:
+      operationId: listReadings
+      summary: List the stored events of a source, in the order in which they were saved. Needs the role viewer.
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Id"
+        - {name: from_unix_ms, in: query, schema: {type: integer, format: int64, minimum: 0}, description: "The lowest saved_unix_ms."}
+        - {name: to_unix_ms, in: query, schema: {type: integer, format: int64, minimum: 0}, description: "The highest saved_unix_ms."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}, description: "At most 10,000 are listed."}
+        - {name: cursor, in: query, schema: {type: string}, description: The next_cursor of the previous page.}
+      responses:
+        "200":
+          description: One page. Together, the pages have every retained event that was acknowledged before the first request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [readings, retained_from_unix_ms, next_cursor, unreachable_sites]
+                properties:
+                  readings:
+                    type: array
+                    description: Each event as it was posted, with saved_unix_ms.
+                    items: {$ref: "#/components/schemas/Event"}
+                  retained_from_unix_ms: {type: integer, format: int64, description: Events that were saved earlier may no longer be stored.}
+                  next_cursor: {type: [string, "null"]}
+                  unreachable_sites: {type: array, items: {type: string}, description: "Empty, because an unreachable owner gives 503."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/inputs/{type}/{id}:
     get:
       operationId: listInputs

@@ -4,12 +4,10 @@ import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
 import io.tieline.cli.PositiveIntegerConverter;
-import io.tieline.runtime.ControlCharacters;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -80,35 +78,23 @@ public final class QueryCommand implements Callable<Integer> {
   }
 
   private static String formatTable(List<JsonNode> matches) {
-    List<StringBuilder> lines = new ArrayList<>(List.of(new StringBuilder()));
-    matches.forEach(match -> lines.add(new StringBuilder()));
+    TextTable table = new TextTable();
     for (String member : List.of("view", "site", "parent", "lost_feed")) {
       if (matches.stream().anyMatch(match -> match.hasNonNull(member))) {
-        appendColumn(
-            lines, member, matches.stream().map(match -> formatCell(match.path(member))).toList());
+        table.appendColumn(
+            member,
+            matches.stream().map(match -> TextTable.formatCell(match.path(member))).toList());
       }
     }
-    appendColumn(lines, "since", matches.stream().map(QueryCommand::formatStartTime).toList());
+    table.appendColumn("since", matches.stream().map(QueryCommand::formatStartTime).toList());
     for (String column : matches.getFirst().path("value").propertyNames()) {
-      appendColumn(
-          lines,
+      table.appendColumn(
           column,
-          matches.stream().map(match -> formatCell(match.path("value").path(column))).toList());
+          matches.stream()
+              .map(match -> TextTable.formatCell(match.path("value").path(column)))
+              .toList());
     }
-    return String.join(
-        "", lines.stream().map(line -> line.toString().stripTrailing() + "\n").toList());
-  }
-
-  private static void appendColumn(List<StringBuilder> lines, String header, List<String> cells) {
-    int width = cells.stream().mapToInt(String::length).reduce(header.length(), Math::max);
-    for (int index = 0; index < lines.size(); index++) {
-      String cell = index == 0 ? header : cells.get(index - 1);
-      lines.get(index).append(cell).repeat(' ', width + 2 - cell.length());
-    }
-  }
-
-  private static String formatCell(JsonNode value) {
-    return value.isNull() ? "-" : ControlCharacters.replaceAll(value.asString());
+    return table.formatLines();
   }
 
   private static String formatStartTime(JsonNode match) {
@@ -123,7 +109,7 @@ public final class QueryCommand implements Callable<Integer> {
       summary += " Next page: --cursor " + page.path("next_cursor").asString();
     }
     List<String> sites =
-        page.path("unreachable_sites").valueStream().map(QueryCommand::formatCell).toList();
+        page.path("unreachable_sites").valueStream().map(TextTable::formatCell).toList();
     if (!sites.isEmpty()) {
       summary += "\nIncomplete: partitions in " + String.join(", ", sites) + " did not answer.";
     }

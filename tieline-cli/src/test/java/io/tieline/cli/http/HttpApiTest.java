@@ -104,6 +104,53 @@ class HttpApiTest {
   }
 
   @Test
+  void readsBackWhatWasPostedInPages() throws Exception {
+    String first =
+        "{'meter_id':'B12345','generation':2,'sequence':7,'timestamp_ms':5,'measured_ms':9,'power_w':-3";
+    String second = "{'meter_id':'B12345','generation':2,'timestamp_ms':8,'power_w':4,'voltage_mv':0";
+    for (String reading : List.of(first, second, first)) {
+      assertThat(
+              postUntilDecided("application/x-ndjson", reading.replace('\'', '"') + "}").status())
+          .isEqualTo(200);
+    }
+    String path = "/v1/readings/meter/B12345?";
+    JsonNode page = nodes.get(path + "limit=1").parseJson();
+    long savedUnixMs = page.at("/readings/0/saved_unix_ms").asLong();
+    assertThat(page.get("readings").toString().replace('"', '\''))
+        .isEqualTo("[" + first + ",'saved_unix_ms':" + savedUnixMs + "}]");
+    JsonNode lastPage =
+        nodes.get(path + "cursor=" + page.get("next_cursor").asString()).parseJson();
+    assertThat(lastPage.get("readings").toString().replace('"', '\''))
+        .startsWith("[" + second)
+        .doesNotContain("},");
+    assertThat(lastPage.get("next_cursor").isNull()).isTrue();
+    assertThat(nodes.get(path + "to_unix_ms=" + (savedUnixMs - 1)).parseJson().get("readings"))
+        .isEmpty();
+    assertThat(
+            TestCluster.runCommand(
+                    "readings", "meter/B12345", "--from=2020-01-01T00:00Z", "--url", nodes.url)
+                .output())
+        .contains("measured_ms", "-3", "2 readings.");
+  }
+
+  @Test
+  void refusesInvalidRequestsForReadings() throws Exception {
+    for (String path :
+        List.of(
+            "region/R1",
+            "meter/A1?cursor=x",
+            "meter/A1?cursor=AAAA",
+            "meter/A1?limit=0",
+            "meter/A1?from_unix_ms=2&to_unix_ms=1")) {
+      assertThat(nodes.get("/v1/readings/" + path).describeProblem())
+          .as(path)
+          .isEqualTo("400 invalid_parameter");
+    }
+    assertThat(nodes.get("/v1/readings/meter/none").describeProblem())
+        .isEqualTo("404 unknown_view");
+  }
+
+  @Test
   void acceptsABodyOfManySmallChunks() throws Exception {
     assertThat(
             nodes.sendRaw(

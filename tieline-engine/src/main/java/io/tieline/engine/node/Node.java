@@ -13,6 +13,7 @@ import io.tieline.engine.partition.explain.PartitionQueries;
 import io.tieline.engine.query.ParentService;
 import io.tieline.engine.query.QueryService;
 import io.tieline.engine.recovery.RecoveryService;
+import io.tieline.engine.query.ReadingService;
 import io.tieline.engine.relay.FallbackService;
 import io.tieline.engine.relay.LinkService;
 import io.tieline.engine.rule.ScanService;
@@ -57,6 +58,7 @@ public final class Node {
   private final QueryService queryService;
   private final StandbyService standbyService;
   private final ParentService parentService;
+  private final ReadingService readingService;
   private boolean replicating;
 
   public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
@@ -92,6 +94,7 @@ public final class Node {
             partitionHost::findOwner));
     PartitionQueries partitionQueries = new PartitionQueries(directory, controlClient);
     queryService = new QueryService(loop, controlServer, partitionQueries, partitionHost);
+    readingService = new ReadingService(loop, controlServer, partitionQueries, partitionHost);
     parentService =
         new ParentService(controlServer, partitionQueries, partitionClient, partitionHost);
     voterVersions =
@@ -217,6 +220,10 @@ public final class Node {
 
   public ParentService getParentService() {
     return parentService;
+  }
+
+  public ReadingService getReadingService() {
+    return readingService;
   }
 
   public LogStore getLogStore() {

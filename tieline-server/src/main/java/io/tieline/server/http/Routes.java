@@ -88,6 +88,10 @@ final class Routes {
     return List.of(
         createGet("/v1/views/{type}/{id}", Access.VIEWER, views::getView),
         createGet("/v1/views/{type}", Access.VIEWER, views::listViews),
+        createGet(
+            "/v1/readings/{type}/{id}",
+            Access.VIEWER,
+            new ReadingHandler(bridge, node.getReadingService())::listReadings),
         createGet("/v1/explain/{type}/{id}", Access.VIEWER, explain::explainView),
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
         createGet("/v1/queries/{id}", Access.VIEWER, queries::runQuery),
