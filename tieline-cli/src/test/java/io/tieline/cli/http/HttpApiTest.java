@@ -107,7 +107,8 @@ class HttpApiTest {
   void readsBackWhatWasPostedInPages() throws Exception {
     String first =
         "{'meter_id':'B12345','generation':2,'sequence':7,'timestamp_ms':5,'measured_ms':9,'power_w':-3";
-    String second = "{'meter_id':'B12345','generation':2,'timestamp_ms':8,'power_w':4,'voltage_mv':0";
+    String second =
+        "{'meter_id':'B12345','generation':2,'timestamp_ms':8,'power_w':4,'voltage_mv':0";
     for (String reading : List.of(first, second, first)) {
       assertThat(
               postUntilDecided("application/x-ndjson", reading.replace('\'', '"') + "}").status())

@@ -2,7 +2,6 @@ package io.tieline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.testkit.issue.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,20 +45,20 @@ class SimulationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "ROLLED_BACK_COMMANDS, 600989, is in the phase LOCKED",
-    "ROLLED_BACK_COMMANDS, 505929, FALSE_DEGRADED",
-    "GROUND_TRUTH, 602698, FALSE_DEGRADED",
-    "GROUND_TRUTH, 609668, UNDERSTATED_FEED_AGE",
-    "GROUND_TRUTH, 620693, UNFLAGGED_FEED_LOSS",
-    "GROUND_TRUTH, 624811, REJECTED_READING",
-    "GROUND_TRUTH, 628549, FALSE_DEGRADED",
-    "GROUND_TRUTH, 631952, COMMAND_ON_HELD_VALUE",
-    "SITE_LOSS, 602617, has silent_meter_count 1",
-    "SITE_LOSS, 500895, is not acknowledged"
+    "ROLLED_BACK_COMMANDS, 600989",
+    "ROLLED_BACK_COMMANDS, 505929",
+    "GROUND_TRUTH, 602698",
+    "GROUND_TRUTH, 609668",
+    "GROUND_TRUTH, 620693",
+    "GROUND_TRUTH, 624811",
+    "GROUND_TRUTH, 628549",
+    "GROUND_TRUTH, 631952",
+    "SITE_LOSS, 602617",
+    "SITE_LOSS, 500895"
   })
-  void openSeedsKeepEveryPromise(WorkloadKind workload, long seed, String expectedMessage) {
+  void formerlyFailingSeedsKeepEveryPromise(WorkloadKind workload, long seed) {
     SeedResult result = workload.runSeed(seed, line -> {});
-    KnownIssue.expectFailure(expectedMessage, () -> assertThat(result.failure()).isNull());
+    assertThat(result.failure()).isNull();
   }
 
   @ParameterizedTest

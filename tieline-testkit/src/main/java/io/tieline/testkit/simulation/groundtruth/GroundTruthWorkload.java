@@ -16,6 +16,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.ReadingWriter;
 import io.tieline.testkit.simulation.workload.RequestWriter;
@@ -140,6 +141,11 @@ public final class GroundTruthWorkload {
         }
       }
     }
+  }
+
+  public void checkStoredReadings() {
+    ReadBackChecker.checkMeters(
+        cluster, devices.values().stream().map(MeterDevice::getTruth).toList());
   }
 
   /** Writes every reading of every meter to the log. */

@@ -2,6 +2,7 @@ package io.tieline.testkit.simulation.groundtruth;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import java.util.List;
 
 /**
  * One reading, with the true times of its way to the cluster. Its {@code energy_wh} is its number.
@@ -22,6 +23,10 @@ final class Measurement {
   final long sequence;
   final long timestampMs;
   Gateway gateway;
+
+  /** The {@code measured_ms} that every attempt has. */
+  long measuredMs = ActorSchema.NULL;
+
   boolean isLastGasp;
 
   /** The meter's clock stepped just before this reading. */
@@ -80,6 +85,10 @@ final class Measurement {
     this.sequence = sequence;
     this.timestampMs = timestampMs;
     this.gateway = gateway;
+  }
+
+  List<Long> listFields() {
+    return List.of(powerW, isLastGasp ? 0L : 230_000L, (long) number);
   }
 
   /** Returns by how much the timestamp is ahead of the true time of the measurement. */

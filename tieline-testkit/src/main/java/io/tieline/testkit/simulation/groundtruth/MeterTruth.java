@@ -3,6 +3,7 @@ package io.tieline.testkit.simulation.groundtruth;
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.engine.query.StoredReading;
 import io.tieline.engine.rule.Rule;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
@@ -11,6 +12,7 @@ import io.tieline.testkit.simulation.oracle.ReadingHistory;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** What one meter measured, and which states of its actor that justifies. */
 final class MeterTruth implements ReadingHistory {
@@ -69,7 +71,8 @@ final class MeterTruth implements ReadingHistory {
     rejections = new AllowedRejections(measurements, intervalNs);
   }
 
-  String getId() {
+  @Override
+  public String getId() {
     return id;
   }
 
@@ -95,8 +98,37 @@ final class MeterTruth implements ReadingHistory {
     reading.attemptCount++;
     reading.sentNs = Math.min(reading.sentNs, nowNs);
     isClassified = false;
-    long[] fields = {reading.powerW, reading.isLastGasp ? 0 : 230_000, number};
-    events.addEvent(id, reading.generation, reading.sequence, reading.timestampMs, fields, tag);
+    long[] fields = reading.listFields().stream().mapToLong(Long::longValue).toArray();
+    events.addEvent(
+        id,
+        reading.generation,
+        reading.sequence,
+        reading.timestampMs,
+        reading.measuredMs,
+        fields,
+        tag);
+  }
+
+  @Override
+  public int findNumber(StoredReading stored) {
+    Measurement reading =
+        measurements.get(Math.clamp(stored.fields().getLast(), 1, measurements.size()) - 1);
+    StoredReading expected =
+        new StoredReading(
+            stored.savedUnixMs(),
+            reading.generation,
+            reading.sequence,
+            reading.timestampMs,
+            reading.measuredMs,
+            reading.listFields());
+    return stored.equals(expected) && reading.mayBeSavedAt(NEVER - 1) ? reading.number : 0;
+  }
+
+  @Override
+  public IntStream listDurableNumbers(long timeNs) {
+    return measurements.stream()
+        .filter(reading -> reading.mustCountAt(timeNs))
+        .mapToInt(reading -> reading.number);
   }
 
   @Override

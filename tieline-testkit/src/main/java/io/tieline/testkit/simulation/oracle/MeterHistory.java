@@ -1,6 +1,7 @@
 package io.tieline.testkit.simulation.oracle;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.engine.query.StoredReading;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import java.util.Arrays;
@@ -81,6 +82,7 @@ public final class MeterHistory implements ReadingHistory {
     Arrays.fill(acknowledgementTimesNs, NEVER);
   }
 
+  @Override
   public String getId() {
     return id;
   }
@@ -169,18 +171,43 @@ public final class MeterHistory implements ReadingHistory {
   public void sendReading(int number, EventBuffer events, long tag, long nowNs) {
     sendTimesNs[number] = Math.min(sendTimesNs[number], nowNs);
     sentNumbers.set(number);
-    long value = number * digitWeight;
-    long[] fields = {
-      usesPower ? value : 0, BASE_VOLTAGE_MV + number, usesPower ? ActorSchema.NULL : value
-    };
-    boolean swapped = number >= swapNumber;
+    StoredReading reading = createContent(number, 0);
+    long[] fields = reading.fields().stream().mapToLong(Long::longValue).toArray();
     events.addEvent(
         id,
+        reading.generation(),
+        reading.sequence(),
+        reading.timestampMs(),
+        reading.measuredMs(),
+        fields,
+        tag);
+  }
+
+  private StoredReading createContent(int number, long savedUnixMs) {
+    boolean swapped = number >= swapNumber;
+    return new StoredReading(
+        savedUnixMs,
         swapped ? 1 : 0,
         swapped ? number - swapNumber : firstSequence + number,
         BASE_TIMESTAMP_MS + number,
-        fields,
-        tag);
+        ActorSchema.NULL,
+        List.of(
+            getPowerW(number),
+            BASE_VOLTAGE_MV + number,
+            usesPower ? ActorSchema.NULL : getEnergyWh(number)));
+  }
+
+  @Override
+  public int findNumber(StoredReading stored) {
+    int number = Math.clamp(stored.fields().get(1) - BASE_VOLTAGE_MV, 0, RADIX);
+    return sentNumbers.get(number) && stored.equals(createContent(number, stored.savedUnixMs()))
+        ? number
+        : 0;
+  }
+
+  @Override
+  public IntStream listDurableNumbers(long timeNs) {
+    return sentNumbers.stream().filter(number -> acknowledgementTimesNs[number] < timeNs);
   }
 
   /** Records a writer's result. Every reading is valid, so a rejection is a violation. */

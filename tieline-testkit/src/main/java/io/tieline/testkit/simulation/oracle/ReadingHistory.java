@@ -1,10 +1,14 @@
 package io.tieline.testkit.simulation.oracle;
 
+import io.tieline.engine.query.StoredReading;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
+import java.util.stream.IntStream;
 
 /** The numbered readings of one meter, as a writer sees them. Times are true times. */
 public interface ReadingHistory {
+  String getId();
+
   /** Records that the gateway has a reading from {@code nowNs} on, which it sends later. */
   void recordArrival(int number, long nowNs);
 
@@ -13,4 +17,10 @@ public interface ReadingHistory {
 
   /** Records and checks the result of one attempt to save a reading. */
   void recordResult(int number, EventResult result, long nowNs);
+
+  /** Returns the number of the reading that equals {@code stored} and may be saved, or 0. */
+  int findNumber(StoredReading stored);
+
+  /** Returns the readings whose acknowledgement before {@code timeNs} is in effect. */
+  IntStream listDurableNumbers(long timeNs);
 }
