@@ -104,6 +104,15 @@ final class Leader {
     return proofNs;
   }
 
+  void requestProof() {
+    for (Replicator replicator : replicators) {
+      if (replicator.voter && !replicator.delayed) {
+        replicator.requestHeartbeat();
+      }
+    }
+    group.requestCycle();
+  }
+
   long getCommitStallNs() {
     return context.clock.getTimeNs() - commitProgressNs;
   }

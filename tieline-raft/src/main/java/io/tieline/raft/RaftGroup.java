@@ -548,6 +548,13 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public void requestProof() {
+    if (leader != null) {
+      leader.requestProof();
+    }
+  }
+
+  @Override
   public long getPreviousLeaderContactNs() {
     return leader != null ? previousLeaderContactNs : follower.getLeaderContactNs();
   }

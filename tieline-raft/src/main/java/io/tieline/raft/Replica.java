@@ -90,6 +90,9 @@ public interface Replica {
    */
   long getProofNs();
 
+  /** Makes a leader renew {@link #getProofNs} now, instead of with its next entry or heartbeat. */
+  void requestProof();
+
   /**
    * Returns when this process last heard from, or was, the leader of an earlier term; or {@link
    * #NO_TIME} if it never did or its log has since gained entries by other means.

@@ -422,14 +422,16 @@ components:
           type: array
           items:
             type: object
-            required: [name, state, age_ms, age_is_estimated, source_count, unreachable_source_count]
+            required: [name, state, age_ms, age_is_estimated, source_count, unreachable_source_count, instance_count, lost_instance_count]
             properties:
               name: {type: string}
-              state: {type: string, enum: [live, unconfirmed, lost], description: The worst among its partitions.}
+              state: {type: string, enum: [live, unconfirmed, lost], description: The worst among its instances and partitions.}
               age_ms: {type: [integer, "null"], format: int64}
               age_is_estimated: {type: boolean}
               source_count: {type: integer}
               unreachable_source_count: {type: integer}
+              instance_count: {type: integer, description: The instances of this name that have sources.}
+              lost_instance_count: {type: integer}
         unreachable_sites: {type: array, items: {type: string}, description: The sites with a partition whose answer is missing or outdated.}
     Finding:
       type: object

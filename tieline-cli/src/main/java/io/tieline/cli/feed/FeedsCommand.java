@@ -35,6 +35,16 @@ public final class FeedsCommand {
               feed.path("unreachable_source_count"),
               feed.path("name").asString()));
     }
+    for (JsonNode feed : report.path("feeds")) {
+      if (feed.path("instance_count").asInt() > 1) {
+        lines.add(
+            "The feed %s has %s instances, %s of them lost: it has restarted, or several processes use its name."
+                .formatted(
+                    feed.path("name").asString(),
+                    feed.path("instance_count"),
+                    feed.path("lost_instance_count")));
+      }
+    }
     printReport(output, report, lines, "their feeds may be missing");
     return 0;
   }

@@ -13,21 +13,11 @@ public final class IngestService {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
     BackfillPacer backfillPacer = new BackfillPacer(loop);
     HandleVerifier handles = new HandleVerifier();
-    FeedWriters writers = new FeedWriters();
-    TokenChains chains = new TokenChains();
     loop.listen(
         Service.INGEST,
         connection ->
             new IngestSession(
-                loop,
-                targets,
-                connection,
-                eventCounts,
-                pacer,
-                backfillPacer,
-                handles,
-                writers,
-                chains));
+                loop, targets, connection, eventCounts, pacer, backfillPacer, handles));
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

@@ -3,6 +3,8 @@ package io.tieline.engine.ingest;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedKey;
+import io.tieline.protocol.ingest.FeedPresence;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestMessage;
 import io.tieline.protocol.ingest.IngestTarget;
@@ -40,11 +42,8 @@ final class IngestSession implements ConnectionListener {
   private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
   private final HandleVerifier handles;
-  private final FeedWriters writers;
-  private final TokenChains chains;
   private int announcedIntervalMs;
   private int pendingCount;
-  private int batchWriterId = FeedToken.NO_WRITER;
   private @Nullable BatchReply lastBatch;
 
   IngestSession(
@@ -54,11 +53,7 @@ final class IngestSession implements ConnectionListener {
       long[] eventCounts,
       BatchPacer pacer,
       BackfillPacer backfillPacer,
-      HandleVerifier handles,
-      FeedWriters writers,
-      TokenChains chains) {
-    this.chains = chains;
-    this.writers = writers;
+      HandleVerifier handles) {
     this.handles = handles;
     this.backfillPacer = backfillPacer;
     this.pacer = pacer;
@@ -82,11 +77,8 @@ final class IngestSession implements ConnectionListener {
       IngestTarget target = targets.findIngestTarget(partitionId);
       switch (type) {
         case BATCH -> submitBatch(partitionId, target, frame);
-        case BATCH_WRITER -> batchWriterId = frame.readVarInt();
-        case QUERY -> onQuery(partitionId, target, readFeed(frame), frame);
-        case CONFIRM_FEED ->
-            onConfirmation(
-                partitionId, target, readFeed(frame), frame.readVarInt(), frame.readLong());
+        case QUERY -> answerQuery(partitionId, target, readFeed(frame));
+        case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
         case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
@@ -98,7 +90,7 @@ final class IngestSession implements ConnectionListener {
     String feed = frame.readString();
     try {
       if (!feed.isEmpty()) {
-        FeedToken.checkFeedName(feed);
+        FeedToken.checkFeedName(FeedKey.extractName(feed));
       }
       return feed;
     } catch (IllegalArgumentException exception) {
@@ -120,13 +112,6 @@ final class IngestSession implements ConnectionListener {
       startReply(IngestMessage.BATCH_INTERVAL, partitionId).writeVarLong(intervalMs);
     }
     lastBatch = reply;
-    if (target != null && batchWriterId != FeedToken.NO_WRITER) {
-      target.recordFeedWriter(feed, batchWriterId);
-      int newWriterId =
-          chains.recordBatch(partitionId, feed, batchWriterId, batch, loop.getNowNs());
-      reportConflict(partitionId, feed, batchWriterId, newWriterId);
-    }
-    batchWriterId = FeedToken.NO_WRITER;
     pendingCount++;
     if (target == null) {
       answerQuery(partitionId, null, feed);
@@ -150,46 +135,6 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private void onQuery(
-      int partitionId, @Nullable IngestTarget target, String feed, WireReader frame) {
-    int writerId = frame.readVarInt();
-    long lastToken = writerId == FeedToken.NO_WRITER ? FeedToken.NO_TOKEN : frame.readLong();
-    if (target != null) {
-      target.recordFeedWriter(feed, writerId);
-    }
-    answerQuery(partitionId, target, feed);
-    if (target != null
-        && lastToken != FeedToken.NO_TOKEN
-        && writers.recordQuery(
-            feed, writerId, target.createFeedToken(feed) - lastToken, loop.getNowNs())) {
-      reportConflict(partitionId, feed, writerId, writerId);
-    }
-  }
-
-  private void onConfirmation(
-      int partitionId, @Nullable IngestTarget target, String feed, int writerId, long token) {
-    if (target != null && writerId != FeedToken.NO_WRITER) {
-      target.recordFeedWriter(feed, writerId);
-      long tokenAgeNs = target.createFeedToken(feed) - token;
-      int newWriterId =
-          chains.recordConfirmation(partitionId, feed, writerId, tokenAgeNs, loop.getNowNs());
-      reportConflict(partitionId, feed, writerId, newWriterId);
-    }
-    if (target != null && writers.acceptsConfirmation(feed, writerId, loop.getNowNs())) {
-      confirmFeed(target, feed, token);
-    }
-  }
-
-  /** Does nothing if {@code newWriterId} is {@link FeedToken#NO_WRITER}. */
-  private void reportConflict(int partitionId, String feed, int writerId, int newWriterId) {
-    if (newWriterId != FeedToken.NO_WRITER) {
-      startReply(IngestMessage.FEED_CONFLICT, partitionId)
-          .writeString(feed)
-          .writeVarLong(writerId)
-          .writeVarLong(newWriterId);
-    }
-  }
-
   private void answerQuery(int partitionId, @Nullable IngestTarget target, String feed) {
     if (target == null) {
       startReply(IngestMessage.NOT_OWNER, partitionId)
@@ -205,7 +150,8 @@ final class IngestSession implements ConnectionListener {
       }
       startReply(IngestMessage.OWNER, partitionId)
           .writeString(feed)
-          .writeBoolean(!feed.isEmpty() && target.hasFeed(feed))
+          .writeByte(
+              (feed.isEmpty() ? FeedPresence.ABSENT : target.recordFeedQuery(feed)).ordinal())
           .writeLong(target.createFeedToken(feed));
     }
   }
@@ -293,8 +239,11 @@ final class IngestSession implements ConnectionListener {
     @Override
     public void onApplied(byte @Nullable [] results, int eventCount) {
       pendingCount--;
-      if (feedToken != FeedToken.NO_TOKEN && !hasRetryableResult(results, eventCount)) {
-        confirmFeed(target, feed, feedToken);
+      if (target != null
+          && !feed.isEmpty()
+          && feedToken != FeedToken.NO_TOKEN
+          && !hasRetryableResult(results, eventCount)) {
+        target.confirmFeedAfterBatch(feed, feedToken);
         answerQuery(partitionId, target, feed);
       }
       target = null;

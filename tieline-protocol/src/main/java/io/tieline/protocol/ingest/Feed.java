@@ -14,7 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms a feed to the owners of its partitions, on behalf of a router's current streams.
+ * Confirms a feed instance to the owners of its partitions, on behalf of a router's current
+ * streams.
  *
  * <p>Each owner is asked for a token every 100 ms. A token that arrived at time {@code r} is echoed
  * after two steps. First every stream's watermark passes {@code r}, so all that the gateway had by
@@ -60,16 +61,15 @@ final class Feed implements PartitionQueue.TokenListener {
   }
 
   final List<IngestStream> streams = new ArrayList<>();
-  final String requestedName;
+  final String name;
 
-  /** Lets owners tell this writer of {@link #requestedName} from others. */
-  final int writerId;
+  /** The {@link FeedKey} of the present instance. */
+  String key;
 
-  /** Whether a stream has closed with unacknowledged events under the present name. */
+  /** Whether a stream of the present instance has closed with unacknowledged events. */
   boolean hasDroppedEvents;
 
   private final IngestRouter router;
-  private String name;
   private final boolean unnamed;
   private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
   private @Nullable ClusterMap checkedMap;
@@ -81,8 +81,7 @@ final class Feed implements PartitionQueue.TokenListener {
     this.router = router;
     this.name = name;
     this.unnamed = unnamed;
-    requestedName = name;
-    writerId = unnamed ? FeedToken.NO_WRITER : router.createWriterId();
+    key = createKey();
     ClusterMap map = router.directory.getMap();
     if (unnamed && map != null) {
       // No partition has a feed whose name is new.
@@ -94,56 +93,35 @@ final class Feed implements PartitionQueue.TokenListener {
     return map.getSites().stream().map(SiteTopology::create).toList();
   }
 
-  void addStream(IngestStream stream) {
-    streams.add(stream);
-    stream.feed = name;
+  private String createKey() {
+    return FeedKey.createKey(name, FeedKey.createInstanceId(router.loop.getRandom()));
   }
 
-  /**
-   * Continues under a unique name, because another writer uses the requested one. Nobody knows
-   * whose that feed's sources are, so it is lost, and each source leaves it with its next event.
-   */
-  void onConflict() {
-    if (!name.equals(requestedName)) {
-      return;
-    }
-    setName(FeedToken.createUniqueName(requestedName, writerId));
-    router.loop.getLog().logWarning(FeedToken.describeConflict(requestedName, writerId));
-  }
-
-  /** Leaves the present name lost, because a confirmation would cover the dropped events. */
-  private void renameIfEventsWereDropped() {
+  /** Leaves the present instance lost, because its confirmation would cover the dropped events. */
+  private void restartIfEventsWereDropped() {
     if (hasDroppedEvents) {
       hasDroppedEvents = false;
-      String lostName = name;
-      setName(FeedToken.createSuccessorName(requestedName, router.createWriterId()));
+      tokens.keySet().forEach(queue -> queue.removeTokenListener(key, this));
+      discardTokens();
+      key = createKey();
       router
           .loop
           .getLog()
           .logWarning(
-              "the feed '"
-                  + lostName
-                  + "' is lost, because a writer closed with unacknowledged events; its other writers continue as '"
+              "a writer of the feed '"
                   + name
-                  + "'");
+                  + "' closed with unacknowledged events; the feed's sources are held until they report again");
     }
-  }
-
-  private void setName(String newName) {
-    tokens.keySet().forEach(queue -> queue.removeTokenListener(name, this));
-    discardTokens();
-    name = newName;
-    streams.forEach(stream -> stream.feed = name);
   }
 
   /** Requests and echoes the tokens that are due. */
   void advanceTokens() {
-    renameIfEventsWereDropped();
+    restartIfEventsWereDropped();
     long nowNs = router.loop.getNowNs();
     if (nowNs >= nextRequestNs) {
       nextRequestNs = nowNs + TOKEN_INTERVAL_NS - nowNs % TOKEN_INTERVAL_NS;
       updatePartitions(nowNs);
-      tokens.keySet().forEach(queue -> queue.requestToken(name, this));
+      tokens.keySet().forEach(queue -> queue.requestToken(key, this));
     }
     long watermarkNs = Long.MAX_VALUE;
     for (IngestStream stream : streams) {
@@ -162,11 +140,11 @@ final class Feed implements PartitionQueue.TokenListener {
   /** Requests a token ahead of the first batch, so that its acknowledgement can be confirmed. */
   void onLaneOpened(PartitionQueue queue) {
     addPartition(queue);
-    queue.requestToken(name, this);
+    queue.requestToken(key, this);
   }
 
   private void addPartition(PartitionQueue queue) {
-    tokens.computeIfAbsent(queue, key -> new ArrayDeque<>());
+    tokens.computeIfAbsent(queue, unused -> new ArrayDeque<>());
   }
 
   private void updatePartitions(long nowNs) {
@@ -218,15 +196,15 @@ final class Feed implements PartitionQueue.TokenListener {
       }
       pending.remove();
       if (!refused) {
-        queue.confirmFeed(name, writerId, token.value);
+        queue.confirmFeed(key, token.value);
       }
     }
   }
 
   @Override
-  public void onToken(PartitionQueue queue, boolean hasFeed, long value) {
+  public void onToken(PartitionQueue queue, FeedPresence presence, long value) {
     ArrayDeque<Token> pending = tokens.get(queue);
-    if (!hasFeed && !hasPendingEvents(queue)) {
+    if (presence == FeedPresence.ABSENT && !hasPendingEvents(queue)) {
       tokens.remove(queue);
     } else if (pending != null) {
       if (pending.size() == MAX_TOKEN_COUNT) {
@@ -249,12 +227,12 @@ final class Feed implements PartitionQueue.TokenListener {
 
   /** Ends the confirmations after {@code lastStream} has closed, and retires an unnamed feed. */
   void close(IngestStream lastStream) {
-    tokens.keySet().forEach(queue -> queue.removeTokenListener(name, this));
+    tokens.keySet().forEach(queue -> queue.removeTokenListener(key, this));
     if (unnamed) {
       Set<PartitionQueue> queues = new LinkedHashSet<>(tokens.keySet());
       queues.addAll(unaskedQueues);
       lastStream.getLanes().forEach(lane -> queues.add(lane.queue));
-      router.feedClosers.add(new FeedCloser(router, name, queues));
+      router.feedClosers.add(new FeedCloser(router, key, queues));
     }
   }
 }

@@ -13,15 +13,15 @@ final class FeedCloser implements PartitionQueue.TokenListener {
   private static final long TIMEOUT_NS = 600_000_000_000L;
 
   private final IngestRouter router;
-  private final String name;
+  private final String key;
   private final Set<PartitionQueue> queues;
   private final Timer timer;
   private final long startNs;
 
   /** {@code queues} are the partitions that may have the feed; this object modifies the set. */
-  FeedCloser(IngestRouter router, String name, Set<PartitionQueue> queues) {
+  FeedCloser(IngestRouter router, String key, Set<PartitionQueue> queues) {
     this.router = router;
-    this.name = name;
+    this.key = key;
     this.queues = queues;
     startNs = router.loop.getNowNs();
     timer = router.loop.createTimer(this::sendRequests);
@@ -36,19 +36,19 @@ final class FeedCloser implements PartitionQueue.TokenListener {
   private void sendRequests() {
     long nowNs = router.loop.getNowNs();
     if (queues.isEmpty() || nowNs - startNs > TIMEOUT_NS) {
-      queues.forEach(queue -> queue.removeTokenListener(name, this));
+      queues.forEach(queue -> queue.removeTokenListener(key, this));
       router.feedClosers.remove(this);
       return;
     }
     for (PartitionQueue queue : queues) {
-      queue.closeFeed(name);
-      queue.requestToken(name, this);
+      queue.closeFeed(key);
+      queue.requestToken(key, this);
     }
     timer.scheduleBy(nowNs + Math.min(MAX_INTERVAL_NS, MIN_INTERVAL_NS + (nowNs - startNs) / 4));
   }
 
   void onFeedClosed(PartitionQueue queue, String feed) {
-    if (feed.equals(name)) {
+    if (feed.equals(key)) {
       queues.remove(queue);
     }
   }
@@ -57,5 +57,5 @@ final class FeedCloser implements PartitionQueue.TokenListener {
    * The queries only find the owner: an answer can be to one from before the stream's last batch.
    */
   @Override
-  public void onToken(PartitionQueue queue, boolean hasFeed, long token) {}
+  public void onToken(PartitionQueue queue, FeedPresence presence, long token) {}
 }

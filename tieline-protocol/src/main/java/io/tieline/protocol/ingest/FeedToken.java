@@ -6,7 +6,6 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Base64;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -16,15 +15,11 @@ import java.util.TreeMap;
  * @param ownerTokens by partition id, the token of each owner that may have sources of the feed;
  *     {@link #NO_TOKEN} for one that did not answer
  * @param topologySum the sum of the sites' topology versions when all partitions were last asked
- * @param writerId identifies the chain of requests that began with one without a token
- * @param renamed whether that chain writes under its {@linkplain #createUniqueName unique name}
+ * @param instanceId the {@linkplain FeedKey instance} that a request without a token started. It
+ *     stays valid when {@code ownerTokens} have expired
  */
-public record FeedToken(
-    SortedMap<Integer, Long> ownerTokens, long topologySum, int writerId, boolean renamed) {
+public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum, long instanceId) {
   public static final long NO_TOKEN = Long.MIN_VALUE;
-
-  /** The writer id of a feed whose name is unique, and of a token that starts no chain. */
-  public static final int NO_WRITER = 0;
 
   /**
    * The name with which a stream asks for a feed of its own, which retires when the stream closes.
@@ -44,41 +39,15 @@ public record FeedToken(
   /** How long the tokens of every feed report a release. */
   public static final long IMPORT_PERIOD_NS = 400_000_000L;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   public FeedToken {
     ownerTokens = Collections.unmodifiableSortedMap(new TreeMap<>(ownerTokens));
   }
 
-  /** Creates a token without a writer id. */
+  /** Creates a token that belongs to no instance. */
   public FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) {
-    this(ownerTokens, topologySum, NO_WRITER, false);
-  }
-
-  /** Returns the name under which a writer continues if another one also uses {@code name}. */
-  public static String createUniqueName(String name, int writerId) {
-    return appendSuffix(name, "~" + HexFormat.of().toHexDigits(writerId));
-  }
-
-  /** Unlike a unique name, this one lets a later process resume the feed {@code name}. */
-  static String createSuccessorName(String name, int id) {
-    return appendSuffix(name, "." + HexFormat.of().toHexDigits(id));
-  }
-
-  /**
-   * Returns the writer id in a {@linkplain #createUniqueName unique name}, or {@link #NO_WRITER}.
-   */
-  public static int parseWriterId(String name) {
-    int start = name.length() - Integer.BYTES * 2;
-    return name.startsWith("~", start - 1)
-            && name.chars().skip(start).allMatch(HexFormat::isHexDigit)
-        ? HexFormat.fromHexDigits(name, start, name.length())
-        : NO_WRITER;
-  }
-
-  static String describeConflict(String name, int writerId) {
-    return "another process also writes the feed '%s', so this one continues as '%s'; give each process its own feed name"
-        .formatted(name, createUniqueName(name, writerId));
+    this(ownerTokens, topologySum, FeedKey.NO_INSTANCE);
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code name} can name a feed. */
@@ -115,9 +84,8 @@ public record FeedToken(
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
         ownerTokens.put(input.readVarInt(), input.readLong());
       }
-      return version == 1
-          ? new FeedToken(ownerTokens, topologySum)
-          : new FeedToken(ownerTokens, topologySum, input.readVarInt(), input.readBoolean());
+      return new FeedToken(
+          ownerTokens, topologySum, version == 1 ? FeedKey.NO_INSTANCE : input.readVarLong());
     } catch (IllegalArgumentException | MalformedDataException exception) {
       throw new IllegalArgumentException(
           "feed_token is not a token from an earlier reply: " + exception.getMessage(), exception);
@@ -131,7 +99,7 @@ public record FeedToken(
     output.writeList(
         ownerTokens.entrySet(),
         (writer, entry) -> writer.writeVarLong(entry.getKey()).writeLong(entry.getValue()));
-    output.writeVarLong(writerId).writeBoolean(renamed);
+    output.writeVarLong(instanceId);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 }

@@ -5,8 +5,8 @@ import io.tieline.runtime.wire.WireWriter;
 
 /**
  * The messages of the ingest service. A frame is any number of messages, and an empty frame from a
- * node is a keep-alive. Each message starts with its ordinal and a partition id. See
- * docs/formats/ingest.md.
+ * node is a keep-alive. Each message starts with its ordinal and a partition id. A feed is a {@link
+ * FeedKey}. See docs/formats/ingest.md.
  */
 public enum IngestMessage {
   /**
@@ -14,18 +14,15 @@ public enum IngestMessage {
    * values, length, batch.
    */
   BATCH,
-  /**
-   * To a node: feed, which may be empty, and writer id. The reply is {@link #OWNER} or {@link
-   * #NOT_OWNER}.
-   */
+  /** To a node: feed, which may be empty. The reply is {@link #OWNER} or {@link #NOT_OWNER}. */
   QUERY,
-  /** To a node: feed, writer id, token. There is no reply. */
+  /** To a node: feed, token. There is no reply. */
   CONFIRM_FEED,
   /** To a client: batch number, then no results if all were saved, or one per event. */
   APPLIED,
   /** To a client: batch number, the retryable result of the whole batch. */
   REFUSED,
-  /** To a client: feed, whether the partition has sources of that feed, token. */
+  /** To a client: feed, its {@link FeedPresence}, token. */
   OWNER,
   /** To a client: owner hint. It also precedes the refusal of a misrouted batch. */
   NOT_OWNER,
@@ -52,14 +49,7 @@ public enum IngestMessage {
    */
   HANDLES_DIFFER,
   /** To a client: the feed of a {@link #CLOSE_FEED}, which the partition does not have. */
-  FEED_CLOSED,
-  /**
-   * To a client: the feed and writer id of a message, if another writer uses that feed, and the
-   * writer id with which to continue.
-   */
-  FEED_CONFLICT,
-  /** To a node: the {@link FeedToken#writerId} of the next {@link #BATCH}. */
-  BATCH_WRITER;
+  FEED_CLOSED;
 
   private static final IngestMessage[] VALUES = values();
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param events must not change until the reply; the tags are ignored
  * @param feed empty for none
  * @param confirmedToken states that every current event which the feed had when it received this
- *     token is acknowledged or is in {@code events}; ignored for backfill
+ *     token is acknowledged or is in {@code events}; backfill takes only its instance id
  */
 public record IngestRequest(
     int typeIndex,

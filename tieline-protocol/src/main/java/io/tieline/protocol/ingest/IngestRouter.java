@@ -16,10 +16,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +55,6 @@ public final class IngestRouter {
   final EventLoop loop;
   final Directory directory;
   final BatchBuilder.Pool builders;
-  final Set<RequestFeed> requestFeeds = new LinkedHashSet<>();
   final RouteCache routeCache;
   final List<FeedCloser> feedClosers = new ArrayList<>();
   final RollbackDetector rollbackDetector = new RollbackDetector();
@@ -135,15 +132,15 @@ public final class IngestRouter {
     stream.sources.pinSources();
     if (!name.isEmpty() && !backfill) {
       stream.streamFeed = feeds.computeIfAbsent(name, key -> new Feed(this, key, unnamed));
-      stream.streamFeed.addStream(stream);
+      stream.streamFeed.streams.add(stream);
       scheduleTick(ACTIVE_TICK_NS);
     }
     return stream;
   }
 
   /**
-   * Sends a request's events and calls {@code callback} later, within the request's timeout. The
-   * directory must have a map.
+   * Sends a request's events and calls {@code callback} later, within the request's timeout plus
+   * {@link RequestFeed#getReplyDelayNs}. The directory must have a map.
    */
   public void submit(IngestRequest request, Consumer<IngestReply> callback) {
     checkFeed(request.feed());
@@ -167,21 +164,10 @@ public final class IngestRouter {
     return bufferedCount;
   }
 
-  int createWriterId() {
-    return loop.getRandom().nextInt(1, Integer.MAX_VALUE);
-  }
-
-  int getWriterId(String feedName) {
-    Feed feed = feeds.get(feedName);
-    return feed == null ? FeedToken.NO_WRITER : feed.writerId;
-  }
-
-  void onFeedConflict(String feedName, int writerId, int newWriterId) {
-    Feed feed = feeds.get(feedName);
-    if (feed != null && feed.writerId == writerId) {
-      feed.onConflict();
-    }
-    requestFeeds.forEach(requestFeed -> requestFeed.onConflict(writerId, newWriterId));
+  /** Returns the key of this router's instance of the feed {@code name}, or an empty string. */
+  String findFeedKey(String name) {
+    Feed feed = feeds.get(name);
+    return feed == null ? "" : feed.key;
   }
 
   private static void checkFeed(String feed) {
@@ -319,7 +305,7 @@ public final class IngestRouter {
       feed.discardTokens();
       if (feed.streams.isEmpty()) {
         feed.close(stream);
-        feeds.remove(feed.requestedName);
+        feeds.remove(feed.name);
       }
     }
   }

@@ -34,11 +34,11 @@ public final class IngestStream {
   final RouteVerifier verifier;
   final DeferredEvents deferredEvents;
 
-  /** Changes only to a {@linkplain FeedToken#createUniqueName unique} or a successor name. */
-  String feed;
+  /** The feed's name; empty for none. */
+  final String feed;
 
-  /** The {@link FeedToken#writerId} of a request that passed a token. */
-  int requestWriterId = FeedToken.NO_WRITER;
+  /** The {@link FeedKey} of a request, or an empty one; null for a stream without a deadline. */
+  @Nullable String requestFeedKey;
 
   /** The feed of this stream's request, once every event of that request has been offered. */
   @Nullable RequestFeed requestFeed;
@@ -236,7 +236,14 @@ public final class IngestStream {
     }
   }
 
-  /** States that closing dropped events, so the feed's other streams must not confirm its name. */
+  /**
+   * Returns the key for a batch that is sent now. Backfill has one only beside a current stream.
+   */
+  String getFeedKey() {
+    return requestFeedKey != null ? requestFeedKey : router.findFeedKey(feed);
+  }
+
+  /** States that closing dropped events, so the feed's other streams must start a new instance. */
   public void reportDroppedEvents() {
     if (streamFeed != null) {
       streamFeed.hasDroppedEvents = true;

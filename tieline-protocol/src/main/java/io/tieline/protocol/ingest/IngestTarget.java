@@ -22,7 +22,7 @@ public interface IngestTarget {
    * Logs a batch in the format of {@code EventBatchCodec}, without re-encoding it. The bytes are
    * valid only during the call.
    *
-   * @param feed the name of the feed that sent it; empty for none
+   * @param feed the {@link FeedKey} of the instance that sent it; empty for none
    * @param backfill whether the batch is refused before current batches under overload
    */
   void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback);
@@ -36,19 +36,30 @@ public interface IngestTarget {
   /** Returns whether {@code feed} was the last to write some source of the partition. */
   boolean hasFeed(String feed);
 
+  /** Records that the instance {@code feed} is running, and returns whether it must confirm. */
+  default FeedPresence recordFeedQuery(String feed) {
+    return hasFeed(feed) ? FeedPresence.PRESENT : FeedPresence.ABSENT;
+  }
+
   /**
    * Returns this owner's clock in nanoseconds plus an offset, with {@link FeedToken#IMPORT_MASK}.
    */
   long createFeedToken(String feed);
 
-  /** Records that {@code writerId}, unless it is {@link FeedToken#NO_WRITER}, uses {@code feed}. */
-  default void recordFeedWriter(String feed, int writerId) {}
-
   /**
    * Records that every current event which {@code feed} had when it received {@code token} is
-   * acknowledged. Ignores a token whose time it does not know.
+   * acknowledged. That counts once a quorum has proven this owner's term after this call. Ignores a
+   * token whose time it does not know.
    */
   void confirmFeed(String feed, long token);
+
+  /**
+   * Like {@link #confirmFeed}, for a token that was sent with a batch which is now applied. The
+   * commit of that batch is the quorum proof.
+   */
+  default void confirmFeedAfterBatch(String feed, long token) {
+    confirmFeed(feed, token);
+  }
 
   /**
    * Proposes to detach the sources of {@code feed}, whose writer has closed. The proposal may be

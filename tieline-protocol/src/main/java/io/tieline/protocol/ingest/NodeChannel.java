@@ -76,14 +76,8 @@ final class NodeChannel implements ConnectionListener {
     return type.writeHeader(frame, partitionId);
   }
 
-  /** {@code lastToken} is the newest one from the partition, or {@link FeedToken#NO_TOKEN}. */
-  void sendQuery(int partitionId, String feed, long lastToken) {
-    int writerId = router.getWriterId(feed);
-    WireWriter output =
-        startMessage(IngestMessage.QUERY, partitionId).writeString(feed).writeVarLong(writerId);
-    if (writerId != FeedToken.NO_WRITER) {
-      output.writeLong(lastToken);
-    }
+  void sendQuery(int partitionId, String feed) {
+    startMessage(IngestMessage.QUERY, partitionId).writeString(feed);
   }
 
   void flushFrame() {
@@ -141,8 +135,6 @@ final class NodeChannel implements ConnectionListener {
         queue.route.onStopped(input.readString());
       } else if (type == IngestMessage.BATCH_INTERVAL) {
         batchIntervalNs = input.readVarInt() * 1_000_000L;
-      } else if (type == IngestMessage.FEED_CONFLICT) {
-        router.onFeedConflict(input.readString(), input.readVarInt(), input.readVarInt());
       } else if (type == IngestMessage.EDIT_VERSIONS) {
         onEditVersions(queue.partitionId, EditVersions.read(input));
       } else {

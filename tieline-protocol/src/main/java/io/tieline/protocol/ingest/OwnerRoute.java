@@ -192,7 +192,7 @@ final class OwnerRoute {
       NodeInfo node = map.findNode(name);
       NodeChannel candidate = node == null ? null : router.getChannel(node);
       if (candidate != null && candidate.prepareSend()) {
-        candidate.sendQuery(partitionId, feed, FeedToken.NO_TOKEN);
+        candidate.sendQuery(partitionId, feed);
       }
     }
     return true;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 final class PartitionQueue {
   /** Receives the owner's answers about a feed. */
   interface TokenListener {
-    void onToken(PartitionQueue queue, boolean hasFeed, long token);
+    void onToken(PartitionQueue queue, FeedPresence presence, long token);
   }
 
   private static final int MAX_IN_FLIGHT_BATCHES = 1024;
@@ -44,9 +44,7 @@ final class PartitionQueue {
   /** After unsent events, this covers the next event of each source whose jitter can hide a gap. */
   private static final long INCOMPLETE_NS = 1_000_000_000L;
 
-  private record FeedWriter(String feed, int writerId) {}
-
-  private record SentConfirmation(FeedWriter writer, long token, long sendTimeNs) {}
+  private record SentConfirmation(long token, long sendTimeNs) {}
 
   private static final EventResult[] RESULTS = EventResult.values();
   private static final byte[] ALL_SAVED = {(byte) EventResult.SAVED.ordinal()};
@@ -60,7 +58,7 @@ final class PartitionQueue {
   private final List<Lane> openLanes = new ArrayList<>();
   private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
   private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
-  private final Map<FeedWriter, Long> unsentConfirmations = new LinkedHashMap<>();
+  private final Map<String, Long> unsentConfirmations = new LinkedHashMap<>();
 
   /** Sent again if the next answer comes from a new owner, whose token they may well hold. */
   private final Map<String, SentConfirmation> sentConfirmations = new LinkedHashMap<>();
@@ -80,8 +78,6 @@ final class PartitionQueue {
 
   /** The feed that the queries of a search name. */
   private String searchFeed = "";
-
-  private long lastToken = FeedToken.NO_TOKEN;
 
   /** Whether the router has this queue in its list of queues to flush. */
   boolean listed;
@@ -211,8 +207,8 @@ final class PartitionQueue {
     }
   }
 
-  void confirmFeed(String feed, int writerId, long token) {
-    unsentConfirmations.put(new FeedWriter(feed, writerId), token);
+  void confirmFeed(String feed, long token) {
+    unsentConfirmations.put(feed, token);
     activeUntilNs = router.loop.getNowNs() + ACTIVE_NS;
     router.scheduleFlush(this);
   }
@@ -247,26 +243,24 @@ final class PartitionQueue {
     }
     NodeChannel channel = route.findOpenChannel();
     if (channel == null) {
-      unsentConfirmations.keySet().removeIf(writer -> route.isStalled());
-      sentConfirmations.keySet().removeIf(writer -> route.isStalled());
+      unsentConfirmations.keySet().removeIf(feed -> route.isStalled());
+      sentConfirmations.keySet().removeIf(feed -> route.isStalled());
       return;
     }
-    unsentConfirmations.forEach((writer, token) ->
+    unsentConfirmations.forEach((feed, token) ->
         channel
             .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
-            .writeString(writer.feed())
-            .writeVarLong(writer.writerId())
+            .writeString(feed)
             .writeLong(token));
-    unsentConfirmations.forEach((writer, token) ->
-        sentConfirmations.put(
-            writer.feed(), new SentConfirmation(writer, token, router.loop.getNowNs())));
+    unsentConfirmations.forEach((feed, token) ->
+        sentConfirmations.put(feed, new SentConfirmation(token, router.loop.getNowNs())));
     unsentConfirmations.clear();
     for (String feed : unsentClosures) {
       channel.startMessage(IngestMessage.CLOSE_FEED, partitionId).writeString(feed);
     }
     unsentClosures.clear();
     for (String feed : unsentQueries) {
-      channel.sendQuery(partitionId, feed, lastToken);
+      channel.sendQuery(partitionId, feed);
     }
     unsentQueries.clear();
     sendBatches(channel);
@@ -319,14 +313,10 @@ final class PartitionQueue {
       sentBatches.put(batch.number(), batch);
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
-      int writerId = batch.lane().stream.requestWriterId;
-      if (writerId != FeedToken.NO_WRITER) {
-        channel.startMessage(IngestMessage.BATCH_WRITER, partitionId).writeVarLong(writerId);
-      }
       channel
           .startMessage(IngestMessage.BATCH, partitionId)
           .writeVarLong(batch.number())
-          .writeString(batch.lane().stream.feed)
+          .writeString(batch.lane().stream.getFeedKey())
           .writeBoolean(batch.isBackfill())
           .writeLong(batch.checksumSum())
           .writeBytes(batch.bytes());
@@ -358,7 +348,9 @@ final class PartitionQueue {
         String feed = input.readString();
         router.feedClosers.forEach(closer -> closer.onFeedClosed(this, feed));
       }
-      case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
+      case OWNER ->
+          onOwner(
+              source, input.readString(), input.readEnum(FeedPresence.VALUES), input.readLong());
       case NOT_OWNER -> {
         if (route.onNotOwner(source, input.readString())) {
           if (route.followHint()) {
@@ -454,7 +446,7 @@ final class PartitionQueue {
     router.scheduleFlush(this);
   }
 
-  private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {
+  private void onOwner(NodeChannel source, String feed, FeedPresence presence, long token) {
     boolean repeatsQueries =
         feed.isEmpty()
             || route.findOpenChannel() != source
@@ -465,7 +457,6 @@ final class PartitionQueue {
     if (!route.usesChannel(source)) {
       return;
     }
-    lastToken = token;
     sentConfirmations.clear();
     if (bufferedCount == 0) {
       route.recordProgress(false);
@@ -476,7 +467,7 @@ final class PartitionQueue {
       router.scheduleFlush(this);
     }
     if (listeners != null) {
-      listeners.forEach(listener -> listener.onToken(this, hasFeed, token));
+      listeners.forEach(listener -> listener.onToken(this, presence, token));
     }
   }
 
@@ -486,8 +477,7 @@ final class PartitionQueue {
     requeueBatches();
     long minSendTimeNs = router.loop.getNowNs() - MAX_CONFIRMATION_RESEND_AGE_NS;
     sentConfirmations.values().removeIf(sent -> sent.sendTimeNs() < minSendTimeNs);
-    sentConfirmations.forEach(
-        (feed, sent) -> unsentConfirmations.putIfAbsent(sent.writer(), sent.token()));
+    sentConfirmations.forEach((feed, sent) -> unsentConfirmations.putIfAbsent(feed, sent.token()));
   }
 
   void onChannelClosed(NodeChannel channel) {

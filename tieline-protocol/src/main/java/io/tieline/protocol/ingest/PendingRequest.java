@@ -50,6 +50,9 @@ final class PendingRequest implements ResultListener {
   private long tokenRequestNs;
   private long nextRenewalNs;
 
+  /** When to reply; {@link Long#MAX_VALUE} until the request is complete or has timed out. */
+  private long replyNs = Long.MAX_VALUE;
+
   PendingRequest(
       IngestRouter router, ClusterMap map, IngestRequest request, Consumer<IngestReply> callback) {
     this.callback = callback;
@@ -67,9 +70,18 @@ final class PendingRequest implements ResultListener {
         request.feed().isEmpty() || request.backfill()
             ? null
             : new RequestFeed(stream, request, map, this::scheduleStep);
+    stream.requestFeedKey = feed == null ? findBackfillKey(request) : feed.key;
     if (feed != null) {
       stream.locator.setRelocationListener(this::onRelocation);
     }
+  }
+
+  /** Backfill starts no instance, but belongs to that of its token. */
+  private static String findBackfillKey(IngestRequest request) {
+    FeedToken token = request.confirmedToken();
+    return token == null || token.instanceId() == FeedKey.NO_INSTANCE || request.feed().isEmpty()
+        ? ""
+        : FeedKey.createKey(request.feed(), token.instanceId());
   }
 
   void scheduleStep() {
@@ -146,8 +158,11 @@ final class PendingRequest implements ResultListener {
       complete &= feed.hasTokens(nowNs - tokenRequestNs);
       timer.scheduleBy(nowNs + FEED_STEP_NS);
     }
-    if (!complete && nowNs < deadlineNs) {
-      timer.scheduleBy(deadlineNs);
+    if (replyNs == Long.MAX_VALUE && (complete || nowNs >= deadlineNs)) {
+      replyNs = nowNs + (feed == null ? 0 : feed.getReplyDelayNs());
+    }
+    if (nowNs < replyNs) {
+      timer.scheduleBy(replyNs == Long.MAX_VALUE ? deadlineNs : replyNs);
       return;
     }
     timer.cancel();

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,11 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   /** An owner's tokens advance with its clock, so their difference is the earlier one's age. */
   private static final long MAX_RECENT_TOKEN_AGE_NS = 2_000_000_000L;
 
-  private final int writerId;
+  /** The interval at which docs/feeds.md tells a gateway to post. */
+  private static final long REQUEST_INTERVAL_NS = 200_000_000L;
+
+  private final long instanceId;
+  final String key;
   private final IngestStream stream;
   private final @Nullable FeedToken previous;
   private final Runnable completionTask;
@@ -43,8 +48,8 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   private final SortedMap<Integer, Long> newTokens = new TreeMap<>();
   private final Map<PartitionQueue, Long> earlyTokenTimesNs = new HashMap<>();
   private boolean collecting;
-  private boolean renamed;
-  private int nextWriterId;
+  private boolean secondary;
+  private boolean skippedInterval;
   private long topologySum;
 
   /** Whether {@link #queues} has every partition, or comes from a recent token. */
@@ -54,17 +59,11 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     this.stream = stream;
     this.completionTask = completionTask;
     previous = request.confirmedToken();
-    writerId =
-        previous == null || previous.writerId() == FeedToken.NO_WRITER
-            ? stream.router.createWriterId()
-            : previous.writerId();
-    nextWriterId = writerId;
-    renamed = previous != null && previous.renamed();
-    if (renamed) {
-      stream.feed = FeedToken.createUniqueName(request.feed(), writerId);
-    }
-    stream.requestWriterId = previous == null ? FeedToken.NO_WRITER : writerId;
-    stream.router.requestFeeds.add(this);
+    instanceId =
+        previous == null || previous.instanceId() == FeedKey.NO_INSTANCE
+            ? FeedKey.createInstanceId(stream.router.loop.getRandom())
+            : previous.instanceId();
+    key = FeedKey.createKey(request.feed(), instanceId);
     topologySum = map.sumTopologyVersions();
     if (previous == null || previous.topologySum() < topologySum) {
       queues.addAll(stream.router.listQueues(map));
@@ -90,7 +89,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     if (token != FeedToken.NO_TOKEN) {
       unconfirmedTokens.put(queue, token);
       knownQueues.add(queue);
-      queue.addTokenListener(stream.feed, this);
+      queue.addTokenListener(key, this);
       queue.route.connectReplicas(map, partition);
     }
   }
@@ -105,7 +104,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
       if ((lane == null || lane.refusalNs == Long.MIN_VALUE)
           && !stream.router.hasObsoleteOrigin(queue)
           && stream.isAcknowledged(queue, entry.getValue(), Long.MAX_VALUE - 1)) {
-        queue.confirmFeed(stream.feed, writerId, entry.getValue());
+        queue.confirmFeed(key, entry.getValue());
         entries.remove();
       }
     }
@@ -134,7 +133,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
       if (earlyTokenTimesNs.getOrDefault(queue, Long.MIN_VALUE) < recentNs) {
         newTokens.putIfAbsent(queue.partitionId, FeedToken.NO_TOKEN);
         unansweredQueues.add(queue);
-        queue.requestToken(stream.feed, this);
+        queue.requestToken(key, this);
       }
     }
   }
@@ -143,7 +142,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   void renewTokens() {
     for (PartitionQueue queue : queues) {
       if (!unansweredQueues.contains(queue) && newTokens.containsKey(queue.partitionId)) {
-        queue.requestToken(stream.feed, this);
+        queue.requestToken(key, this);
       }
     }
   }
@@ -161,18 +160,22 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   }
 
   @Override
-  public void onToken(PartitionQueue queue, boolean hasFeed, long token) {
+  public void onToken(PartitionQueue queue, FeedPresence presence, long token) {
+    boolean hasFeed = presence != FeedPresence.ABSENT;
+    secondary |= presence == FeedPresence.SECONDARY;
     Long previousToken = previous == null ? null : previous.ownerTokens().get(queue.partitionId);
-    queuesComplete |=
-        previousToken != null
-            && Long.compareUnsigned(token - previousToken, MAX_RECENT_TOKEN_AGE_NS) <= 0;
+    if (previousToken != null
+        && Long.compareUnsigned(token - previousToken, MAX_RECENT_TOKEN_AGE_NS) <= 0) {
+      queuesComplete = true;
+      skippedInterval |= token - previousToken > REQUEST_INTERVAL_NS * 3 / 2;
+    }
     if (!collecting) {
       // The request's own events may yet give the partition a source of the feed.
       if (hasFeed) {
         newTokens.put(queue.partitionId, token);
         earlyTokenTimesNs.put(queue, stream.router.loop.getNowNs());
       }
-      queue.addTokenListener(stream.feed, this);
+      queue.addTokenListener(key, this);
       return;
     }
     unansweredQueues.remove(queue);
@@ -185,31 +188,27 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   }
 
   /**
-   * Makes the later requests of the chain {@code conflictingId} use the unique name of {@code
-   * newWriterId}.
+   * Returns for how long to delay the reply.
+   *
+   * <p>A gateway that starts several requests before its first reply has that many instances. While
+   * its round trip exceeds its interval they take turns, and each confirms too rarely. A reply that
+   * is almost one interval late arrives just before the next one, whose token replaces it. So the
+   * gateway soon has only the instance whose replies are not delayed. No proof depends on this.
    */
-  void onConflict(int conflictingId, int newWriterId) {
-    if (conflictingId == writerId && !renamed) {
-      renamed = true;
-      nextWriterId = newWriterId;
-      stream
-          .router
-          .loop
-          .getLog()
-          .logWarning("HTTP gateway: " + FeedToken.describeConflict(stream.feed, newWriterId));
-    }
+  long getReplyDelayNs() {
+    RandomGenerator random = stream.router.loop.getRandom();
+    // Skipping some delays also separates instances that are all secondary.
+    return secondary && skippedInterval && random.nextInt(3) > 0
+        ? random.nextLong(REQUEST_INTERVAL_NS * 3 / 4, REQUEST_INTERVAL_NS)
+        : 0;
   }
 
   FeedToken createToken() {
-    stream.router.requestFeeds.remove(this);
-    queues.forEach(queue -> queue.removeTokenListener(stream.feed, this));
+    queues.forEach(queue -> queue.removeTokenListener(key, this));
     stream
         .getLanes()
         .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
     return new FeedToken(
-        newTokens,
-        stream.locator.isBusy() || !queuesComplete ? 0 : topologySum,
-        nextWriterId,
-        renamed);
+        newTokens, stream.locator.isBusy() || !queuesComplete ? 0 : topologySum, instanceId);
   }
 }

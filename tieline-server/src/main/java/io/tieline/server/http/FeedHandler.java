@@ -61,6 +61,8 @@ final class FeedHandler {
             json.writeBooleanProperty("age_is_estimated", feed.estimated())
                 .writeNumberProperty("source_count", feed.sourceCount())
                 .writeNumberProperty("unreachable_source_count", feed.unreachableCount())
+                .writeNumberProperty("instance_count", feed.instanceStates().size())
+                .writeNumberProperty("lost_instance_count", feed.countLostInstances())
                 .writeEndObject();
           }
           ViewJson.writeStrings(

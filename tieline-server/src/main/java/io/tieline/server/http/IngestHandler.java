@@ -57,6 +57,9 @@ final class IngestHandler {
   /** How much longer the HTTP thread waits for the node, before it answers without results. */
   private static final long NODE_GRACE_NS = 200_000_000;
 
+  /** The same with a feed token, whose reply the router may delay by up to 200 ms. */
+  private static final long FEED_GRACE_NS = 350_000_000;
+
   /**
    * A body that waited longer for a worker is refused unparsed, because its reply would be late.
    */
@@ -259,7 +262,8 @@ final class IngestHandler {
             nowNs + MIN_OWNER_TIMEOUT_NS,
             startNs + (startNs < startupEndNs ? STARTUP_OWNER_TIMEOUT_NS : OWNER_TIMEOUT_NS));
     return node.callNode(
-        (ownerDeadlineNs + NODE_GRACE_NS - nowNs) / NS_PER_MS,
+        (ownerDeadlineNs + (submission.feedToken() == null ? NODE_GRACE_NS : FEED_GRACE_NS) - nowNs)
+            / NS_PER_MS,
         reply ->
             router.submit(
                 new IngestRequest(

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.node.Node;
+import io.tieline.engine.partition.explain.FeedAdministration;
+import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
@@ -70,7 +72,7 @@ final class FeedFixture {
     }
   }
 
-  private EventBuffer createEvents(int fromMeter, int toMeter) {
+  EventBuffer createEvents(int fromMeter, int toMeter) {
     EventBuffer events = new EventBuffer(3);
     sequence++;
     for (int meter = fromMeter; meter < toMeter; meter++) {
@@ -82,9 +84,26 @@ final class FeedFixture {
   /** Posts one reading of {@code meter} as an HTTP gateway would, and returns the reply's token. */
   @Nullable FeedToken postReading(
       String feed, int meter, boolean backfill, @Nullable FeedToken token) {
+    return postEvents(feed, createEvents(meter, meter + 1), backfill, token);
+  }
+
+  EventBuffer createLastGasp(int meter) {
+    EventBuffer events = new EventBuffer(3);
+    events.addEvent("M" + meter, 0, ++sequence, getWallClockMs(), new long[] {0, 0, NULL}, 0);
+    return events;
+  }
+
+  List<FeedSummary> listFeeds() {
+    CompletableFuture<FeedAdministration.Report> report = new CompletableFuture<>();
+    new FeedAdministration(getNode().getControlClient())
+        .listFeeds(cluster.getNewestMap("a"), report::complete);
+    return cluster.waitForResult(report).feeds();
+  }
+
+  @Nullable FeedToken postEvents(
+      String feed, EventBuffer events, boolean backfill, @Nullable FeedToken token) {
     CompletableFuture<IngestReply> reply = new CompletableFuture<>();
-    IngestRequest request =
-        new IngestRequest(0, createEvents(meter, meter + 1), feed, backfill, token, 1_100 * MS);
+    IngestRequest request = new IngestRequest(0, events, feed, backfill, token, 1_100 * MS);
     getNode().getIngestRouter().submit(request, reply::complete);
     return cluster.waitForResult(reply).feedToken();
   }

@@ -59,6 +59,7 @@ class FeedStatusTest {
     Freshness region = fixture.readFreshness("b", REGION);
     assertThat(region.degradedReason()).isEqualTo(DegradedReason.FEED_BEHIND);
     assertThat(region.feedAgeMs()).isGreaterThan(1_000);
+
     Freshness transformer = fixture.readFreshness("a", "transformer/T12");
     assertThat(transformer.reason()).isEqualTo(StaleReason.FEED_BEHIND);
     assertThat(transformer.ageMs()).isGreaterThan(1_000).isEqualTo(transformer.feedAgeMs());
@@ -94,8 +95,9 @@ class FeedStatusTest {
     IngestStream stream = fixture.startFeed(FeedToken.UNNAMED_FEED, 12, 13);
     fixture.runForMs(closeDelayMs);
     stream.close();
+    // If the batch was not applied, this instance adopts M12.
     fixture.startFeed("small-0", 12, 12);
-    fixture.runForMs(3_000);
+    fixture.runForMs(7_000);
     assertThat(fixture.readFreshness("b", "transformer/T12").reason()).isNull();
   }
 
@@ -157,7 +159,22 @@ class FeedStatusTest {
     fixture.runForMs(8_000);
     assertFirstFeedIsLost();
     fixture.postReading("small-0", 12, backfill, null);
-    fixture.assertThroughout(2_000, this::assertFirstFeedIsLost);
+    if (backfill) {
+      fixture.assertThroughout(2_000, this::assertFirstFeedIsLost);
+      return;
+    }
+    // The new instance has no proof, so the age is an estimate.
+    fixture.assertThroughout(
+        2_000,
+        () -> {
+          assertRegionStatus(DEGRADED);
+          assertThat(fixture.readFreshness("b", REGION).feedAgeMs()).isGreaterThan(8_000);
+          Freshness transformer = fixture.readFreshness("a", "transformer/T12");
+          assertThat(transformer.reason()).isEqualTo(StaleReason.FEED_BEHIND);
+          assertThat(transformer.feedAgeMs())
+              .isGreaterThan(8_000)
+              .isEqualTo(transformer.estimatedAgeMs());
+        });
   }
 
   @Test

@@ -40,6 +40,9 @@ final class FeedWriterCloseTest {
     remainingStream.close();
     fixture.startFeed("gateway", 3, 4);
     fixture.runForMs(2_000);
+    assertThat(fixture.readFreshness("a", "transformer/T0").reason())
+        .isEqualTo(StaleReason.FEED_BEHIND);
+    fixture.runForMs(5_000);
     assertThat(fixture.readFreshness("a", "transformer/T0").reason()).isNull();
   }
 }

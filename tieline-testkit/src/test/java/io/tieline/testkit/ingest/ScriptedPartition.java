@@ -3,6 +3,7 @@ package io.tieline.testkit.ingest;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.HandleChecksum;
 import io.tieline.protocol.ingest.IngestTarget;
@@ -76,12 +77,12 @@ final class ScriptedPartition {
 
       @Override
       public boolean hasFeed(String feed) {
-        return feeds.contains(feed);
+        return feeds.contains(FeedKey.extractName(feed));
       }
 
       @Override
       public void closeFeed(String feed) {
-        feeds.remove(feed);
+        feeds.remove(FeedKey.extractName(feed));
       }
 
       @Override
@@ -107,7 +108,7 @@ final class ScriptedPartition {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
       return;
     }
-    feeds.add(feed);
+    feeds.add(FeedKey.extractName(feed));
     byte[] results = new byte[events.getCount()];
     for (int index = 0; index < results.length; index++) {
       SavedEvent event = new SavedEvent(events.getHandles()[index], events.getSequences()[index]);

@@ -167,8 +167,10 @@ final class ScriptedCluster {
     world.runFor(durationMs * NS_PER_MS);
   }
 
+  /** Confirms {@code feed} without a wait for the next round. */
   void confirmFeed(int partitionId, String feed) {
-    getTarget(partitionId).confirmFeed(feed, getTarget(partitionId).createFeedToken(feed));
+    getTarget(partitionId)
+        .confirmFeedAfterBatch(feed, getTarget(partitionId).createFeedToken(feed));
   }
 
   List<EventResult> save(Reading... readings) {

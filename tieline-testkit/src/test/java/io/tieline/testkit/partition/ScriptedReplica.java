@@ -92,6 +92,9 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public void requestProof() {}
+
+  @Override
   public long getPreviousLeaderContactNs() {
     return previousLeaderContactNs;
   }

@@ -62,7 +62,7 @@ class SilenceAndFeedTest {
     int proposalCount = partition.getReplica().proposals.size();
     submitBacklog();
     partition.commitProposals(proposalCount);
-    cluster.getTarget(0).confirmFeed("gateway", token);
+    cluster.getTarget(0).confirmFeedAfterBatch("gateway", token);
     cluster.runForMs(1);
     ScriptedCluster.Read deferred = cluster.read("substation/S");
     assertThat(deferred.value()).containsEntry("power_w", 100L);
@@ -72,6 +72,29 @@ class SilenceAndFeedTest {
     ScriptedCluster.Read published = cluster.read("substation/S");
     assertThat(published.value()).containsEntry("power_w", 200L);
     assertThat(published.proof().feedTimeNs())
+        .isBetween(tokenNs - 2 * FeedToken.IMPORT_MASK, tokenNs);
+  }
+
+  /** The feed may confirm a reading that only this owner's successor has saved. */
+  @Test
+  void aConfirmationCountsOnlyAfterALaterQuorumProof() {
+    cluster.save("gateway", List.of(createReading("M1", 1, 100)));
+    cluster.confirmFeed(0, "gateway");
+    cluster.runForMs(200);
+    long tokenNs = cluster.loop.getNowNs();
+    long token = cluster.getTarget(0).createFeedToken("gateway");
+    cluster.runForMs(200);
+
+    partition.stalled = true;
+    cluster.getTarget(0).confirmFeed("gateway", token);
+    cluster.confirmFeed(0, "other");
+    cluster.runForMs(200);
+    assertThat(cluster.read("transformer/T1").proof().timeNs()).isGreaterThan(tokenNs);
+    assertThat(cluster.read("transformer/T1").proof().feedTimeNs())
+        .isLessThan(tokenNs - 2 * FeedToken.IMPORT_MASK);
+
+    partition.commitProposals();
+    assertThat(cluster.read("transformer/T1").proof().feedTimeNs())
         .isBetween(tokenNs - 2 * FeedToken.IMPORT_MASK, tokenNs);
   }
 

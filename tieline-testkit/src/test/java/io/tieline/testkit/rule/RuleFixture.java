@@ -128,7 +128,7 @@ final class RuleFixture {
           .getIngestRouter()
           .submit(
               new IngestRequest(0, events, feed, backfill, token, 1_000 * MS),
-              reply -> token = lagging ? token : reply.feedToken());
+              reply -> token = lagging || reply.feedToken() == null ? token : reply.feedToken());
     }
   }
 

@@ -3,14 +3,18 @@ package io.tieline.engine.partition.explain;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
- * A feed as the owners of one or more partitions see it.
+ * All instances of a feed, as the owners of one or more partitions see them.
  *
  * @param ageMs the age of its oldest proof; {@link Freshness#UNKNOWN} if there is not even an
  *     estimate
  * @param estimated whether {@code ageMs} comes from wall clocks, because an owner has no proof
- * @param unreachableCount the sources in the partitions that have logged the feed as lost
+ * @param unreachableCount the sources of instances that their partitions have logged as lost
+ * @param instanceStates by feed key, the worst state of each instance that has sources
  */
 public record FeedSummary(
     String name,
@@ -18,7 +22,8 @@ public record FeedSummary(
     long ageMs,
     boolean estimated,
     long sourceCount,
-    long unreachableCount) {
+    long unreachableCount,
+    SortedMap<String, State> instanceStates) {
   /** From best to worst. Ordinals are sent on the wire. */
   public enum State {
     LIVE,
@@ -28,8 +33,15 @@ public record FeedSummary(
     LOST
   }
 
-  /** Combines the summaries of one feed from different partitions. */
+  public long countLostInstances() {
+    return instanceStates.values().stream().filter(State.LOST::equals).count();
+  }
+
+  /** Combines the summaries of one feed from different partitions or instances. */
   FeedSummary mergeWith(FeedSummary other) {
+    SortedMap<String, State> mergedStates = new TreeMap<>(instanceStates);
+    other.instanceStates.forEach((key, otherState) ->
+        mergedStates.merge(key, otherState, BinaryOperator.maxBy(State::compareTo)));
     return new FeedSummary(
         name,
         state.compareTo(other.state) >= 0 ? state : other.state,
@@ -38,12 +50,17 @@ public record FeedSummary(
             : Math.max(ageMs, other.ageMs),
         estimated || other.estimated,
         sourceCount + other.sourceCount,
-        unreachableCount + other.unreachableCount);
+        unreachableCount + other.unreachableCount,
+        mergedStates);
   }
 
   WireWriter write(WireWriter output) {
     output.writeString(name).writeVarLong(state.ordinal()).writeSignedVarLong(ageMs);
-    return output.writeBoolean(estimated).writeVarLong(sourceCount).writeVarLong(unreachableCount);
+    output.writeBoolean(estimated).writeVarLong(sourceCount).writeVarLong(unreachableCount);
+    return output.writeList(
+        instanceStates.entrySet(),
+        (writer, entry) ->
+            writer.writeString(entry.getKey()).writeVarLong(entry.getValue().ordinal()));
   }
 
   static FeedSummary read(WireReader input) {
@@ -53,6 +70,15 @@ public record FeedSummary(
         input.readSignedVarLong(),
         input.readBoolean(),
         input.readVarLong(),
-        input.readVarLong());
+        input.readVarLong(),
+        readInstanceStates(input));
+  }
+
+  private static SortedMap<String, State> readInstanceStates(WireReader input) {
+    SortedMap<String, State> states = new TreeMap<>();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      states.put(input.readString(), input.readEnum(State.values()));
+    }
+    return states;
   }
 }

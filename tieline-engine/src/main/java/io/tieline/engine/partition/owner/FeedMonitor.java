@@ -3,10 +3,10 @@ package io.tieline.engine.partition.owner;
 import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.FeedNames;
 import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.FeedTable.Feed;
-import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
@@ -16,11 +16,10 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The proofs of a partition's feeds.
@@ -61,15 +60,12 @@ final class FeedMonitor {
   /** The proof of a feed without sources is discarded at this age. */
   private static final int UNUSED_PROOF_AGE_PERCENT = 30;
 
-  /** The last writer of a shared name gives it up at most this long after the first. */
-  private static final long MAX_RENAME_DELAY_NS = 3_000_000_000L;
-
   private static final class FeedProof {
     /** {@link Proof#NO_TIME} for a feed that the partition had before this owner. */
     private final long firstSeenNs;
 
     /** When the feed is lost unless it has confirmed. */
-    private final long firstDeadlineNs;
+    private long firstDeadlineNs;
 
     private long confirmedNs = Proof.NO_TIME;
 
@@ -95,9 +91,6 @@ final class FeedMonitor {
 
     private long joinNs;
 
-    /** A loss before this time is followed by {@link FeedStatus#SHARED}. */
-    private long sharedUntilNs = Long.MIN_VALUE;
-
     FeedProof(long firstSeenNs, long firstDeadlineNs) {
       this.firstDeadlineNs = firstDeadlineNs;
       this.firstSeenNs = firstSeenNs;
@@ -121,11 +114,13 @@ final class FeedMonitor {
   /** The feeds that were proposed as lost, until the published rows count their sources. */
   private final Set<String> unpublishedLosses = new HashSet<>();
 
-  /** The writers that this owner last saw without their unique name, least recent first. */
-  private final SequencedSet<Integer> unrenamedWriterIds = new LinkedHashSet<>();
-
   ImportedProofs importedProofs = new ImportedProofs();
   final FeedTokens tokens;
+  final FeedInstances instances;
+  final PendingConfirmations pendingConfirmations;
+
+  /** Whether a confirmation has made {@link #writeStatusChanges} due. */
+  boolean hasStatusChanges;
 
   /** The deadline for a feed whose proof was lost with the previous owner. */
   private long failoverDeadlineNs;
@@ -141,12 +136,15 @@ final class FeedMonitor {
    */
   FeedMonitor(
       OwnerLog log,
-      FeedTable feeds,
+      ActorGraph graph,
+      PendingConfirmations pendingConfirmations,
       long tokenOffset,
       long inheritedProofWallClockMs,
       long elapsedMs) {
     this.log = log;
-    this.feeds = feeds;
+    this.pendingConfirmations = pendingConfirmations;
+    feeds = graph.getFeeds();
+    instances = new FeedInstances(log, feeds, graph.getSettings().silentAfterMs());
     tokens = new FeedTokens(log, feeds, tokenOffset);
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
@@ -160,7 +158,7 @@ final class FeedMonitor {
     for (int id = 0; id < feeds.getIdBound(); id++) {
       Feed feed = feeds.findFeed(id);
       if (feed != null) {
-        proofs.put(feed.getName(), new FeedProof(Proof.NO_TIME, failoverDeadlineNs));
+        proofs.put(feed.getKey(), new FeedProof(Proof.NO_TIME, failoverDeadlineNs));
       }
     }
   }
@@ -170,17 +168,17 @@ final class FeedMonitor {
     tokens.continueFrom(predecessor.tokens);
     importedProofs = predecessor.importedProofs;
     failoverDeadlineNs = predecessor.failoverDeadlineNs;
-    unrenamedWriterIds.addAll(predecessor.unrenamedWriterIds);
+    instances.continueFrom(predecessor.instances);
+    pendingConfirmations.continueFrom(predecessor.pendingConfirmations);
     proofs.clear();
-    predecessor.proofs.forEach((name, proof) -> {
+    predecessor.proofs.forEach((key, proof) -> {
       FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
       continued.confirmedNs = proof.confirmedNs;
       continued.validSinceNs = proof.validSinceNs;
       continued.restorable = proof.restorable;
       continued.provenNs = proof.provenNs;
       continued.restoredNs = proof.restoredNs;
-      continued.sharedUntilNs = proof.sharedUntilNs;
-      proofs.put(name, continued);
+      proofs.put(key, continued);
     });
     for (int id = 0; id < feeds.getIdBound(); id++) {
       onSourceImported(id);
@@ -191,9 +189,9 @@ final class FeedMonitor {
   void onSourceImported(int feedId) {
     Feed feed = feeds.findFeed(feedId);
     if (feed != null && feed.isTransitFeed()) {
-      FeedProof local = proofs.getOrDefault(feed.getName(), proofs.get(feed.getWriterName()));
+      FeedProof local = proofs.getOrDefault(feed.getKey(), proofs.get(feed.getWriterKey()));
       long startNs = local == null ? log.getNowNs() : getTimeoutStartNs(local);
-      long importedStartNs = importedProofs.getTimeoutStartNs(feed.getName());
+      long importedStartNs = importedProofs.getTimeoutStartNs(feed.getKey());
       if (importedStartNs != Proof.NO_TIME) {
         startNs = Math.min(startNs, importedStartNs);
       } else if (local == null) {
@@ -202,11 +200,27 @@ final class FeedMonitor {
       FeedProof proof = new FeedProof(log.getNowNs(), startNs + log.getStaleAfterNs());
       proof.confirmedNs =
           Math.min(
-              importedProofs.getTimeNs(feed.getName()),
+              importedProofs.getTimeNs(feed.getKey()),
               local == null ? Long.MAX_VALUE : getPublishedNs(local));
       proof.provenNs = proof.confirmedNs;
       revision++;
-      proofs.put(feed.getName(), proof);
+      proofs.put(feed.getKey(), proof);
+    }
+  }
+
+  /**
+   * An instance that has not confirmed continues the timeout of the one whose source it takes. A
+   * gateway that keeps starting instances is thus lost as soon as one that has stopped.
+   */
+  void onSourceMoved(int oldFeedId, int feedId) {
+    Feed oldFeed = feeds.findFeed(oldFeedId);
+    Feed feed = feeds.findFeed(feedId);
+    if (oldFeed != null && feed != null && feed.isOtherInstanceOf(oldFeed)) {
+      FeedProof proof = getFeedProof(feed);
+      proof.firstDeadlineNs =
+          Math.min(
+              proof.firstDeadlineNs,
+              getTimeoutStartNs(getFeedProof(oldFeed)) + log.getStaleAfterNs());
     }
   }
 
@@ -217,61 +231,43 @@ final class FeedMonitor {
       if (feed != null && feed.isTransitFeed()) {
         FeedProof proof = getFeedProof(feed);
         long ageNs = ClockDrift.getUpperBound(log.getNowNs() - getTimeoutStartNs(proof));
-        ages.add(new TransitAge(feed.getName(), ageNs, proof.confirmedNs != Proof.NO_TIME));
+        ages.add(new TransitAge(feed.getKey(), ageNs, proof.confirmedNs != Proof.NO_TIME));
       }
     }
     return ages;
   }
 
-  boolean hasSources(String name) {
-    return feeds.findFeed(name) != null || feeds.findTransitFeed(name) != null;
-  }
-
-  void recordFeedWriter(String name, int writerId) {
-    if (writerId != FeedToken.NO_WRITER && writerId != FeedToken.parseWriterId(name)) {
-      unrenamedWriterIds.addLast(writerId);
-      if (unrenamedWriterIds.size() > 2 * FeedTable.ID_LIMIT) {
-        unrenamedWriterIds.removeFirst();
-      }
-    }
-  }
-
-  /**
-   * If {@code name} is the unique name of a writer that this owner last saw under its former name,
-   * marks that feed. After an earlier rename, the feed may belong to a restarted writer alone.
-   */
-  void markFormerFeedShared(String name) {
-    int writerId = FeedToken.parseWriterId(name);
-    if (!unrenamedWriterIds.remove(writerId)) {
+  /** Holds a confirmation until {@link #applyProvenConfirmations}, unless {@code isTermProven}. */
+  void confirmFeed(String key, long token, boolean isTermProven) {
+    long timeNs = tokens.findIssueTimeNs(token);
+    FeedProof proof = proofs.get(key);
+    if (timeNs == Proof.NO_TIME || (proof != null && timeNs <= proof.confirmedNs)) {
       return;
     }
-    for (int id = 0; id < feeds.getIdBound(); id++) {
-      Feed feed = feeds.findFeed(id);
-      if (feed != null
-          && !feed.getWriterName().equals(name)
-          && FeedToken.createUniqueName(feed.getWriterName(), writerId).equals(name)) {
-        getFeedProof(feed).sharedUntilNs =
-            log.getNowNs() + log.getStaleAfterNs() + MAX_RENAME_DELAY_NS;
-      }
+    if (isTermProven) {
+      applyConfirmation(key, timeNs);
+    } else {
+      pendingConfirmations.addConfirmation(key, timeNs);
     }
   }
 
-  /** Records a confirmation, and returns whether {@link #writeStatusChanges} is due. */
-  boolean confirmFeed(String name, long token) {
-    markFormerFeedShared(name);
-    long timeNs = tokens.findIssueTimeNs(token);
-    Feed feed = feeds.findFeed(name);
-    if (timeNs == Proof.NO_TIME || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
-      return false;
+  void applyProvenConfirmations() {
+    pendingConfirmations.drainProven(this::applyConfirmation);
+  }
+
+  private void applyConfirmation(String key, long timeNs) {
+    Feed feed = feeds.findFeed(key);
+    if (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT) {
+      return;
     }
-    Feed transit = feeds.findTransitFeed(name);
+    Feed transit = feeds.findTransitFeed(key);
     if (transit == null) {
-      proofs.remove(FeedTable.getTransitName(name));
+      proofs.remove(FeedTable.getTransitKey(key));
     } else {
       // A new transit feed must copy the proof from before this confirmation.
       getFeedProof(transit);
     }
-    FeedProof proof = proofs.computeIfAbsent(name, unused -> createUnconfirmedProof());
+    FeedProof proof = proofs.computeIfAbsent(key, unused -> createUnconfirmedProof());
     proof.publishedNs = getPublishedNs(proof);
     proof.publicationNumber = publicationNumber;
     long nowNs = log.getNowNs();
@@ -283,8 +279,10 @@ final class FeedMonitor {
     proof.restorable |=
         nowNs - proof.confirmedNs <= scaleTimeoutNs(RESTORE_AGE_PERCENT)
             || nowNs - proof.validSinceNs >= scaleTimeoutNs(RESTORE_DELAY_PERCENT);
-    return (feed != null && feed.isLost() && proof.restorable)
-        || (transit != null && canMerge(transit));
+    instances.recordProof(key, proof.confirmedNs, proof.validSinceNs);
+    hasStatusChanges |=
+        (feed != null && feed.isLost() && proof.restorable)
+            || (transit != null && canMerge(transit));
   }
 
   /**
@@ -294,8 +292,8 @@ final class FeedMonitor {
   void onViewsPublished() {
     publicationNumber++;
     revision += unpublishedLosses.size();
-    unpublishedLosses.removeIf(name -> {
-      Feed feed = feeds.findFeed(name);
+    unpublishedLosses.removeIf(key -> {
+      Feed feed = feeds.findFeed(key);
       return feed == null || feed.isLost();
     });
   }
@@ -335,7 +333,7 @@ final class FeedMonitor {
     long estimateMs = feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs;
     Proof result =
         new Proof(
-            feed.isLost() && !unpublishedLosses.contains(feed.getName()) ? Long.MAX_VALUE : limitNs,
+            feed.isLost() && !unpublishedLosses.contains(feed.getKey()) ? Long.MAX_VALUE : limitNs,
             proof.provenNs,
             true,
             feed.isTransitFeed() ? 0 : estimateMs,
@@ -349,14 +347,7 @@ final class FeedMonitor {
   }
 
   List<FeedSummary> listFeeds() {
-    List<FeedSummary> summaries = new ArrayList<>();
-    for (int id = 0; id < feeds.getIdBound(); id++) {
-      Feed feed = feeds.findFeed(id);
-      if (feed != null) {
-        summaries.add(summarizeFeed(feed));
-      }
-    }
-    return summaries;
+    return feeds.listFeeds().stream().map(this::summarizeFeed).toList();
   }
 
   private FeedSummary summarizeFeed(Feed feed) {
@@ -370,70 +361,74 @@ final class FeedMonitor {
         estimated
             ? Math.max(0, log.convertToWallClockMs(log.getNowNs()) - estimateMs)
             : Freshness.computeAgeMs(proof.feedTimeNs(), log.getNowNs());
-    State state = proof.hasFeedTime() ? State.LIVE : State.UNCONFIRMED;
+    State state = feed.isLost() ? State.LOST : proof.hasFeedTime() ? State.LIVE : State.UNCONFIRMED;
     return new FeedSummary(
         feed.getWriterName(),
-        feed.isLost() ? State.LOST : state,
+        state,
         ageMs,
         estimated,
         feed.getSourceCount(),
-        feed.isLost() ? feed.getSourceCount() : 0);
+        feed.isLost() ? feed.getSourceCount() : 0,
+        new TreeMap<>(Map.of(feed.getWriterKey(), state)));
   }
 
   /** Writes a tick record for each feed whose logged status is out of date. */
   void writeStatusChanges(WireWriter output) {
     proofs.entrySet().removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
-    for (int id = 0; id < feeds.getIdBound(); id++) {
-      Feed feed = feeds.findFeed(id);
-      if (feed == null) {
-        continue;
-      }
+    hasStatusChanges = false;
+    // A slow quorum is no fault of a feed.
+    Set<String> waitingKeys = pendingConfirmations.listKeys(timeNs -> !log.isExpired(timeNs));
+    for (Feed feed : feeds.listFeeds()) {
       FeedProof proof = getFeedProof(feed);
       if (canMerge(feed)) {
         ActorGraph.writeFeedStatus(
-            output, feed.getName(), FeedStatus.MERGED, feed.getReleaseVersion());
+            output, feed.getKey(), FeedStatus.MERGED, feed.getReleaseVersion());
       }
       if (proof.checkJoin(feed, log.getNowNs()) && getPublishedNs(proof) > proof.joinNs) {
         ActorGraph.writeFeedStatus(
-            output, feed.getName(), FeedStatus.JOIN_CONFIRMED, proof.joinNumber);
+            output, feed.getKey(), FeedStatus.JOIN_CONFIRMED, proof.joinNumber);
       }
-      boolean lost = isExpired(proof) || (feed.isLost() && !proof.restorable);
+      boolean lost =
+          feed.isLost()
+              ? isExpired(proof) || !proof.restorable
+              : isExpired(proof) && !waitingKeys.contains(feed.getKey());
       if (lost != feed.isLost()) {
         if (lost) {
-          unpublishedLosses.add(feed.getName());
+          unpublishedLosses.add(feed.getKey());
         } else {
           proof.restoredNs = log.getNowNs();
         }
         ActorGraph.writeFeedStatus(
             output,
-            feed.getName(),
+            feed.getKey(),
             lost ? FeedStatus.LOST : FeedStatus.RESTORED,
             lost ? estimateWallClockMs(proof) : 0);
-      } else if (lost
-          && log.getNowNs() < proof.sharedUntilNs
-          && !unpublishedLosses.contains(feed.getName())) {
-        ActorGraph.writeFeedStatus(output, feed.getName(), FeedStatus.SHARED, 0);
       }
     }
+    instances.writeAdoptions(output);
   }
 
-  /** A feed without sources stops confirming, and must not return with a proof about to expire. */
-  private boolean isObsolete(String name, FeedProof proof) {
+  /**
+   * An instance stops confirming if its name has no sources, and must not return with a proof about
+   * to expire.
+   */
+  private boolean isObsolete(String key, FeedProof proof) {
     long timeNs = proof.confirmedNs == Proof.NO_TIME ? proof.firstSeenNs : proof.confirmedNs;
-    return hasSources(name)
-        ? feeds.findFeed(name) == null && isExpired(proof)
+    return feeds.hasSources(key)
+            || FeedNames.listAdopterNames(key).stream().anyMatch(feeds::containsName)
+        ? feeds.findFeed(key) == null && isExpired(proof)
         : timeNs < log.getNowNs() - scaleTimeoutNs(UNUSED_PROOF_AGE_PERCENT);
   }
 
   private boolean canMerge(Feed feed) {
-    FeedProof writerProof = tokens.checkRelease(feed) ? proofs.get(feed.getWriterName()) : null;
+    FeedProof writerProof = tokens.checkRelease(feed) ? proofs.get(feed.getWriterKey()) : null;
     return writerProof != null && writerProof.confirmedNs > tokens.getReleaseNs();
   }
 
   private FeedProof getFeedProof(Feed feed) {
-    FeedProof proof = proofs.get(feed.getName());
+    FeedProof proof = proofs.get(feed.getKey());
     if (proof == null) {
-      FeedProof writerProof = proofs.get(feed.getWriterName());
+      FeedProof writerProof = proofs.get(feed.getWriterKey());
       proof =
           writerProof != null && getPublishedNs(writerProof) == Proof.NO_TIME
               ? new FeedProof(writerProof.firstSeenNs, writerProof.firstDeadlineNs)
@@ -442,7 +437,7 @@ final class FeedMonitor {
         proof.confirmedNs = getPublishedNs(writerProof);
         proof.provenNs = writerProof.provenNs;
       }
-      proofs.put(feed.getName(), proof);
+      proofs.put(feed.getKey(), proof);
     }
     return proof;
   }
@@ -473,6 +468,6 @@ final class FeedMonitor {
     }
     return proof.firstSeenNs == Proof.NO_TIME
         ? inheritedProofWallClockMs
-        : log.convertToWallClockMs(proof.firstSeenNs);
+        : log.convertToWallClockMs(getTimeoutStartNs(proof));
   }
 }

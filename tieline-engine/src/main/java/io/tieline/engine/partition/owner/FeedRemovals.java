@@ -5,6 +5,7 @@ import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Logs that feeds are retired or closed, and reports when that is committed. */
@@ -21,9 +22,9 @@ final class FeedRemovals {
   }
 
   /** {@code callback} gets true once the entry is applied, or false if its outcome is unknown. */
-  void removeFeed(String name, FeedStatus status, Consumer<Boolean> callback) {
+  void removeFeeds(List<String> keys, FeedStatus status, Consumer<Boolean> callback) {
     WireWriter record = new WireWriter();
-    ActorGraph.writeFeedStatus(record, name, status, 0);
+    keys.forEach(key -> ActorGraph.writeFeedStatus(record, key, status, 0));
     long index =
         pendingRemovals.size() < MAX_PENDING_COUNT ? log.proposeEntry(EntryType.TICK, record) : -1;
     if (index < 0) {

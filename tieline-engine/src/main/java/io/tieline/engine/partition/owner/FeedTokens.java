@@ -87,9 +87,9 @@ final class FeedTokens {
   }
 
   /** The import number replaces the lowest bits, and never makes the token later than now. */
-  long createToken(String name) {
+  long createToken(String key) {
     long token = (log.getNowNs() + tokenOffset - FeedToken.IMPORT_MASK) & ~FeedToken.IMPORT_MASK;
-    return checkRelease(feeds.findTransitFeed(name))
+    return checkRelease(feeds.findTransitFeed(key))
             || log.getNowNs() < releaseNs + FeedToken.IMPORT_PERIOD_NS
         ? token | importNumber
         : token;

@@ -290,6 +290,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   @Override
   public void onFeedChanged(int view, int oldFeedId, int feedId) {
     partlyPublished = true;
+    feeds.onSourceMoved(oldFeedId, feedId);
     groups.onFeedChanged(view, oldFeedId, feedId);
   }
 

@@ -13,6 +13,7 @@ import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedPresence;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTarget.Callback;
@@ -113,7 +114,13 @@ public final class PartitionOwner implements IngestTarget {
     startTimeMs = graph.getTimeMs() + elapsedMs;
     log = new OwnerLog(loop, replica, graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
-        new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
+        new FeedMonitor(
+            log,
+            graph,
+            new PendingConfirmations(loop, replica),
+            loop.getRandom().nextLong(),
+            inheritedMs,
+            elapsedMs);
 
     feedRemovals = new FeedRemovals(log);
     inputs = new RemoteInputs(log, graph, rowTables, inheritedMs, this::onProgress);
@@ -266,28 +273,37 @@ public final class PartitionOwner implements IngestTarget {
   }
 
   @Override
-  public void recordFeedWriter(String feed, int writerId) {
-    feeds.recordFeedWriter(feed, writerId);
+  public FeedPresence recordFeedQuery(String feed) {
+    List<String> names = feeds.instances.recordContact(feed);
+    // A feed asks when the map has the new topology version, which can be before the activation.
+    if (!hasFeed(feed)
+        && names.stream()
+            .noneMatch(
+                name -> graph.getFeeds().containsName(name) || change.importsFeedName(name))) {
+      return FeedPresence.ABSENT;
+    }
+    return feeds.instances.isSecondary(feed) ? FeedPresence.SECONDARY : FeedPresence.PRESENT;
   }
 
   @Override
   public long createFeedToken(String feed) {
-    feeds.markFormerFeedShared(feed);
     return feeds.tokens.createToken(feed);
   }
 
   @Override
   public void confirmFeed(String feed, long token) {
-    if (feeds.confirmFeed(feed, token)) {
-      checkTimer.scheduleBy(loop.getNowNs());
-    }
+    feeds.confirmFeed(feed, token, false);
+  }
+
+  @Override
+  public void confirmFeedAfterBatch(String feed, long token) {
+    feeds.confirmFeed(feed, token, true);
     progressTimer.scheduleBy(loop.getNowNs());
   }
 
   @Override
   public boolean hasFeed(String feed) {
-    // A feed asks when the map has the new topology version, which can be before the activation.
-    return feeds.hasSources(feed) || change.importsFeed(feed) || isBeingCreated(feed);
+    return graph.getFeeds().hasSources(feed) || isBeingCreated(feed);
   }
 
   /** A closed writer must keep asking for the retirement until its last batch is applied. */
@@ -298,14 +314,23 @@ public final class PartitionOwner implements IngestTarget {
 
   @Override
   public void closeFeed(String feed) {
-    if (feeds.hasSources(feed)) {
-      feedRemovals.removeFeed(feed, FeedStatus.CLOSED, committed -> {});
+    if (graph.getFeeds().hasSources(feed)) {
+      feedRemovals.removeFeeds(List.of(feed), FeedStatus.CLOSED, committed -> {});
     }
   }
 
-  /** {@code callback} gets whether the retirement of {@code feed} is known to be committed. */
-  public void retireFeed(String feed, Consumer<Boolean> callback) {
-    feedRemovals.removeFeed(feed, FeedStatus.RETIRED, callback);
+  /**
+   * Retires every instance of {@code name}. {@code callback} gets whether that is known to be
+   * committed.
+   */
+  public void retireFeed(String name, Consumer<Boolean> callback) {
+    List<String> keys =
+        graph.getFeeds().listFeeds().stream()
+            .filter(feed -> feed.getWriterName().equals(name))
+            .map(FeedTable.Feed::getWriterKey)
+            .distinct()
+            .toList();
+    feedRemovals.removeFeeds(keys, FeedStatus.RETIRED, callback);
   }
 
   public List<TransitAge> listTransitAges() {
@@ -347,6 +372,10 @@ public final class PartitionOwner implements IngestTarget {
   /** Publishes what is applied, and renews the proofs. */
   public void onProgress() {
     progressTimer.cancel();
+    feeds.applyProvenConfirmations();
+    if (feeds.hasStatusChanges) {
+      checkTimer.scheduleBy(loop.getNowNs());
+    }
     if (!pendingBatches.isEmpty() && replica.hasBacklog()) {
       publishDeadlineNs =
           Math.min(
@@ -413,6 +442,7 @@ public final class PartitionOwner implements IngestTarget {
     progressTimer.cancel();
     inputs.close();
     feedRemovals.close();
+    feeds.pendingConfirmations.close();
     while (!pendingBatches.isEmpty()) {
       pendingBatches.remove().callback().onRefused(EventResult.OWNER_UNREACHABLE);
     }

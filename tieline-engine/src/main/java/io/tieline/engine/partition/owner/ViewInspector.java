@@ -221,9 +221,7 @@ final class ViewInspector {
                 feed.getWriterName(),
                 ViewStatus.STALE,
                 getAgeMs(feedTimeNs),
-                (feed.isTransitFeed()
-                        ? "a topology change is moving "
-                        : "cut off or behind; it last wrote ")
+                describeFeedProblem(feed)
                     + written.size()
                     + " of the "
                     + handles.size()
@@ -293,5 +291,14 @@ final class ViewInspector {
 
   private long getAgeMs(long timeNs) {
     return Freshness.computeAgeMs(timeNs, log.getNowNs());
+  }
+
+  private String describeFeedProblem(Feed feed) {
+    if (feed.isTransitFeed()) {
+      return "a topology change is moving ";
+    }
+    return graph.getFeeds().streamOtherInstances(feed).findAny().isPresent()
+        ? "one of its instances is stopped, cut off or behind; it last wrote "
+        : "cut off or behind; it last wrote ";
   }
 }

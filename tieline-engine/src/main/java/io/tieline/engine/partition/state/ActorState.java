@@ -89,7 +89,7 @@ final class ActorState {
         sources.getHistory().exportSource(partitionId, handle, sources.getKeyBounds(handle));
     Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
     if (feed != null) {
-      state.feedName = feed.getName();
+      state.feedName = feed.getKey();
       state.feedLost = feed.isLost();
       state.feedProofWallClockMs = feed.getProofWallClockMs();
     }

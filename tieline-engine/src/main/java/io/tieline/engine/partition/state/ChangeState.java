@@ -262,9 +262,9 @@ public final class ChangeState {
     System.arraycopy(input.getArray(), input.getPosition(), editBytes, offset, length);
   }
 
-  /** Returns whether a source of {@code feed} arrives at the activation. */
-  public boolean importsFeed(String feed) {
-    return imports.containsFeed(feed);
+  /** Returns whether a source of the feed {@code name} arrives at the activation. */
+  public boolean importsFeedName(String name) {
+    return imports.containsFeedName(name);
   }
 
   private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules, boolean startsTransit) {

@@ -27,11 +27,13 @@ public enum FeedStatus {
    * instead of a time, and has no effect after a later release.
    */
   MERGED,
+  /** Only in format version 3. The sources change to the lost feed {@code NAME~shared}. */
+  SHARED_V3,
   /**
-   * Several writers have given up the name of this lost feed. Its sources change to the lost feed
-   * {@code NAME~shared}, so that the next writer of the name does not confirm them.
+   * The sources change to the instance whose key follows the record. That one has not written their
+   * values, so each is held until its next current event.
    */
-  SHARED;
+  ADOPTED;
 
   static final FeedStatus[] VALUES = values();
 }

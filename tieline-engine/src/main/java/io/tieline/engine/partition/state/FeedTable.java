@@ -1,16 +1,22 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The feeds that wrote the last current event of some source, under small ids that are reused.
+ * The feed instances that wrote the last current event of some source, or have adopted it. Each has
+ * a {@link FeedKey}, and a small id that is reused.
  *
  * <p>A source that is frozen for a move refuses events while its feed keeps confirming. It
  * therefore changes to that feed's <em>transit feed</em>, which is never confirmed and so expires
@@ -32,36 +38,53 @@ public final class FeedTable {
   /** Feed ids are below this limit. */
   public static final int ID_LIMIT = MAX_FEED_COUNT + 2;
 
-  /** The replicated state of one feed. */
+  /** The replicated state of one feed instance. */
   public static final class Feed {
     private final int id;
-    private final String name;
+    private final String key;
+    private final List<String> orphanNames;
     private int sourceCount;
     private boolean lost;
     private long proofWallClockMs;
     long releaseVersion;
     long joinNumber;
 
-    private Feed(int id, String name) {
+    private Feed(int id, String key) {
       this.id = id;
-      this.name = name;
+      this.key = key;
+      orphanNames = FeedNames.listOrphanNames(key);
     }
 
     public int getId() {
       return id;
     }
 
-    public String getName() {
-      return name;
+    public String getKey() {
+      return key;
     }
 
     public boolean isTransitFeed() {
-      return name.startsWith(FeedToken.TRANSIT_FEED_PREFIX);
+      return key.startsWith(FeedToken.TRANSIT_FEED_PREFIX);
     }
 
-    /** Returns the name that the gateway uses, also for a transit feed. */
+    /** Returns the key that the gateway uses, also for a transit feed. */
+    public String getWriterKey() {
+      return extractWriterKey(key);
+    }
+
+    /** Returns the name that the gateway chose, and that operators see. */
     public String getWriterName() {
-      return isTransitFeed() ? name.substring(FeedToken.TRANSIT_FEED_PREFIX.length()) : name;
+      return orphanNames.getFirst();
+    }
+
+    public boolean isOtherInstanceOf(Feed other) {
+      return getWriterName().equals(other.getWriterName())
+          && !getWriterKey().equals(other.getWriterKey());
+    }
+
+    /** See {@link FeedNames}. */
+    public List<String> getOrphanNames() {
+      return orphanNames;
     }
 
     /** Returns the version of a transit feed's last release; 0 if no source waits to return. */
@@ -98,7 +121,8 @@ public final class FeedTable {
   final FeedMembers members = new FeedMembers();
 
   private final List<@Nullable Feed> feedsById = new ArrayList<>();
-  private final Map<String, Feed> feedsByName = new HashMap<>();
+  private final Map<String, Feed> feedsByKey = new HashMap<>();
+  private final Map<String, Set<Feed>> feedsByOrphanName = new HashMap<>();
   private long lastJoinNumber;
 
   /** Counts the changes of status on this replica. It is not part of the replicated state. */
@@ -108,16 +132,38 @@ public final class FeedTable {
     feedsById.add(null);
   }
 
-  public static String getTransitName(String name) {
-    return FeedToken.TRANSIT_FEED_PREFIX + name;
+  public static String getTransitKey(String key) {
+    return FeedToken.TRANSIT_FEED_PREFIX + key;
   }
 
-  public @Nullable Feed findTransitFeed(String name) {
-    return feedsByName.get(getTransitName(name));
+  static String extractWriterKey(String key) {
+    return key.startsWith(FeedToken.TRANSIT_FEED_PREFIX)
+        ? key.substring(FeedToken.TRANSIT_FEED_PREFIX.length())
+        : key;
   }
 
-  public @Nullable Feed findFeed(String name) {
-    return feedsByName.get(name);
+  /** Returns whether {@code name} is among the {@link Feed#getOrphanNames} of some feed. */
+  public boolean containsName(String name) {
+    return feedsByOrphanName.containsKey(name);
+  }
+
+  /** Returns the feeds of the other instances with the name of {@code feed}. */
+  public Stream<Feed> streamOtherInstances(Feed feed) {
+    return feedsByOrphanName.getOrDefault(feed.getWriterName(), Set.of()).stream()
+        .filter(feed::isOtherInstanceOf);
+  }
+
+  public @Nullable Feed findTransitFeed(String key) {
+    return feedsByKey.get(getTransitKey(key));
+  }
+
+  /** Returns whether the instance {@code key} has sources, in transit or not. */
+  public boolean hasSources(String key) {
+    return findFeed(key) != null || findTransitFeed(key) != null;
+  }
+
+  public @Nullable Feed findFeed(String key) {
+    return feedsByKey.get(key);
   }
 
   public @Nullable Feed findFeed(int id) {
@@ -130,7 +176,12 @@ public final class FeedTable {
   }
 
   public boolean isEmpty() {
-    return feedsByName.isEmpty();
+    return feedsByKey.isEmpty();
+  }
+
+  /** Returns the feeds in the order of their ids. */
+  public List<Feed> listFeeds() {
+    return feedsById.stream().filter(Objects::nonNull).toList();
   }
 
   /** Returns a bound above every id in use. */
@@ -139,14 +190,31 @@ public final class FeedTable {
   }
 
   /** Returns the feed, which is added if it is new; null if the table is full. */
-  @Nullable Feed findOrAddFeed(String name) {
-    Feed feed = feedsByName.get(name);
-    return feed != null || isFull() ? feed : addFeed(findFreeId(), name);
+  @Nullable Feed findOrAddFeed(String key) {
+    Feed feed = feedsByKey.get(key);
+    return feed != null || isFull() ? feed : addFeed(findFreeId(), key);
+  }
+
+  /**
+   * Like {@link #findOrAddFeed}. A new instance of a lost feed is lost until it confirms, so that a
+   * restart alone makes no view less stale.
+   */
+  @Nullable Feed findOrAddWriter(String key) {
+    boolean isNew = !feedsByKey.containsKey(key);
+    Feed feed = findOrAddFeed(key);
+    if (isNew && feed != null) {
+      streamOtherInstances(feed)
+          .filter(Feed::isLost)
+          .mapToLong(Feed::getProofWallClockMs)
+          .min()
+          .ifPresent(proofMs -> feed.setStatus(true, proofMs));
+    }
+    return feed;
   }
 
   /** Returns {@link #EVICTED_FEEDS}. If it is new, it has the proof {@code proofWallClockMs}. */
   Feed findOrAddEvictedFeeds(long proofWallClockMs) {
-    Feed feed = feedsByName.get(EVICTED_FEEDS);
+    Feed feed = feedsByKey.get(EVICTED_FEEDS);
     if (feed == null) {
       feed = addFeed(findFreeId(), EVICTED_FEEDS);
       feed.setStatus(true, proofWallClockMs);
@@ -162,7 +230,7 @@ public final class FeedTable {
       if (feed != null
           && feed.lost
           && (oldest == null || feed.proofWallClockMs < oldest.proofWallClockMs)
-          && !feed.name.equals(EVICTED_FEEDS)) {
+          && !feed.key.equals(EVICTED_FEEDS)) {
         oldest = feed;
       }
     }
@@ -170,7 +238,7 @@ public final class FeedTable {
   }
 
   private boolean isFull() {
-    return feedsByName.size() - (feedsByName.containsKey(EVICTED_FEEDS) ? 1 : 0) >= MAX_FEED_COUNT;
+    return feedsByKey.size() - (feedsByKey.containsKey(EVICTED_FEEDS) ? 1 : 0) >= MAX_FEED_COUNT;
   }
 
   private int findFreeId() {
@@ -205,7 +273,7 @@ public final class FeedTable {
   /** Treats every source as new to its feed, after a loss of events or a change of links. */
   void rejoinAllFeeds() {
     lastJoinNumber++;
-    feedsByName.values().forEach(feed -> feed.joinNumber = lastJoinNumber);
+    feedsByKey.values().forEach(feed -> feed.joinNumber = lastJoinNumber);
   }
 
   /** Changes the number of references to a feed, and removes it if none remains. */
@@ -213,25 +281,31 @@ public final class FeedTable {
     Feed feed = findFeed(id);
     if (feed != null && (feed.sourceCount += delta) == 0) {
       feedsById.set(id, null);
-      feedsByName.remove(feed.name);
+      feedsByKey.remove(feed.key);
+      for (String name : feed.orphanNames) {
+        feedsByOrphanName.computeIfPresent(
+            name, (_, feeds) -> feeds.remove(feed) && feeds.isEmpty() ? null : feeds);
+      }
     }
   }
 
-  private Feed addFeed(int id, String name) {
+  private Feed addFeed(int id, String key) {
     while (feedsById.size() <= id) {
       feedsById.add(null);
     }
-    Feed feed = new Feed(id, name);
+    Feed feed = new Feed(id, key);
     feedsById.set(id, feed);
-    feedsByName.put(name, feed);
+    feedsByKey.put(key, feed);
+    feed.orphanNames.forEach(
+        name -> feedsByOrphanName.computeIfAbsent(name, _ -> new HashSet<>()).add(feed));
     return feed;
   }
 
   void writeSnapshot(WireWriter output) {
-    output.writeVarLong(lastJoinNumber).writeVarLong(feedsByName.size());
+    output.writeVarLong(lastJoinNumber).writeVarLong(feedsByKey.size());
     for (Feed feed : feedsById) {
       if (feed != null) {
-        output.writeVarLong(feed.id).writeString(feed.name).writeVarLong(feed.sourceCount);
+        output.writeVarLong(feed.id).writeString(feed.key).writeVarLong(feed.sourceCount);
         output.writeBoolean(feed.lost).writeVarLong(feed.proofWallClockMs);
         output.writeVarLong(feed.releaseVersion).writeVarLong(feed.joinNumber);
       }

@@ -84,8 +84,9 @@ final class SourceStatuses {
     int feedId = SourceTable.extractFeedId(metadata);
     graph.evaluator.hasFeedChanges |= ((metadata ^ oldMetadata) & (FEED_MASK | FEED_LOST)) != 0;
     if (feedId != oldFeedId) {
-      graph.getFeeds().moveSource(handle, oldFeedId, feedId);
+      // The move can remove the old feed.
       graph.observer.onFeedChanged(view, oldFeedId, feedId);
+      graph.getFeeds().moveSource(handle, oldFeedId, feedId);
     }
   }
 
@@ -126,10 +127,11 @@ final class SourceStatuses {
   /** Applies the records of a {@link EntryType#TICK} entry. */
   void applyFeedStatuses(WireReader input, long version) {
     while (input.hasRemaining()) {
-      String name = input.readString();
+      String key = input.readString();
       FeedStatus status = input.readEnum(FeedStatus.VALUES);
       long argument = input.readVarLong();
-      Feed feed = graph.getFeeds().findFeed(name);
+      String adopterKey = status == FeedStatus.ADOPTED ? input.readString() : "";
+      Feed feed = graph.getFeeds().findFeed(key);
       if (feed != null
           && feed.isLost()
           && (status == FeedStatus.RESTORED || status == FeedStatus.MERGED)) {
@@ -139,12 +141,14 @@ final class SourceStatuses {
         mergeTransitFeed(feed, argument, version);
       } else if (feed != null && status == FeedStatus.JOIN_CONFIRMED) {
         feed.joinNumber = feed.joinNumber == argument ? 0 : feed.joinNumber;
-      } else if (feed != null && status == FeedStatus.SHARED) {
+      } else if (feed != null && status == FeedStatus.ADOPTED) {
+        adoptSources(feed, adopterKey, version);
+      } else if (feed != null && status == FeedStatus.SHARED_V3) {
         moveToSharedFeed(feed, version);
       } else if (feed != null) {
         applyFeedStatus(feed, status, argument, version);
       }
-      Feed transit = graph.getFeeds().findTransitFeed(name);
+      Feed transit = graph.getFeeds().findTransitFeed(key);
       if (transit != null && (status == FeedStatus.RETIRED || status == FeedStatus.CLOSED)) {
         applyFeedStatus(transit, status, argument, version);
       }
@@ -172,10 +176,10 @@ final class SourceStatuses {
   void startTransit(int handle, long version) {
     FeedTable feeds = graph.getFeeds();
     Feed feed = feeds.findFeed(sources.getFeedId(handle));
-    if (feed == null || feed.isTransitFeed() || feed.getName().equals(FeedTable.EVICTED_FEEDS)) {
+    if (feed == null || feed.isTransitFeed() || feed.getKey().equals(FeedTable.EVICTED_FEEDS)) {
       return;
     }
-    Feed transit = findOrAddFeed(FeedTable.getTransitName(feed.getName()));
+    Feed transit = findOrAddFeed(FeedTable.getTransitKey(feed.getKey()));
     if (feed.isLost()) {
       applyFeedStatus(transit, FeedStatus.LOST, feed.getProofWallClockMs(), version);
     }
@@ -192,27 +196,41 @@ final class SourceStatuses {
     return feed != null
             && writer != null
             && feed != writer
-            && feed.getWriterName().equals(writer.getName())
+            && feed.getWriterKey().equals(writer.getKey())
         ? createActiveStatus(feed)
         : eventStatus;
   }
 
   private void mergeTransitFeed(Feed transit, long releaseVersion, long version) {
-    if (transit.releaseVersion != releaseVersion) {
-      return;
+    if (transit.releaseVersion == releaseVersion) {
+      transferSources(transit, transit.getWriterKey(), 0, version);
     }
-    transit.releaseVersion = 0;
-    String name = transit.getWriterName();
-    for (int handle : graph.getFeeds().members.listSources(transit.getId())) {
+  }
+
+  /**
+   * No value is live on the word of an instance that did not write it. That includes a known zero,
+   * and the value of a source that reports only changes: the orphan may have had a later event.
+   */
+  private void adoptSources(Feed orphan, String adopterKey, long version) {
+    transferSources(orphan, adopterKey, SourceTable.NOT_CURRENT, version);
+  }
+
+  /** Changes the sources of {@code feed} that are not frozen to the feed {@code key}. */
+  private void transferSources(Feed feed, String key, long addedFlags, long version) {
+    feed.releaseVersion = 0;
+    for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
       if ((sources.getMetadata(handle) & SourceTable.FROZEN) == 0) {
         changeStatus(
-            handle, FEED_MASK | FEED_LOST, createActiveStatus(findOrAddFeed(name)), version);
+            handle,
+            FEED_MASK | FEED_LOST,
+            createActiveStatus(findOrAddFeed(key)) | addedFlags,
+            version);
       }
     }
   }
 
   private void moveToSharedFeed(Feed feed, long version) {
-    Feed successor = findOrAddFeed(FeedToken.appendSuffix(feed.getWriterName(), "~shared"));
+    Feed successor = findOrAddFeed(FeedToken.appendSuffix(feed.getWriterKey(), "~shared"));
     long proofMs = feed.getProofWallClockMs();
     applyFeedStatus(successor, FeedStatus.LOST, proofMs, version);
     successor.setStatus(true, Math.min(successor.getProofWallClockMs(), proofMs));
@@ -220,8 +238,8 @@ final class SourceStatuses {
   }
 
   /** In a full table, the result is {@link FeedTable#EVICTED_FEEDS}. */
-  private Feed findOrAddFeed(String name) {
-    Feed feed = graph.getFeeds().findOrAddFeed(name);
+  private Feed findOrAddFeed(String key) {
+    Feed feed = graph.getFeeds().findOrAddFeed(key);
     return feed != null ? feed : graph.getFeeds().findOrAddEvictedFeeds(graph.getWallClockMs());
   }
 
@@ -239,16 +257,16 @@ final class SourceStatuses {
    * Returns the feed, which is added if it is new. A full table evicts a lost feed for it. Returns
    * null if the table is full of confirmed feeds.
    */
-  @Nullable Feed admitFeed(String name, long version) {
+  @Nullable Feed admitFeed(String key, long version) {
     FeedTable feeds = graph.getFeeds();
-    Feed feed = feeds.findOrAddFeed(name);
+    Feed feed = feeds.findOrAddWriter(key);
     Feed evicted = feed == null ? feeds.findEvictionCandidate() : null;
     if (evicted == null) {
       return feed;
     }
     Feed successor = feeds.findOrAddEvictedFeeds(evicted.getProofWallClockMs());
     replaceFeedStatus(evicted, createActiveStatus(successor), version);
-    return feeds.findOrAddFeed(name);
+    return feeds.findOrAddWriter(key);
   }
 
   /** Changes the feed's sources in the order of their handles. */

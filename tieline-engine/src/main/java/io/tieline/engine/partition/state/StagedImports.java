@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 /** The states of the actors that a partition's next edit adds. */
 final class StagedImports {
   private final Map<ActorAddress, ActorState> imports = new LinkedHashMap<>();
-  private final Set<String> importedFeeds = new HashSet<>();
+  private final Set<String> importedFeedNames = new HashSet<>();
 
   /** The imports of an abandoned change, whose origins may have dropped their copies. */
   private final Map<ActorAddress, ActorState> retainedStates = new LinkedHashMap<>();
@@ -73,7 +73,7 @@ final class StagedImports {
         state,
         (staged, repeated) ->
             repeated.version - staged.version >= VersionJump.MIN_JUMP ? repeated : staged);
-    importedFeeds.add(state.feedName);
+    importedFeedNames.addAll(FeedNames.listOrphanNames(state.feedName));
   }
 
   int getCount() {
@@ -84,8 +84,8 @@ final class StagedImports {
     return imports.keySet().containsAll(actors);
   }
 
-  boolean containsFeed(String feed) {
-    return importedFeeds.contains(feed) || importedFeeds.contains(FeedTable.getTransitName(feed));
+  boolean containsFeedName(String name) {
+    return importedFeedNames.contains(name);
   }
 
   long getMinimumVersion(long importMargin) {
@@ -126,7 +126,7 @@ final class StagedImports {
   void discardImports() {
     arrivals = Set.of();
     imports.clear();
-    importedFeeds.clear();
+    importedFeedNames.clear();
   }
 
   void writeSnapshot(WireWriter output) {

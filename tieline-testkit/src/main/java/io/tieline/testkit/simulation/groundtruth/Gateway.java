@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards the readings of some meters. It can stop, lag and replay, but as a feed it never lies.
@@ -56,6 +57,11 @@ final class Gateway {
   private final List<Interruption> interruptions = new ArrayList<>();
   private long stopEndNs;
 
+  /** When a stop ended the feed's instance. */
+  private final List<Long> restartTimesNs = new ArrayList<>();
+
+  private @Nullable Gateway peer;
+
   /** The readings with which this gateway may have taken a meter from another, or from none. */
   private final List<Measurement> joiningReadings = new ArrayList<>();
 
@@ -85,6 +91,24 @@ final class Gateway {
 
   String getSite() {
     return site;
+  }
+
+  /** Returns the other gateway with this one's feed name. */
+  @Nullable Gateway getPeer() {
+    return peer;
+  }
+
+  void shareNameWith(Gateway other) {
+    peer = other;
+    other.peer = this;
+  }
+
+  boolean hasChangedInstanceSince(long timeNs) {
+    return isFeed && writer.getInstanceChangeNs() >= timeNs;
+  }
+
+  boolean hasRestartedBetween(long fromNs, long toNs) {
+    return isFeed && restartTimesNs.stream().anyMatch(timeNs -> fromNs <= timeNs && timeNs <= toNs);
   }
 
   boolean isFeed() {
@@ -130,6 +154,9 @@ final class Gateway {
     long startNs = beginInterruption();
     stopEndNs = startNs + durationNs;
     writer.setStopped(true);
+    if (hasChangedInstanceSince(startNs)) {
+      restartTimesNs.add(startNs);
+    }
     world.schedule(
         durationNs,
         () -> {
@@ -189,10 +216,11 @@ final class Gateway {
     world.writeLog("fault", name + " has caught up");
   }
 
-  /** Retires the feed if it is stopped and lost, and its site has no fault. */
+  /** Retires the feed if it is stopped, lost and not shared, and its site has no fault. */
   void retireFeed(SimulatedCluster cluster) {
     long nowNs = world.getTimeNs();
     if (nowNs >= stopEndNs
+        || peer != null
         || !mustBeLost(nowNs)
         || disruptions.isSiteExempt(site, nowNs - LOSS_LIMIT_NS)) {
       return;

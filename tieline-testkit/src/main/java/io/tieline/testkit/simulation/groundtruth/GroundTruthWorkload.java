@@ -210,12 +210,23 @@ public final class GroundTruthWorkload {
     boolean isFeed = random.nextInt(3) > 0;
     boolean usesHttp = random.nextInt(3) == 0;
     String name = (usesHttp ? "http-" : "java-") + (isFeed ? "feed-" : "plain-") + gateways.size();
-    String feed = isFeed ? name : "";
+    Gateway peer =
+        isFeed && world.getRandom().nextInt(4) == 0
+            ? gateways.reversed().stream()
+                .filter(other -> other.isFeed() && other.getPeer() == null)
+                .findFirst()
+                .orElse(null)
+            : null;
+    String feed = peer != null ? peer.toString() : isFeed ? name : "";
     ReadingWriter writer =
         usesHttp
             ? new RequestWriter(world, () -> cluster.listNodes(site), disruptions, feed)
             : new StreamWriter(world, cluster.addClient(site), feed);
     gateways.add(new Gateway(world, name, site, isFeed, writer, disruptions));
+    if (peer != null) {
+      world.writeLog("fault", name + " uses the feed name " + feed);
+      peer.shareNameWith(gateways.getLast());
+    }
     return gateways.getLast();
   }
 

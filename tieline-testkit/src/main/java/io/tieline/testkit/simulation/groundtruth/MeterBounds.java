@@ -29,6 +29,9 @@ final class MeterBounds {
    */
   boolean mayHaveUnconfirmedFeed;
 
+  /** The feed instance that wrote the value has ended, so nothing may vouch for it. */
+  boolean hasStoppedWriter = true;
+
   boolean mayBeLastGasp;
 
   /** The clock lag of the shown reading may exceed a rule's default limit. */

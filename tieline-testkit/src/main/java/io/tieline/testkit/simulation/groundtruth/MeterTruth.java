@@ -53,6 +53,7 @@ final class MeterTruth implements ReadingHistory {
   private final Disruptions disruptions;
   private final List<Measurement> measurements = new ArrayList<>();
   private final AllowedRejections rejections;
+  private final InstanceTruth instances;
   private boolean isClassified;
 
   /** {@code hasRunningClock} is false for a coarse or stopped clock, which shows no delay. */
@@ -68,6 +69,7 @@ final class MeterTruth implements ReadingHistory {
     this.hasRunningClock = hasRunningClock;
     this.silentAfterNs = silentAfterNs;
     this.disruptions = disruptions;
+    instances = new InstanceTruth(site, silentAfterNs, disruptions);
     rejections = new AllowedRejections(measurements, intervalNs);
   }
 
@@ -166,7 +168,10 @@ final class MeterTruth implements ReadingHistory {
     return measurements.subList(0, reading.number - 1).reversed().stream()
         .filter(earlier -> earlier.isSentAsCurrent && earlier.acknowledgedNs != NEVER)
         .limit(1)
-        .anyMatch(earlier -> earlier.gateway == gateway);
+        .anyMatch(earlier ->
+            earlier.gateway == gateway
+                && !instances.mayBeOrphaned(earlier)
+                && !instances.mayBeAdoptedByPeer(earlier, reading.measuredNs));
   }
 
   /** Records that the disks of the site return to their state of {@code imageNs}. */
@@ -200,6 +205,7 @@ final class MeterTruth implements ReadingHistory {
     }
     if (index < 0) {
       bounds.minNumber = 0;
+      bounds.hasStoppedWriter = false;
       bounds.minPowerW = Math.min(bounds.minPowerW, 0);
       bounds.maxPowerW = Math.max(bounds.maxPowerW, 0);
       bounds.isKnownZero = false;
@@ -244,8 +250,13 @@ final class MeterTruth implements ReadingHistory {
         Math.min(
             bounds.minPowerW, reading.powerW == Measurement.NO_DATA_POWER_W ? 0 : reading.powerW);
     bounds.maxPowerW = Math.max(bounds.maxPowerW, reading.powerW);
+    boolean hasStoppedWriter = instances.hasStoppedWriter(reading, toNs);
+    bounds.hasStoppedWriter &= hasStoppedWriter;
     bounds.mayBeLastGasp |=
-        reading.isLastGasp && reading.gateway.isFeed() && !bounds.mustBeUnreachable;
+        reading.isLastGasp
+            && !hasStoppedWriter
+            && reading.gateway.isFeed()
+            && !bounds.mustBeUnreachable;
     bounds.mayBeDelayed |= mayBeUnproven(reading, toNs);
     bounds.mustSeemDelayed &= mustBeUnproven(reading, toNs);
     boolean mustBeCurrent = mustBeCurrent(reading, toNs);
@@ -254,8 +265,11 @@ final class MeterTruth implements ReadingHistory {
         mustBeCurrent
             && reading.isLastGasp
             && reading.gateway.isFeed()
+            && !instances.mayBeOrphaned(reading)
+            && !instances.mayBeAdoptedByPeer(reading, toNs)
             && !reading.gateway.mayBeRetiredSince(reading.sentNs);
     if (!bounds.mustBeUnreachable
+        && !hasStoppedWriter
         && !reading.gateway.wasRetiredBetween(reading.acknowledgedNs, fromNs)
         && mayPreventSilence(reading, fromNs)) {
       bounds.mayBeLive |= reading.powerW != Measurement.NO_DATA_POWER_W;
@@ -307,6 +321,11 @@ final class MeterTruth implements ReadingHistory {
         hasExpiredFeed &= previous.hasExpiredProof(toNs);
         mustBeUnreachable &=
             previous.mustBeLost(toNs) && reading.joinedNs < toNs - Gateway.LOSS_LIMIT_NS;
+      }
+      bounds.mayBeUnreachable |= instances.mayHaveLostInstance(reading, fromNs, toNs);
+      if (instances.mayBeAdoptedByPeer(reading, toNs)) {
+        hasExpiredFeed = false;
+        mustBeUnreachable = false;
       }
       isSuccessorLost |= reading.mayBeLost;
       if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
@@ -377,6 +396,7 @@ final class MeterTruth implements ReadingHistory {
     for (Measurement reading : measurements.subList(shownNumber, measurements.size())) {
       if (reading.gateway != gateway
           || !gateway.isFeed()
+          || instances.mayBeAdoptedByPeer(measurements.get(shownNumber - 1), nowNs)
           || gateway.mayBeRetiredSince(measurements.get(shownNumber - 1).sentNs)) {
         return 0;
       }
@@ -418,7 +438,10 @@ final class MeterTruth implements ReadingHistory {
           Math.min(
               joinedNs,
               reading.isSentAsCurrent && !reading.isWithheld ? reading.acknowledgedNs : NEVER);
-      joinedNs = reading.mayBeLost ? joinedNs : reading.joinedNs;
+      // A delayed reading may not be current, and then takes the meter from no feed.
+      boolean mayNotJoin =
+          reading.mayBeLost || reading.acknowledgedNs - reading.measuredNs > LONG_DELAY_NS;
+      joinedNs = mayNotJoin ? joinedNs : reading.joinedNs;
       reading.currentUntilNs = -1;
       if (reading.followsClockStep) {
         usualDelayNs = -1;

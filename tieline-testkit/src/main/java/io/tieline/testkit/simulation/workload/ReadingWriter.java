@@ -9,6 +9,9 @@ public interface ReadingWriter {
 
   void setStopped(boolean stopped);
 
+  /** Returns when this writer last left a feed instance, or {@link Long#MIN_VALUE}. */
+  long getInstanceChangeNs();
+
   /**
    * Returns whether, since {@code timeNs}, successive requests went to faulty nodes for so long
    * that a proof can expire.

@@ -1,6 +1,7 @@
 package io.tieline.testkit.simulation.workload;
 
 import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
@@ -33,6 +34,12 @@ public final class RequestWriter implements ReadingWriter {
   private final List<Reading> pendingReadings = new ArrayList<>();
   private @Nullable FeedToken feedToken;
   private long tokenRequestNs;
+  private long instanceChangeNs = Long.MIN_VALUE;
+  private long lastRequestNs = Long.MIN_VALUE;
+
+  /** The instance of the last current request. Without a token, only its reply shows that. */
+  private long lastInstanceId = FeedKey.NO_INSTANCE;
+
   private long firstFaultyRequestNs = Long.MAX_VALUE;
   private long faultyNodeRequestNs = Long.MIN_VALUE;
   private boolean isBehind;
@@ -59,6 +66,11 @@ public final class RequestWriter implements ReadingWriter {
   }
 
   @Override
+  public long getInstanceChangeNs() {
+    return instanceChangeNs;
+  }
+
+  @Override
   public void setBehind(boolean behind) {
     isBehind = behind;
   }
@@ -69,6 +81,7 @@ public final class RequestWriter implements ReadingWriter {
     // A process that was paused keeps its token, and one that was restarted has none.
     if (stopped && world.getRandom().nextBoolean()) {
       feedToken = null;
+      instanceChangeNs = world.getTimeNs();
     }
   }
 
@@ -114,6 +127,9 @@ public final class RequestWriter implements ReadingWriter {
       return;
     }
     long sendNs = world.getTimeNs();
+    if (!backfill) {
+      recordInstance(sendNs);
+    }
     EventBuffer events = new EventBuffer(Reading.FIELD_COUNT);
     readings.forEach(reading -> reading.meter().sendReading(reading.number(), events, 0, sendNs));
     IngestRequest request =
@@ -141,6 +157,15 @@ public final class RequestWriter implements ReadingWriter {
         });
   }
 
+  private void recordInstance(long sendNs) {
+    long instanceId = feedToken == null ? FeedKey.NO_INSTANCE : feedToken.instanceId();
+    if (lastRequestNs != Long.MIN_VALUE && (feedToken == null || instanceId != lastInstanceId)) {
+      instanceChangeNs = sendNs;
+    }
+    lastInstanceId = instanceId;
+    lastRequestNs = sendNs;
+  }
+
   private void recordReply(List<Reading> readings, IngestReply reply, long sendNs) {
     for (int index = 0; index < readings.size(); index++) {
       Reading reading = readings.get(index);
@@ -148,6 +173,9 @@ public final class RequestWriter implements ReadingWriter {
       if (!reply.getResult(index).isRetryable()) {
         pendingReadings.remove(reading);
       }
+    }
+    if (reply.feedToken() != null && sendNs == lastRequestNs) {
+      lastInstanceId = reply.feedToken().instanceId();
     }
     if (!isBehind && reply.feedToken() != null && sendNs >= tokenRequestNs) {
       feedToken = reply.feedToken();

@@ -22,6 +22,7 @@ public final class StreamWriter implements ReadingWriter {
   private @Nullable IngestStream currentStream;
   private @Nullable IngestStream backfillStream;
   private long nextTag;
+  private long instanceChangeNs = Long.MIN_VALUE;
   private boolean isBehind;
 
   public StreamWriter(SimulatedWorld world, SimulatedClient client, String feed) {
@@ -45,6 +46,11 @@ public final class StreamWriter implements ReadingWriter {
   }
 
   @Override
+  public long getInstanceChangeNs() {
+    return instanceChangeNs;
+  }
+
+  @Override
   public void setBehind(boolean behind) {
     isBehind = behind;
   }
@@ -52,6 +58,7 @@ public final class StreamWriter implements ReadingWriter {
   @Override
   public void setStopped(boolean stopped) {
     if (stopped) {
+      instanceChangeNs = world.getTimeNs();
       client.kill();
     } else {
       client.start();
