@@ -13,6 +13,9 @@ final class ColumnEncoder {
   private final long[] values = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] differences = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] intercepts = new long[PageFormat.MAX_ROW_COUNT];
+  private final ArrayPacker differencePacker = new ArrayPacker();
+  private final ArrayPacker interceptPacker = new ArrayPacker();
+  private final ArrayPacker parameterPacker = new ArrayPacker();
   private final WireWriter header = new WireWriter();
   private final WireWriter residuals = new WireWriter();
   private final BitWriter residualBits = new BitWriter(residuals);
@@ -22,6 +25,7 @@ final class ColumnEncoder {
   private final long[] presences = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] predictors = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] widths = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] exceptionCounts = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] bases = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] steps = new long[PageFormat.MAX_ROW_COUNT];
 
@@ -47,6 +51,7 @@ final class ColumnEncoder {
       // A parameter that the block does not use repeats another, which widens no array.
       predictors[block] = PageFormat.DELTA;
       widths[block] = 0;
+      exceptionCounts[block] = 0;
       bases[block] = values[Math.min(start, valueCount - 1)];
       steps[block] = block == 0 ? 0 : steps[block - 1];
       if (count > 1) {
@@ -56,8 +61,9 @@ final class ColumnEncoder {
     }
     residualBits.flush();
     header.reset().writeBoolean(relative).writeVarLong(scale);
-    for (long[] parameters : List.of(presences, predictors, widths, bases, steps)) {
-      PackedArray.write(parameters, blockCount, header);
+    for (long[] parameters :
+        List.of(presences, predictors, widths, exceptionCounts, bases, steps)) {
+      parameterPacker.writeArray(parameters, blockCount, header);
     }
     output
         .writeVarLong((long) header.getLength() + residuals.getLength())
@@ -132,51 +138,43 @@ final class ColumnEncoder {
 
   /** All arithmetic wraps around, so any values are restored exactly. */
   private void encodeBlock(int block, int start, int end) {
-    long minStep = Long.MAX_VALUE;
-    long maxStep = Long.MIN_VALUE;
     for (int index = start + 1; index < end; index++) {
-      long difference = values[index] - values[index - 1];
-      differences[index] = difference;
-      minStep = Math.min(minStep, difference);
-      maxStep = Math.max(maxStep, difference);
+      differences[index] = values[index] - values[index - 1];
     }
-    steps[block] = minStep;
-    widths[block] = BitWriter.computeWidth(maxStep - minStep);
-    if (end - start >= MIN_LINEAR_LENGTH && widths[block] > 1) {
-      adoptLineIfNarrower(block, start, end, estimateSlope(start, end));
+    ArrayPacker packer = differencePacker.fitValues(differences, start + 1, end);
+    steps[block] = packer.minimum;
+    if (end - start >= MIN_LINEAR_LENGTH && packer.width > 1) {
+      long slope = estimateSlope(start, end);
+      for (int index = start; index < end; index++) {
+        intercepts[index] = values[index] - slope * (index - start);
+      }
+      if (interceptPacker.fitValues(intercepts, start, end).countBits() < packer.countBits()) {
+        packer = interceptPacker;
+        predictors[block] = PageFormat.LINEAR;
+        bases[block] = packer.minimum;
+        steps[block] = slope;
+      }
     }
-    if (predictors[block] == PageFormat.LINEAR) {
-      residualBits.writeValues(intercepts, start, end, bases[block], (int) widths[block]);
-    } else {
-      residualBits.writeValues(differences, start + 1, end, minStep, (int) widths[block]);
+    widths[block] = packer.width;
+    exceptionCounts[block] = packer.exceptionCount;
+    if (packer.exceptionCount > 0) {
+      residualBits.writeBits(packer.exceptionWidth, PageFormat.WIDTH_BITS);
     }
+    packer.writeBits(residualBits);
   }
 
-  /** Returns the slope between the means of the two halves. */
+  /**
+   * Returns 0 if the values often fall; otherwise the slope between the means of the two halves.
+   */
   private long estimateSlope(int start, int end) {
+    if (differencePacker.minimum < 0) {
+      return 0;
+    }
     int halfLength = (end - start) / 2;
     long rise = 0;
     for (int index = start; index < start + halfLength; index++) {
       rise += values[index + halfLength] - values[index];
     }
     return Math.round((double) rise / (halfLength * halfLength));
-  }
-
-  private void adoptLineIfNarrower(int block, int start, int end, long slope) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int index = start; index < end; index++) {
-      long intercept = values[index] - slope * (index - start);
-      intercepts[index] = intercept;
-      minimum = Math.min(minimum, intercept);
-      maximum = Math.max(maximum, intercept);
-    }
-    int width = BitWriter.computeWidth(maximum - minimum);
-    if (width < widths[block]) {
-      predictors[block] = PageFormat.LINEAR;
-      widths[block] = width;
-      bases[block] = minimum;
-      steps[block] = slope;
-    }
   }
 }

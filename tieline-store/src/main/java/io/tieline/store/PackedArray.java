@@ -1,40 +1,102 @@
 package io.tieline.store;
 
 import io.tieline.runtime.wire.WireReader;
-import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 
-/** A view of values that are stored as their distances from the minimum, all in one bit width. */
-record PackedArray(ByteBuffer bytes, int bitOffset, long minimum, int width) {
+/**
+ * A view of what {@link ArrayPacker} has written: a slot for each value, and then the index and
+ * value of each exception. The slot of an exception has all bits set.
+ */
+record PackedArray(
+    ByteBuffer bytes,
+    int bitOffset,
+    int count,
+    long minimum,
+    int width,
+    int exceptionCount,
+    int exceptionWidth) {
   /** The bytes that must follow the last value, so that it can be read as a word. */
   static final int PADDING_BYTES = Long.BYTES + 1;
 
-  /** A value of up to this width lies within one word, at any bit offset. */
-  static final int MAX_WORD_WIDTH = Long.SIZE - 7;
+  static final int HAS_EXCEPTIONS = 0x80;
 
-  static void write(long[] values, int count, WireWriter output) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int index = 0; index < count; index++) {
-      minimum = Math.min(minimum, values[index]);
-      maximum = Math.max(maximum, values[index]);
-    }
-    int width = BitWriter.computeWidth(maximum - minimum);
-    BitWriter bits = new BitWriter(output.writeSignedVarLong(minimum).writeByte(width));
-    bits.writeValues(values, 0, count, minimum, width);
-    bits.flush();
-  }
+  /** A value of up to this width lies within one word, at any bit offset. */
+  private static final int MAX_WORD_WIDTH = Long.SIZE - 7;
 
   /** Skips {@code count} values in {@code input}, which reads the array of {@code bytes}. */
   static PackedArray read(WireReader input, ByteBuffer bytes, int count) {
     long minimum = input.readSignedVarLong();
-    int width = input.readIndex(Long.SIZE + 1);
+    int header = input.readByte();
+    int width = header & ~HAS_EXCEPTIONS;
+    int exceptionCount = header == width ? 0 : input.readVarInt();
+    int exceptionWidth = header == width ? 0 : input.readByte();
+    int offset =
+        input.skipBytes(
+            Math.ceilDiv(countBits(count, width, exceptionCount, exceptionWidth), Byte.SIZE));
     return new PackedArray(
-        bytes, input.skipBytes(Math.ceilDiv(count * width, Byte.SIZE)) * Byte.SIZE, minimum, width);
+        bytes, offset * Byte.SIZE, count, minimum, width, exceptionCount, exceptionWidth);
+  }
+
+  static int countBits(int count, int width, int exceptionCount, int exceptionWidth) {
+    return count * width + exceptionCount * (computeIndexWidth(count) + exceptionWidth);
+  }
+
+  static int computeIndexWidth(int count) {
+    return BitWriter.computeWidth(count - 1L);
+  }
+
+  static long computeMask(int width) {
+    return width == 0 ? 0 : -1L >>> -width;
   }
 
   long get(int index) {
-    return minimum + readBits(bytes, bitOffset + index * width, width);
+    long slot = readBits(bytes, bitOffset + index * width, width);
+    return minimum
+        + (exceptionCount > 0 && slot == computeMask(width) ? findException(index, slot) : slot);
+  }
+
+  private long findException(int index, long defaultDistance) {
+    for (int exception = 0; exception < exceptionCount; exception++) {
+      int exceptionIndex = readExceptionIndex(exception);
+      if (exceptionIndex >= index) {
+        return exceptionIndex == index ? readExceptionDistance(exception) : defaultDistance;
+      }
+    }
+    return defaultDistance;
+  }
+
+  /** Writes all values to {@code output}, from {@code offset} on. */
+  void decodeValues(long[] output, int offset) {
+    if (width > MAX_WORD_WIDTH) {
+      for (int index = 0; index < count; index++) {
+        output[offset + index] = get(index);
+      }
+      return;
+    }
+    long mask = computeMask(width);
+    for (int index = 0, position = bitOffset; index < count; index++, position += width) {
+      output[offset + index] = minimum + (bytes.getLong(position >>> 3) >>> (position & 7) & mask);
+    }
+    for (int exception = 0; exception < exceptionCount; exception++) {
+      output[offset + readExceptionIndex(exception)] = minimum + readExceptionDistance(exception);
+    }
+  }
+
+  private int readExceptionIndex(int exception) {
+    return (int)
+        readBits(
+            bytes,
+            bitOffset + countBits(count, width, exception, exceptionWidth),
+            computeIndexWidth(count));
+  }
+
+  private long readExceptionDistance(int exception) {
+    long zigzag =
+        readBits(
+            bytes,
+            bitOffset + countBits(count, width, exception + 1, exceptionWidth) - exceptionWidth,
+            exceptionWidth);
+    return zigzag >>> 1 ^ -(zigzag & 1);
   }
 
   static long readBits(ByteBuffer bytes, int bitOffset, int width) {
@@ -46,6 +108,6 @@ record PackedArray(ByteBuffer bytes, int bitOffset, long minimum, int width) {
     if (shift + width > Long.SIZE) {
       bits |= (long) bytes.get((bitOffset >>> 3) + Long.BYTES) << -shift;
     }
-    return bits & (-1L >>> -width);
+    return bits & computeMask(width);
   }
 }

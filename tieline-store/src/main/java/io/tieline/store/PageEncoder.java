@@ -7,6 +7,7 @@ final class PageEncoder {
   private final long[] seriesHighWords = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] seriesLowWords = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] blockLengths = new long[PageFormat.MAX_ROW_COUNT];
+  private final ArrayPacker packer = new ArrayPacker();
   private final ColumnEncoder columnEncoder = new ColumnEncoder();
 
   void encodePage(Rows rows, WireWriter output) {
@@ -25,9 +26,9 @@ final class PageEncoder {
       start = end;
     }
     output.writeVarLong(blockCount);
-    PackedArray.write(seriesHighWords, blockCount, output);
-    PackedArray.write(seriesLowWords, blockCount, output);
-    PackedArray.write(blockLengths, blockCount, output);
+    packer.writeArray(seriesHighWords, blockCount, output);
+    packer.writeArray(seriesLowWords, blockCount, output);
+    packer.writeArray(blockLengths, blockCount, output);
     int length = output.getLength();
     for (int column = 0; column < rows.getColumnCount(); column++) {
       if (columnEncoder.encodeColumn(rows, column, blockLengths, blockCount, output)) {

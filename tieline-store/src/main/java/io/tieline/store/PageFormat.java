@@ -10,6 +10,9 @@ final class PageFormat {
   /** A block's presence bitmap fits in one word. */
   static final int MAX_BLOCK_LENGTH = Long.SIZE;
 
+  /** The bits in which a block states the width of its exceptions. */
+  static final int WIDTH_BITS = 7;
+
   // Which rows of a block have a value in a column.
   static final int ALL_PRESENT = 0;
   static final int NONE_PRESENT = 1;

@@ -36,7 +36,10 @@ final class Compactor {
   /**
    * A replica's share of the node's limit holds at least this many segments, as they expire whole.
    */
-  private static final int MIN_SEGMENTS_PER_SHARE = 8;
+  private static final int MIN_SEGMENTS_PER_SHARE = 3;
+
+  /** The output of a merge must fit between the expiry threshold and the limit. */
+  private static final int MIN_SEGMENTS_PER_NODE = 8;
 
   /** A merge postpones the expiry of a reading by at most this fraction of the retention period. */
   static final int SPANS_PER_RETENTION = 32;
@@ -126,10 +129,11 @@ final class Compactor {
 
   private boolean mergeSegments(SegmentCatalog catalog) {
     long totalBytes = catalog.segments().stream().mapToLong(Segment::byteCount).sum();
-    long shareBytes = files.getInventory().getLimitBytes() / service.getReplicaCount();
+    int minSegmentCount =
+        Math.max(MIN_SEGMENTS_PER_NODE, MIN_SEGMENTS_PER_SHARE * service.getReplicaCount());
     long maxBytes =
         Math.min(
-            shareBytes / MIN_SEGMENTS_PER_SHARE,
+            files.getInventory().getLimitBytes() / minSegmentCount,
             Math.clamp(
                 2 * totalBytes / TARGET_SEGMENT_COUNT,
                 USUAL_SEGMENT_LIMIT_BYTES,

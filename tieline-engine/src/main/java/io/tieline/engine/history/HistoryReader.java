@@ -99,6 +99,7 @@ final class HistoryReader {
     LookupRun(ReadingLookup lookup, Runnable callback) {
       this.lookup = lookup;
       this.callback = callback;
+      lookup.setFastClockCheck(state.fastClocks.shareSeries());
       search = new SegmentSearch(lookup, state.getCatalog());
     }
 

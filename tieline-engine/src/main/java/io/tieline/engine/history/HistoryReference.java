@@ -9,13 +9,17 @@ import java.util.List;
  * from which that has not finished importing. It moves with the source's state.
  */
 public final class HistoryReference {
-  public static final HistoryReference EMPTY = new HistoryReference(List.of());
+  public static final HistoryReference EMPTY = new HistoryReference(List.of(), false);
 
   record Part(RemoteRange range, long series, KeyBounds bounds) {}
 
   final List<Part> parts;
 
-  HistoryReference(List<Part> parts) {
+  /** See {@link FastClocks}. */
+  final boolean hasFastClock;
+
+  HistoryReference(List<Part> parts, boolean hasFastClock) {
+    this.hasFastClock = hasFastClock;
     this.parts = parts;
   }
 
@@ -24,17 +28,20 @@ public final class HistoryReference {
   }
 
   public WireWriter write(WireWriter output) {
-    return output.writeList(
-        parts,
-        (writer, part) ->
-            part.bounds()
-                .write(MovedSeries.writeSeries(part.range().write(writer), part.series())));
+    return output
+        .writeList(
+            parts,
+            (writer, part) ->
+                part.bounds()
+                    .write(MovedSeries.writeSeries(part.range().write(writer), part.series())))
+        .writeBoolean(hasFastClock);
   }
 
   public static HistoryReference read(WireReader input) {
     return new HistoryReference(
         input.readList(reader ->
             new Part(
-                RemoteRange.read(reader), MovedSeries.readSeries(reader), KeyBounds.read(reader))));
+                RemoteRange.read(reader), MovedSeries.readSeries(reader), KeyBounds.read(reader))),
+        input.readBoolean());
   }
 }

@@ -118,23 +118,6 @@ public final class PartitionHistory {
     }
   }
 
-  /** Like {@link #addSegments}, for one. */
-  public void addSegment(Segment segment, Consumer<Boolean> callback) {
-    addSegments(List.of(segment), callback);
-  }
-
-  /**
-   * Copies local files of {@linkplain Segment.Origin#createUnnumbered imported} rows to the voters,
-   * and lists them. {@code callback} runs later. After false they may still become listed.
-   */
-  public void addSegments(List<Segment> segments, Consumer<Boolean> callback) {
-    if (leadership == null) {
-      service.runLater(0, () -> callback.accept(false));
-    } else {
-      leadership.publisher().publishEdit(new CatalogEdit(List.of(), segments, 0), callback);
-    }
-  }
-
   /** Returns the catalog after the last committed entry, which a follower may not have applied. */
   public SegmentCatalog getCommittedCatalog() {
     return committedCatalog;

@@ -3,6 +3,7 @@ package io.tieline.engine.history;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.EventStage;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.RowBatch;
@@ -17,10 +18,11 @@ final class ReadingBatch implements RowBatch {
   private static final int OVERHEAD_BYTES = 100;
   private static final EventResult[] RESULTS = EventResult.values();
 
-  private record Decoder(EventBatchReader reader, EventColumns events) {}
+  private record Decoder(EventBatchReader reader, EventColumns events, EventStage stage) {}
 
   private static final ThreadLocal<Decoder> DECODER =
-      ThreadLocal.withInitial(() -> new Decoder(new EventBatchReader(), new EventColumns()));
+      ThreadLocal.withInitial(
+          () -> new Decoder(new EventBatchReader(), new EventColumns(), new EventStage()));
 
   final Incarnations incarnations;
   private final long savedMs;
@@ -55,6 +57,30 @@ final class ReadingBatch implements RowBatch {
     byte[] bytes = new byte[batchBytes.limit()];
     batchBytes.get(0, bytes);
     return new ReadingBatch(incarnations.share(), savedMs, eventCount, refusedEvents, bytes);
+  }
+
+  /**
+   * Adds the sources whose timestamps are far ahead. The batch's header usually shows that there is
+   * none.
+   */
+  void findFastClocks(FastClocks fastClocks) {
+    EventBatchReader reader = DECODER.get().reader().openBatch(ByteBuffer.wrap(bytes));
+    long limitMs = savedMs + FastClocks.MAX_LEAD_MS;
+    EventStage stage = DECODER.get().stage();
+    stage.openBatch(reader);
+    for (int start = 0;
+        start < eventCount && reader.mayHaveTimestampAbove(limitMs);
+        start += EventStage.CAPACITY) {
+      stage.selectEvents(start, EventStage.CAPACITY);
+      stage.decodeColumns(EventStage.TIMESTAMPS, EventStage.TIMESTAMPS + EventStage.CAPACITY);
+      for (int index = 0; index < stage.getCount(); index++) {
+        if (stage.values[EventStage.TIMESTAMPS + index] > limitMs
+            && !refusedEvents.get(start + index)) {
+          fastClocks.addHandle((int) stage.getValue(EventStage.HANDLES, index));
+        }
+      }
+    }
+    reader.closeBatch();
   }
 
   int getReadingCount() {

@@ -33,6 +33,7 @@ public final class ReadingHistory {
 
   final PendingImports imports = new PendingImports();
   final FreezeIds freezeIds = new FreezeIds();
+  final FastClocks fastClocks = new FastClocks();
 
   /** The log index of the last applied {@link ImportProgress}. It is not part of a snapshot. */
   long lastProgressIndex;
@@ -70,12 +71,15 @@ public final class ReadingHistory {
             RemoteRange.createComplete(partitionId, freezeIds.getLastId()),
             getSeries(handle),
             bounds));
-    return new HistoryReference(parts);
+    return new HistoryReference(parts, fastClocks.containsHandle(handle));
   }
 
   /** Starts to import the readings of a source that has just been added. */
   public void importSource(int handle, HistoryReference reference) {
     imports.addSource(getSeries(handle), reference);
+    if (reference.hasFastClock) {
+      fastClocks.addHandle(handle);
+    }
   }
 
   /** Applies an entry of {@link PartitionHistory.Host#proposeImportProgress}. */
@@ -106,6 +110,7 @@ public final class ReadingHistory {
   public void recordBatch(ByteBuffer batchBytes, long wallClockMs, byte @Nullable [] results) {
     ReadingBatch batch = ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
     if (batch != null) {
+      batch.findFastClocks(fastClocks);
       addBatch(batch);
     }
   }
@@ -193,6 +198,7 @@ public final class ReadingHistory {
     incarnations.writeChanges(previous, output);
     freezeIds.writeSnapshot(output);
     imports.writeSnapshot(output);
+    fastClocks.writeSnapshot(output);
   }
 
   /**
@@ -213,5 +219,6 @@ public final class ReadingHistory {
     incarnations = incarnations.readChanges(input);
     freezeIds.restoreSnapshot(input);
     imports.restoreSnapshot(input);
+    fastClocks.restoreSnapshot(input);
   }
 }

@@ -3,12 +3,12 @@ package io.tieline.engine.history;
 import io.tieline.store.RowBatch;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
-import io.tieline.store.TimeRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +61,7 @@ public final class ReadingLookup {
   private final Rows scratch = new Rows();
   private final List<SeriesProbes> seriesList = new ArrayList<>();
   private final Long2ObjectHashMap<SeriesProbes> seriesMap = new Long2ObjectHashMap<>();
+  private LongPredicate fastClockCheck = series -> true;
   private boolean searchesAllKeys;
   private boolean indexed;
 
@@ -203,6 +204,10 @@ public final class ReadingLookup {
         .toArray();
   }
 
+  void setFastClockCheck(LongPredicate check) {
+    fastClockCheck = check;
+  }
+
   boolean searchesAllKeys() {
     return searchesAllKeys;
   }
@@ -219,15 +224,31 @@ public final class ReadingLookup {
   }
 
   /**
-   * Returns whether a probe of {@code group} is within {@code ranges}, or near them if {@code
-   * includesNear}.
+   * Returns whether {@code segment} may have the timestamp of a probe of {@code group}, or with
+   * {@code includesNear} a near one.
    */
-  boolean overlapsRanges(SeriesProbes group, TimeRanges ranges, boolean includesNear) {
-    long fromMs = getTimestampMs(timeOrder[group.start]);
-    long toMs = getTimestampMs(timeOrder[group.end - 1]);
-    return includesNear
-        ? ranges.overlaps(subtractSkew(fromMs), addSkew(toMs))
-        : ranges.overlaps(fromMs, toMs);
+  boolean overlapsSegment(SeriesProbes group, Segment segment, boolean includesNear) {
+    return overlapsSegment(timeOrder[group.start], timeOrder[group.end - 1], segment, includesNear);
+  }
+
+  private boolean overlapsSegment(
+      int firstProbe, int lastProbe, Segment segment, boolean includesNear) {
+    long fromMs =
+        includesNear ? subtractSkew(getTimestampMs(firstProbe)) : getTimestampMs(firstProbe);
+    long toMs = includesNear ? addSkew(getTimestampMs(lastProbe)) : getTimestampMs(lastProbe);
+    return (segment.kind() != Segment.Kind.ROWS
+            || fromMs <= segment.maxSavedMs() + FastClocks.MAX_LEAD_MS
+            || fastClockCheck.test(probes.getSeries(firstProbe)))
+        && segment.timestamps().overlaps(fromMs, toMs);
+  }
+
+  /**
+   * Returns whether a reading near a probe of {@code group} can have been saved as early as {@code
+   * savedMs}.
+   */
+  boolean mayBeSavedBy(SeriesProbes group, long savedMs) {
+    return subtractSkew(getTimestampMs(timeOrder[group.start])) <= savedMs + FastClocks.MAX_LEAD_MS
+        || fastClockCheck.test(group.series);
   }
 
   /** Adds stored readings of the series of {@code group}. */
@@ -309,12 +330,9 @@ public final class ReadingLookup {
   void addUnreadableSegment(Segment segment) {
     indexProbes();
     for (int probe = 0; probe < probes.getCount(); probe++) {
-      long timestampMs = getTimestampMs(probe);
       boolean mayHaveNearCopy =
           !segment.lost() && segment.kind() == Segment.Kind.ROWS && hasSequence(probes, probe);
-      if (mayHaveNearCopy
-          ? segment.timestamps().overlaps(subtractSkew(timestampMs), addSkew(timestampMs))
-          : segment.timestamps().overlaps(timestampMs, timestampMs)) {
+      if (overlapsSegment(probe, probe, segment, mayHaveNearCopy)) {
         addFact(probe, segment.lost() ? Fact.DELETED : Fact.UNAVAILABLE);
       }
     }

@@ -6,6 +6,7 @@ import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
 import io.tieline.store.SegmentReader;
 import io.tieline.store.file.SegmentOpener;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -29,6 +30,10 @@ final class SegmentSearch {
   private final ReadingLookup lookup;
   private final List<Segment> segments;
   private final Rows rows = new Rows();
+
+  /** The series for which this pass can still find anything. */
+  private List<ReadingLookup.SeriesProbes> groups = List.of();
+
   private boolean secondPass;
   private int segmentIndex;
   private int seriesIndex;
@@ -48,44 +53,56 @@ final class SegmentSearch {
    * Works for about {@code maxCost} rows. After an exception, call {@link #skipUnreadableSegment}.
    */
   void runStep(SegmentOpener opener, int maxCost) {
-    List<ReadingLookup.SeriesProbes> groups = lookup.listSeries();
     for (int cost = 0; !isComplete(); moveToNextSegment()) {
       Segment segment = segments.get(segmentIndex);
-      if (segment.lost()) {
+      if (seriesIndex == 0) {
+        if (segmentIndex == segments.size() - 1) {
+          groups = new ArrayList<>(lookup.listSeries());
+        }
+        groups.removeIf(group -> !needsSegmentOrOlder(group, segment));
+      }
+      if (groups.isEmpty()) {
+        segmentIndex = 0;
+      } else if (segment.lost()) {
         lookup.addUnreadableSegment(segment);
         continue;
       }
       SegmentReader reader = null;
-      boolean settled = seriesIndex == 0;
       for (; seriesIndex < groups.size(); seriesIndex++) {
         if (cost++ >= maxCost) {
           return;
         }
         ReadingLookup.SeriesProbes group = groups.get(seriesIndex);
-        settled &= group.openCount == 0;
-        if (group.openCount > 0 && needsSegment(group, segment)) {
+        if (needsSegment(group, segment)) {
           reader = reader == null ? opener.openSegment(segment) : reader;
           cost += SERIES_COST + readSeries(reader, segment.kind(), group);
         }
       }
-      if (settled) {
-        segmentIndex = -1;
-        return;
-      }
     }
   }
 
+  private boolean needsSegmentOrOlder(ReadingLookup.SeriesProbes group, Segment segment) {
+    return group.openCount > 0
+        && (segment.kind() != Segment.Kind.ROWS
+            || seeksKeys(group)
+            || lookup.mayBeSavedBy(group, segment.maxSavedMs()));
+  }
+
+  private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
+    return secondPass
+        && group.hasSequences
+        && (lookup.searchesAllKeys() || newerSegmentCount < RECENT_SEGMENT_COUNT);
+  }
+
   private boolean needsSegment(ReadingLookup.SeriesProbes group, Segment segment) {
-    boolean hasTimestamp = lookup.overlapsRanges(group, segment.timestamps(), false);
+    boolean hasTimestamp = lookup.overlapsSegment(group, segment, false);
     if (segment.kind() == Segment.Kind.DELETED_RANGES) {
       return secondPass && hasTimestamp;
     }
     if (!secondPass || hasTimestamp) {
       return !secondPass && hasTimestamp;
     }
-    return (group.hasSequences
-            && (lookup.searchesAllKeys() || newerSegmentCount < RECENT_SEGMENT_COUNT))
-        || lookup.overlapsRanges(group, segment.timestamps(), true);
+    return seeksKeys(group) || lookup.overlapsSegment(group, segment, true);
   }
 
   /** Returns the number of rows. */

@@ -268,6 +268,13 @@ public final class EventBatchReader {
         && Long.compareUnsigned(getMask(getWidth(column)), field.maximum() - minimum) <= 0;
   }
 
+  /** Returns false if the header alone shows that no timestamp exceeds {@code limitMs}. */
+  public boolean mayHaveTimestampAbove(long limitMs) {
+    long minimum = minimums[EventColumns.TIMESTAMP];
+    return minimum > limitMs
+        || Long.compareUnsigned(getMask(getWidth(EventColumns.TIMESTAMP)), limitMs - minimum) > 0;
+  }
+
   private int getWidth(int column) {
     return headers[column] & ~HAS_ABSENT;
   }

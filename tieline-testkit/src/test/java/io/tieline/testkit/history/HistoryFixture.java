@@ -69,6 +69,7 @@ final class HistoryFixture {
   private final Map<Reading, Long> acknowledgementsNs = new HashMap<>();
   private final SimulatedClient client;
   private final IngestStream stream;
+  private long lastMeterLeadMs;
   private long lastSequence;
   private boolean sending;
 
@@ -119,7 +120,12 @@ final class HistoryFixture {
       EventBuffer events = new EventBuffer(FIELD_COUNT);
       for (String id : meterIds) {
         Reading reading =
-            new Reading(id, lastSequence, client.getLoop().getWallClockMs(), readings.size());
+            new Reading(
+                id,
+                lastSequence,
+                client.getLoop().getWallClockMs()
+                    + (id.equals(meterIds.getLast()) ? lastMeterLeadMs : 0),
+                readings.size());
         events.addEvent(
             id, 0, lastSequence, reading.timestampMs(), createFields(reading), readings.size());
         readings.add(reading);
@@ -134,6 +140,10 @@ final class HistoryFixture {
       new SplittableRandom(reading.powerW()).nextInt(220_000, 240_000),
       ActorSchema.NULL
     };
+  }
+
+  void setLastMeterLeadMs(long leadMs) {
+    lastMeterLeadMs = leadMs;
   }
 
   void startTraffic() {

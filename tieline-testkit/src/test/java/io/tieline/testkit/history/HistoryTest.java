@@ -115,6 +115,20 @@ class HistoryTest {
   }
 
   @Test
+  void searchesOldSegmentsOnlyForTheSourceWhoseClockWasAhead() {
+    site.setLastMeterLeadMs(86_400_000);
+    Segment segment = sealOneSegment();
+    Reading early = site.listAcknowledgedReadings(Long.MAX_VALUE).getLast();
+    assertThat(site.lookUpReading(early)).containsExactly(EQUAL);
+
+    site.waitForOwner().getDisk().flipRandomBit(segment.getFileName());
+
+    assertThat(
+            site.lookUpReading(new Reading(site.meterIds.getFirst(), 99, early.timestampMs(), 0)))
+        .isEmpty();
+  }
+
+  @Test
   void replacesACorruptCopyThatNobodyReads() {
     Segment segment = sealOneSegment();
     SimulatedNode follower = site.listFollowers().getFirst();

@@ -96,7 +96,10 @@ class SegmentTest {
       long[] columns = new long[random.nextInt(20) == 0 ? random.nextInt(2, 8) : 7];
       for (int column = 0; column < columns.length; column++) {
         int[] shape = shapes[column];
-        long value = (random.nextLong() >> shape[0]) * shape[1] + 1_000L * row * shape[2];
+        long value =
+            (random.nextLong() >> (random.nextInt(80) == 0 ? random.nextInt(64) : shape[0]))
+                    * shape[1]
+                + 1_000L * row * shape[2];
         columns[column] =
             column > Rows.TIMESTAMP && random.nextInt(2, 4) < shape[3]
                 ? Rows.ABSENT
@@ -178,6 +181,19 @@ class SegmentTest {
             .isInstanceOf(CorruptSegmentException.class);
       }
     }
+  }
+
+  @Test
+  void keepsOutliersFromWideningTheirBlocks() {
+    Rows rows = MeterProfile.USUAL.generateRows(500, 0, 64);
+    long plainBytes = files.getFileLength(writeSegment(new RowSorter(rows)));
+    for (int row = 0; row < rows.getCount(); row += 100) {
+      rows.set(row, Rows.TIMESTAMP, rows.get(row, Rows.TIMESTAMP) - 600_000);
+      rows.set(row, rows.getColumnCount() - 1, 0);
+    }
+
+    assertThat(files.getFileLength(writeSegment(new RowSorter(rows))))
+        .isLessThan(plainBytes * 115 / 100);
   }
 
   @Test
