@@ -30,6 +30,11 @@ public record SegmentCatalog(List<Segment> segments, long lastSealedBatch, long 
     return fromMs;
   }
 
+  /** Returns the number of files that no node has. */
+  public long countLostSegments() {
+    return segments.stream().filter(segment -> segment.lost() && segment.byteCount() > 0).count();
+  }
+
   public boolean containsFile(SegmentName name) {
     List<SegmentName> names =
         new AbstractList<>() {

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.owner.PartitionOwner;
@@ -159,6 +160,7 @@ final class StatusReporter {
             : partitions.findApplicationProblem(status.groupId());
     PartitionOwner owner = partitions.findOwner(status.groupId());
     RuleEvaluator rules = partitions.findRuleEvaluator(status.groupId());
+    PartitionHistory history = partitions.findHistory(status.groupId());
     return new ReplicaStatus(
         status.groupId(),
         epoch,
@@ -178,6 +180,8 @@ final class StatusReporter {
         index == null ? 0 : index.getSourceCount(),
         index == null ? 0 : index.getAppliedEventCount(),
         index == null ? 0 : index.getLossWallClockMs(),
-        rules == null ? List.of() : rules.listProblems());
+        rules == null ? List.of() : rules.listProblems(),
+        history == null ? 0 : history.getOverdueBytes(),
+        history == null ? 0 : history.getCommittedCatalog().countLostSegments());
   }
 }

@@ -32,7 +32,7 @@ public record HistoryStatistics(
             .sum(),
         segments.stream().filter(segment -> !segment.lost()).mapToLong(Segment::byteCount).sum(),
         owned.stream().mapToLong(ReadingHistory::getUnsealedReadingCount).sum(),
-        segments.stream().filter(segment -> segment.lost() && segment.byteCount() > 0).count(),
-        histories.stream().mapToLong(PartitionHistory::getLastMissingBytes).sum());
+        owned.stream().mapToLong(state -> state.getCatalog().countLostSegments()).sum(),
+        histories.stream().mapToLong(PartitionHistory::getOverdueBytes).sum());
   }
 }

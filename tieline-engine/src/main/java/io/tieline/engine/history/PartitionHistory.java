@@ -137,8 +137,11 @@ public final class PartitionHistory {
     return repairer.computeExpiryCutoffMs();
   }
 
-  long getLastMissingBytes() {
-    return repairer.getLastMissingBytes();
+  /**
+   * Like {@link #countMissingBytes}, but 0 until segments have been missing for several seconds.
+   */
+  public long getOverdueBytes() {
+    return repairer.getOverdueBytes();
   }
 
   ReadingHistory getState() {

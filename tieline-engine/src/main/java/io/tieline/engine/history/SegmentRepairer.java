@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 final class SegmentRepairer {
 
   private static final long SCAN_INTERVAL_NS = 1_000_000_000;
+  private static final long OVERDUE_NS = 3_000_000_000L;
   private static final long LOST_RETRY_DELAY_NS = 10_000_000_000L;
 
   /** A segment is lost once every source has answered for this long that it lacks the file. */
@@ -55,6 +56,7 @@ final class SegmentRepairer {
   /** By node name, oldest first. */
   private final SequencedMap<String, Long> offerTimesNs = new LinkedHashMap<>();
 
+  private long missingSinceNs;
   private long lastMissingBytes;
   private boolean fetching;
   private boolean closed;
@@ -127,9 +129,12 @@ final class SegmentRepairer {
     }
   }
 
-  /** Returns {@link #countMissingBytes} as of the last scan. */
-  long getLastMissingBytes() {
-    return lastMissingBytes;
+  /**
+   * Returns {@link #countMissingBytes} as of the last scan, if it has been above 0 for several
+   * seconds.
+   */
+  long getOverdueBytes() {
+    return loop.getNowNs() - missingSinceNs >= OVERDUE_NS ? lastMissingBytes : 0;
   }
 
   /**
@@ -164,6 +169,7 @@ final class SegmentRepairer {
       return;
     }
     timer.scheduleBy(loop.getNowNs() + SCAN_INTERVAL_NS);
+    missingSinceNs = lastMissingBytes == 0 ? loop.getNowNs() : missingSinceNs;
     lastMissingBytes = countMissingBytes();
     failures.keySet().removeIf(name -> !catalog.containsFile(name));
     List<Segment> dueSegments =

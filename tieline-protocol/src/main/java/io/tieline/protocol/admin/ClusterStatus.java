@@ -112,7 +112,8 @@ public record ClusterStatus(
       long sourceCount,
       boolean dataLost,
       String applicationVersion,
-      List<String> problems) {}
+      List<String> problems,
+      long lostSegmentCount) {}
 
   public List<Integer> listPartitionsWithLoss() {
     return sites.stream()
@@ -287,6 +288,7 @@ public record ClusterStatus(
     long sourceCount = 0;
     String applicationVersion = "";
     long lossWallClockMs = 0;
+    long lostSegmentCount = 0;
     List<String> voters = new ArrayList<>();
     for (NodeStatus status : statuses.values()) {
       ReplicaStatus replica = status.findCurrentReplica(site, group.id());
@@ -298,6 +300,7 @@ public record ClusterStatus(
         voters.addAll(replica.voters());
         applicationVersion = replica.applicationVersion();
         lossWallClockMs = replica.lossWallClockMs();
+        lostSegmentCount = replica.lostSegmentCount();
         sourceCount = Math.max(sourceCount, replica.sourceCount());
       }
     }
@@ -334,6 +337,13 @@ public record ClusterStatus(
       }
       if (replica != null) {
         problems.addAll(replica.ruleProblems());
+        if (replica.missingHistoryBytes() > 0) {
+          problems.add(
+              name
+                  + ": still copying "
+                  + replica.missingHistoryBytes()
+                  + " bytes of stored readings");
+        }
       }
     }
     return new Group(
@@ -345,6 +355,7 @@ public record ClusterStatus(
         sourceCount,
         lossWallClockMs != 0 || lateLoss != null,
         applicationVersion,
-        problems);
+        problems,
+        lostSegmentCount);
   }
 }

@@ -17,6 +17,8 @@ import java.util.List;
  * @param eventCount the events that this process has applied; its rate is the partition's load
  * @param lossWallClockMs when an unacknowledged loss of committed entries was detected; otherwise 0
  * @param ruleProblems at the owner, why armed rules cannot act
+ * @param missingHistoryBytes the stored readings that it has been fetching for several seconds
+ * @param lostSegmentCount the segments of stored readings that no node has
  */
 public record ReplicaStatus(
     int groupId,
@@ -30,7 +32,9 @@ public record ReplicaStatus(
     long sourceCount,
     long eventCount,
     long lossWallClockMs,
-    List<String> ruleProblems) {
+    List<String> ruleProblems,
+    long missingHistoryBytes,
+    long lostSegmentCount) {
   static ReplicaStatus read(WireReader input) {
     return new ReplicaStatus(
         input.readVarInt(),
@@ -44,7 +48,9 @@ public record ReplicaStatus(
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
-        input.readList(WireReader::readString));
+        input.readList(WireReader::readString),
+        input.readVarLong(),
+        input.readVarLong());
   }
 
   void write(WireWriter output) {
@@ -60,6 +66,8 @@ public record ReplicaStatus(
         .writeVarLong(sourceCount)
         .writeVarLong(eventCount)
         .writeVarLong(lossWallClockMs)
-        .writeList(ruleProblems, WireWriter::writeString);
+        .writeList(ruleProblems, WireWriter::writeString)
+        .writeVarLong(missingHistoryBytes)
+        .writeVarLong(lostSegmentCount);
   }
 }

@@ -136,7 +136,9 @@ class MovePlannerTest {
                       0,
                       eventCounts[group.id()],
                       0,
-                      List.of()))
+                      List.of(),
+                      0,
+                      0))
               .toList();
       statuses.put(
           node.name(),
