@@ -2,6 +2,7 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -76,6 +77,10 @@ abstract class ClusterSubcommand extends SessionSubcommand {
       if (!site.hostSite().equals(site.name())) {
         lines.add("  hosted by site " + site.hostSite() + ", in epoch " + site.epoch());
       }
+      ConfirmationWait wait = site.confirmationWait();
+      if (wait != null) {
+        lines.add("  UNCONFIRMED: " + wait.describeWait());
+      }
       ClusterStatus.Standby standby = site.standby();
       if (standby != null) {
         lines.add(
@@ -124,6 +129,12 @@ abstract class ClusterSubcommand extends SessionSubcommand {
                 String.join(",", group.replicas()),
                 group.catalog() ? "" : "  " + group.sourceCount() + " sources"));
         group.problems().forEach(problem -> lines.add("    " + problem));
+        if (group.lostSegmentCount() > 0) {
+          lines.add(
+              "    no node has "
+                  + group.lostSegmentCount()
+                  + " of its segments of stored readings");
+        }
       }
     }
     status

@@ -168,7 +168,8 @@ public final class Display {
     if (!hasFlag(HAS_OFFSET) && !backfill) {
       // An old first event is taken for a delayed one of a correct clock, until its probation ends.
       flags |= HAS_OFFSET;
-      rows[offset + USUAL_OFFSET_MS] = isOld() ? arrivalMs - wallClockMs : offsetMs;
+      boolean delayed = isOld() && Timestamps.isFromSetClock(timestampMs);
+ rows[offset + USUAL_OFFSET_MS] = delayed ? arrivalMs - wallClockMs : offsetMs;
     }
     delayMs = offsetMs - rows[offset + USUAL_OFFSET_MS];
     live = hasFlag(LIVE) && timeMs <= rows[offset + ACTIVITY_MS] + liveMs;

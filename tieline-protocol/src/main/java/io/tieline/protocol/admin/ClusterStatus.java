@@ -42,6 +42,7 @@ public record ClusterStatus(
    * @param hostSite the site whose nodes run its groups
    * @param standby null if no other site can keep a copy
    * @param placementWarnings the hosts and racks whose loss it would not survive
+   * @param confirmationWait null unless every reachable node waits for the site's confirmation
    */
   public record Site(
       String name,
@@ -50,6 +51,7 @@ public record ClusterStatus(
       long epoch,
       String hostSite,
       @Nullable Standby standby,
+      @Nullable ConfirmationWait confirmationWait,
       List<Node> nodes,
       List<Group> groups,
       List<String> placementWarnings) {
@@ -61,6 +63,7 @@ public record ClusterStatus(
           epoch,
           hostSite,
           found.orElse(null),
+          confirmationWait,
           nodes,
           groups,
           placementWarnings);
@@ -109,7 +112,8 @@ public record ClusterStatus(
       long sourceCount,
       boolean dataLost,
       String applicationVersion,
-      List<String> problems) {}
+      List<String> problems,
+      long lostSegmentCount) {}
 
   public List<Integer> listPartitionsWithLoss() {
     return sites.stream()
@@ -230,11 +234,22 @@ public record ClusterStatus(
                 site.epoch().number(),
                 site.getHostName(),
                 null,
+                findConfirmationWait(site, statuses),
                 nodes,
                 site.listGroups().stream()
                     .map(group -> createGroup(site, group, statuses))
                     .toList(),
                 PlacementWarnings.listWarnings(site)));
+  }
+
+  private static @Nullable ConfirmationWait findConfirmationWait(
+      SiteMap site, Map<String, NodeStatus> statuses) {
+    List<ConfirmationWait> waits =
+        statuses.values().stream()
+            .flatMap(status -> status.confirmationWaits().stream())
+            .filter(wait -> wait.site().equals(site.name()))
+            .toList();
+    return waits.isEmpty() || waits.size() < statuses.size() ? null : waits.get(0);
   }
 
   private static Node createNode(
@@ -273,6 +288,7 @@ public record ClusterStatus(
     long sourceCount = 0;
     String applicationVersion = "";
     long lossWallClockMs = 0;
+    long lostSegmentCount = 0;
     List<String> voters = new ArrayList<>();
     for (NodeStatus status : statuses.values()) {
       ReplicaStatus replica = status.findCurrentReplica(site, group.id());
@@ -284,6 +300,7 @@ public record ClusterStatus(
         voters.addAll(replica.voters());
         applicationVersion = replica.applicationVersion();
         lossWallClockMs = replica.lossWallClockMs();
+        lostSegmentCount = replica.lostSegmentCount();
         sourceCount = Math.max(sourceCount, replica.sourceCount());
       }
     }
@@ -320,6 +337,13 @@ public record ClusterStatus(
       }
       if (replica != null) {
         problems.addAll(replica.ruleProblems());
+        if (replica.missingHistoryBytes() > 0) {
+          problems.add(
+              name
+                  + ": still copying "
+                  + replica.missingHistoryBytes()
+                  + " bytes of stored readings");
+        }
       }
     }
     return new Group(
@@ -331,6 +355,7 @@ public record ClusterStatus(
         sourceCount,
         lossWallClockMs != 0 || lateLoss != null,
         applicationVersion,
-        problems);
+        problems,
+        lostSegmentCount);
   }
 }

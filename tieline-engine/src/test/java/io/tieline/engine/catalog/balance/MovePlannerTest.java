@@ -136,7 +136,9 @@ class MovePlannerTest {
                       0,
                       eventCounts[group.id()],
                       0,
-                      List.of()))
+                      List.of(),
+                      0,
+                      0))
               .toList();
       statuses.put(
           node.name(),
@@ -151,6 +153,7 @@ class MovePlannerTest {
               false,
               busyNs,
               replicas,
+              List.of(),
               List.of()));
     }
     return statuses;
