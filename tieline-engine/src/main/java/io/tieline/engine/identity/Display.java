@@ -169,7 +169,7 @@ public final class Display {
       // An old first event is taken for a delayed one of a correct clock, until its probation ends.
       flags |= HAS_OFFSET;
       boolean delayed = isOld() && Timestamps.isFromSetClock(timestampMs);
- rows[offset + USUAL_OFFSET_MS] = delayed ? arrivalMs - wallClockMs : offsetMs;
+      rows[offset + USUAL_OFFSET_MS] = delayed ? arrivalMs - wallClockMs : offsetMs;
     }
     delayMs = offsetMs - rows[offset + USUAL_OFFSET_MS];
     live = hasFlag(LIVE) && timeMs <= rows[offset + ACTIVITY_MS] + liveMs;

@@ -11,8 +11,6 @@ import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.protocol.cluster.EditVersions;
-import io.tieline.protocol.ingest.EventBatchReader;
-import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedPresence;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestTarget;
