@@ -70,6 +70,19 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheReadersOfStoredStateUseTheMigration() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.tieline.engine.migration..")
+        .and()
+        .haveNameNotMatching(".*\\.state\\.(SourceTable|ActorState|StagedImports|LegacyEntries)")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.tieline\\.engine\\.migration\\..*")
+        .check(CLASSES);
+  }
+
+  @Test
   void deterministicModulesHaveNoInputOrOutput() {
     noClasses()
         .that()

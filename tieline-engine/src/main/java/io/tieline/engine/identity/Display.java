@@ -40,6 +40,9 @@ public final class Display {
   /** The usual offset rises by at most the elapsed time divided by this. */
   private static final long DRIFT_DIVISOR = 32;
 
+  /** An unset clock with steps up to this counts events or seconds, and so can show no delay. */
+  private static final long MAX_COUNTER_STEP = 8;
+
   /** Offsets treat a later timestamp as this one, so that their differences cannot overflow. */
   private static final long MAX_TIMESTAMP_MS = 1L << 61;
 
@@ -258,7 +261,12 @@ public final class Display {
     boolean corrected = timely && ((higher && live) || delayMs < 0);
     boolean setForward = delayMs < 0 && hasFlag(CONFIRMED_OFFSET);
     return corrected
-        || (isInOrder() && (setForward || Probation.isStopped(stepMs, getElapsedMs())));
+        || (isInOrder() && (setForward || isStoppedStep()));
+  }
+
+  private boolean isStoppedStep() {
+    return Probation.isStopped(stepMs, getElapsedMs())
+        || (stepMs <= MAX_COUNTER_STEP && !Timestamps.isFromSetClock(timestampMs));
   }
 
   /** Returns whether the event continues a live source, by its key and its timestamp. */

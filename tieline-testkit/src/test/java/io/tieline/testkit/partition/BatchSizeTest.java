@@ -1,5 +1,6 @@
 package io.tieline.testkit.partition;
 
+import java.util.HashMap;
 import static io.tieline.api.Aggregation.DERIVED;
 import static io.tieline.api.Aggregation.MINIMUM;
 import static io.tieline.api.Aggregation.SUM;
@@ -42,7 +43,7 @@ class BatchSizeTest {
   @ParameterizedTest
   @ValueSource(ints = {VIEW_COUNT - 1, 700, 6_000})
   void batchSizeChangesNoResultAndNoView(int batchSize) {
-    List<Reading> readings = createReadings();
+    List<Reading> readings = orderLookupsLast(createReadings(), batchSize);
     List<Object> outcome = applyReadings(readings, batchSize);
     assertThat(outcome)
         .isEqualTo(applyReadings(readings, 1))
@@ -68,6 +69,25 @@ class BatchSizeTest {
       }
     }
     return readings;
+  }
+
+  /** Moves the readings that need a look-up to the end of their batch, where they are applied. */
+  private static List<Reading> orderLookupsLast(List<Reading> readings, int batchSize) {
+    Map<String, Long> maxSequences = new HashMap<>();
+    List<Reading> ordered = new ArrayList<>();
+    for (List<Reading> batch : readings.stream().gather(Gatherers.windowFixed(batchSize)).toList()) {
+      List<Reading> lookups = new ArrayList<>();
+      for (Reading reading : batch) {
+        long level = reading.fields().getFirst();
+        boolean higher = reading.sequence() > maxSequences.getOrDefault(reading.id(), -1L);
+        (higher ? ordered : lookups).add(reading);
+        if (higher && (level >= 0 || level == ActorSchema.NULL) && level >> 36 != reading.sequence()) {
+          maxSequences.put(reading.id(), reading.sequence());
+        }
+      }
+      ordered.addAll(lookups);
+    }
+    return ordered;
   }
 
   private static List<Object> applyReadings(List<Reading> readings, int batchSize) {

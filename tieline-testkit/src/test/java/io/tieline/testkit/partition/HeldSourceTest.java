@@ -139,7 +139,7 @@ class HeldSourceTest {
   }
 
   @Test
-  void expiredResendLeavesALastGaspAKnownZero() {
+  void resendLeavesALastGaspAKnownZero() {
     long endMs = cluster.loop.getWallClockMs();
     Reading first = new Reading("A", 0, 1, endMs - 6, List.of(5L, NULL, NULL));
     cluster.save("gateway", List.of(first));
@@ -148,7 +148,7 @@ class HeldSourceTest {
           "gateway",
           List.of(new Reading("A", generation, 1, endMs - 6 + generation, List.of(0L, 0L, NULL))));
     }
-    assertThat(cluster.save("gateway", List.of(first))).containsExactly(EventResult.EXPIRED);
+    assertThat(cluster.save("gateway", List.of(first))).containsExactly(EventResult.DUPLICATE);
     runFeed("gateway", 7_000);
     assertThat(readCounts("meter/A")).isEqualTo(new Counts(1, 0, 0));
   }
@@ -167,24 +167,25 @@ class HeldSourceTest {
   }
 
   @Test
-  void expiredReadingsEndAKnownZeroOnlyAtThePaceOfCurrentOnes() {
-    for (String id : List.of("A", "B")) {
-      long endMs = id.equals("A") ? cluster.loop.getWallClockMs() : 100_000;
-      for (long generation = 1; generation <= 6; generation++) {
-        cluster.save(
-            "gateway",
-            List.of(new Reading(id, generation, 1, endMs - 6 + generation, List.of(0L, 0L, NULL))));
+  void readingsThatMayFollowALastGaspEndTheOutageBeforeTheyAreShown() {
+    long endMs = cluster.loop.getWallClockMs();
+    cluster.save("gateway", List.of(new Reading("A", 1, 1, endMs, List.of(0L, 0L, NULL))));
+    runFeed("gateway", 7_000);
+    long darkCount = requireNonNull(cluster.read("transformer/small").value().get("dark_meter_count"));
+    ActorGraph graph = requireNonNull(partition.getHost().findOwner(0)).getGraph();
+
+    for (int sequence = 1; sequence <= 17; sequence++) {
+      long timestampMs = endMs - 90_000 + 2_000L * sequence;
+      List<EventResult> results =
+          cluster.save("gateway", List.of(new Reading("A", 0, sequence, timestampMs, List.of(5L, NULL, NULL))));
+      if (sequence <= 15) {
+        assertThat(results).containsExactly(EventResult.SAVED_NOT_SHOWN);
+        assertThat(graph.getSources().getAmbiguousEventMs(graph.findHandle(0, "A"))).isEqualTo(graph.getTimeMs());
       }
-      runFeed("gateway", 7_000);
-      for (int sequence = 1; sequence <= 3; sequence++) {
-        Reading reading =
-            new Reading(
-                id, 0, sequence, endMs - 90_000 + 2_000L * sequence, List.of(5L, NULL, NULL));
-        assertThat(cluster.save("gateway", List.of(reading))).containsExactly(EventResult.EXPIRED);
-        runFeed("gateway", 2_000);
-        assertThat(readCounts("meter/" + id)).isEqualTo(new Counts(1, 0, sequence < 3 ? 0 : 1));
-      }
+      runFeed("gateway", 2_000);
+      assertThat(cluster.read("transformer/small").value()).containsEntry("dark_meter_count", darkCount - 1);
     }
+    assertThat(cluster.read("meter/A").value()).containsEntry("power_w", 5L);
   }
 
   @Test

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** A meter that reports on change leaves a gap at every reading, and so reaches its cap of gaps. */
+/** A meter that reports on change has no usual step between its timestamps. */
 final class IrregularHistoryTest {
   @Test
   void recognizesAResendOfTheLastBatch() {
@@ -28,7 +28,7 @@ final class IrregularHistoryTest {
         timestampMs -= random.nextLong(1_000, 600_000);
         batch.add(new Reading("M1", 0, NULL, timestampMs, List.of(1L, NULL, NULL)));
       }
-      assertThat(cluster.save(batch.toArray(Reading[]::new))).containsOnly(SAVED);
+      assertThat(cluster.save(batch.toArray(Reading[]::new))).hasSameSizeAs(batch).allMatch(EventResult::isSaved);
     }
 
     List<EventResult> results = cluster.save(batch.toArray(Reading[]::new));

@@ -648,7 +648,7 @@ final class OldValueRuleTest {
     fixture.runFor(gapMs);
     delayed.timestampAgeMs = laterAgeMs;
     delayed.running = true;
-    fixture.runFor(12_000);
+    fixture.runFor(RuleFixture.PROBATION_MS + 12_000);
     delayed.powerW = 2_000;
     fixture.runFor(6_000);
     assertThat(fixture.commands).isEmpty();

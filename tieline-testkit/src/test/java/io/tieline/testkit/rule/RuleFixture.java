@@ -1,5 +1,6 @@
 package io.tieline.testkit.rule;
 
+import io.tieline.engine.identity.Timestamps;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Application;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * site a, and T3 is in site b.
  */
 final class RuleFixture {
+  /** Meters whose readings start old, or become so, are live after this time at a steady delay. */
+  static final long PROBATION_MS = 31_000;
+
   static final long MS = 1_000_000;
   static final String REGION = "region/R1";
 
@@ -201,6 +205,9 @@ final class RuleFixture {
     gateway.timestampAgeMs = timestampAgeMs;
     gateway.powerW = powerW;
     gateway.runPeriod();
+    if (timestampAgeMs > Timestamps.MAX_SKEW_MS) {
+      runFor(PROBATION_MS);
+    }
     return gateway;
   }
 

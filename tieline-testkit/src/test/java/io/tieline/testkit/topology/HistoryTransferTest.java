@@ -140,7 +140,12 @@ final class HistoryTransferTest {
     assertThat(Objects.requireNonNull(fixture.getStatus().sites().getFirst().standby()).lagMs())
         .isLessThan(12_000);
 
-    takeOverAndCheck("a");
+    fixture.destroySite("a");
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    fixture.waitUntilFresh(15_000);
+    // A replay gets retries until the search for the missing segments has ended.
+    runForSeconds(25);
+    fixture.checkExactAfterReplay(completeUnixMs);
 
     assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.DELETED);
   }

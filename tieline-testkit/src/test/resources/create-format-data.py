@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Writes data.zip and answers.json beside this script. Run it from the root of a checkout of commit a99bac65.
+"""Usage: create-format-data.py format-2|format-3 [--recovered|--irregular]
+
+Writes data.zip and answers.json to that directory beside this script. Run it from the root of a built checkout of the release that
+writes the format: commit a99bac65 for format 2, and 4b3d09e4 for format 3.
 
 data.zip has a backup, and the data directories of nine nodes that got SIGKILL. Site c is hosted by site b, every site has a standby
 copy, and the armed rule on transformer/Ta0 has shed. Ma30 moved to site b before the backup, and Mb30 to site a after it.
@@ -7,17 +10,21 @@ answers.json has the rows at the backup and at the end, and every reading.
 
 With --recovered it writes recovered-data.zip and recovered-answers.json: one site that was force-recovered on a-1, which lacked five
 rounds of readings. Those were replayed, a-2 has returned, and a-3 still has its log from before the recovery.
+
+With --irregular it writes irregular-data.zip and irregular-answers.json: one site whose meters have faulty clocks and counters, and whose
+gateway reorders and repeats readings. The answers also have readings that were never sent.
 """
 import http.server
 import json
 import pathlib
+import random
 import sys
 import threading
 import time
 import zipfile
 
-OUTPUT_DIRECTORY = pathlib.Path(__file__).resolve().parent
-sys.path.insert(0, str(OUTPUT_DIRECTORY.parents[4] / ".ci/reproductions/recovery"))
+OUTPUT_DIRECTORY = pathlib.Path(__file__).resolve().parent / sys.argv[1]
+sys.path.insert(0, ".ci/reproductions/recovery")
 import harness  # noqa: E402
 
 STANDBY_DELAY_S = 25
@@ -82,9 +89,57 @@ def write_recovered_data(cluster, is_control):
     return write_files(cluster, gateway, {node.name: node.data_directory for node in cluster.nodes.values()}, {}, "recovered-")
 
 
+def create_irregular_reading(meter: str, kind: int, number: int) -> dict[str, object]:
+    now_ms = int(time.time() * 1000)
+    generation, sequence, timestamp_ms = [
+        (0, number, now_ms),
+        (0, None, now_ms),
+        (number // 25, number % 25, now_ms),
+        (0, number % 35, now_ms),  # A counter that wraps.
+        (0, number, 1_700_000_000_000),  # A stopped clock.
+        (0, number, 500 * number),  # A clock that counts from the boot.
+        (0, number, now_ms - 3_600_000 * (number > 20)),
+        (0, number if number // 10 % 2 else None, now_ms),
+    ][kind]
+    reading = {"meter_id": meter, "generation": generation, "sequence": sequence, "timestamp_ms": timestamp_ms, "power_w": number}
+    return {key: value for key, value in reading.items() if value is not None}
+
+
+def write_irregular_data(cluster: harness.Cluster, is_control: bool) -> list[str]:
+    cluster.create("a")
+    gateway, generator = harness.Gateway(cluster), random.Random(1)
+    unsent_readings, delayed_readings = [], []
+    for number in range(1, 61):
+        readings, delayed_readings = delayed_readings, []
+        for index, meter in enumerate(cluster.topology):
+            reading, choice = create_irregular_reading(meter, index % 8, number), generator.randrange(12)
+            if choice == 0 and number < 58:
+                unsent_readings.append(reading)
+            elif choice == 1:
+                delayed_readings.append(reading)
+            else:
+                readings[:0] = [reading] * (2 if choice == 2 else 1)
+        gateway.send_readings(readings)
+        time.sleep(0.5)
+        if number == 40:
+            cluster.run_command("cluster", "backup", "--output", cluster.directory + "/backup")
+    rows = {f"meter/{meter}": cluster.nodes["a1"].get_view(f"meter/{meter}")["value"] for meter in cluster.topology}
+    answers = {
+        "rows": {address: {field: row[field] for field in ("reading_count", "power_w", "timestamp_ms")} for address, row in rows.items()},
+        "readings": [reading for _, reading in gateway.acknowledgements],
+        "unsent_readings": unsent_readings,
+    }
+    directories = {"backup": cluster.directory + "/backup"} | {node.name: node.data_directory for node in cluster.nodes.values()}
+    return write_archive(cluster, directories, answers, "irregular-")
+
+
 def write_files(cluster, gateway, directories, answers, name_prefix):
     answers["rows"] = read_rows(cluster, gateway)
     answers["readings"] = [list(reading.values()) for _, reading in gateway.acknowledgements]
+    return write_archive(cluster, directories, answers, name_prefix)
+
+
+def write_archive(cluster: harness.Cluster, directories: dict[str, str], answers: dict[str, object], name_prefix: str) -> list[str]:
     cluster.kill_nodes(*cluster.nodes)
     with zipfile.ZipFile(OUTPUT_DIRECTORY / f"{name_prefix}data.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
         for name, directory in directories.items():
@@ -95,4 +150,4 @@ def write_files(cluster, gateway, directories, answers, name_prefix):
 
 
 harness.Node = SimulatorNamedNode
-harness.run_scenario(write_recovered_data if "--recovered" in sys.argv else write_data)
+harness.run_scenario({"--recovered": write_recovered_data, "--irregular": write_irregular_data}.get(sys.argv[-1], write_data))
