@@ -75,7 +75,7 @@ final class SnapshotManager {
         output.getLength());
   }
 
-  private static Configuration readHeader(WireReader input) {
+  static Configuration readHeader(WireReader input) {
     GroupMetadata.requireVersion("group snapshot", input.readByte(), FORMAT_VERSION);
     return Configuration.read(input);
   }

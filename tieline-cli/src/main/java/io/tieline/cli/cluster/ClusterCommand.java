@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
       ConfirmSiteCommand.class,
       ForceRecoverCommand.class,
       TakeOverSiteCommand.class,
+SalvageCommand.class,
       MoveSiteCommand.class,
       BackupCommand.class,
       RestoreCommand.class

@@ -1,5 +1,7 @@
 package io.tieline.engine.node;
 
+import io.tieline.engine.salvage.SalvageTarget;
+import io.tieline.engine.salvage.SalvageService;
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
@@ -145,6 +147,8 @@ public final class Node {
             replicationHost);
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
+AdminClient salvageAdmin = new AdminClient(loop, controlClient, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+new SalvageService(disk, logStore.getDeposedHistories(), new SalvageTarget(salvageAdmin, directory, ingestRouter, application)).registerControlMethods(controlServer, partitionHost);
   }
 
   private void startReplication() {

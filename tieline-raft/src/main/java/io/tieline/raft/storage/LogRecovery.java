@@ -1,5 +1,7 @@
 package io.tieline.raft.storage;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.disk.FileOperations;
 import java.util.ArrayList;
@@ -33,30 +35,48 @@ final class LogRecovery implements SegmentReader.RecordHandler {
     @Nullable LogEntry droppedEntry;
 
     long getSnapshotIndex() {
-      return snapshot == null ? 0 : snapshot.index();
+      return snapshot == null ? index.getSnapshotIndex() : snapshot.index();
     }
   }
 
-  private final FileOperations files;
-  private final EventLog log;
-  private final SegmentPool pool;
-  private final LogCompactor compactor;
+  private final Function<String, byte @Nullable []> fileReader;
+private final EventLog log;
+private final @Nullable SegmentPool pool;
+
+/** Null if only the groups' indexes are needed. */
+private final @Nullable LogCompactor compactor;
+
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   private @Nullable SegmentReader lastSegment;
   private long segmentSequence;
 
-  LogRecovery(FileOperations files, EventLog log, SegmentPool pool, LogCompactor compactor) {
-    this.compactor = compactor;
-    this.files = files;
+  LogRecovery(Function<String, byte @Nullable []> fileReader, EventLog log, @Nullable SegmentPool pool, @Nullable LogCompactor compactor) { this.compactor = compactor; this.fileReader = fileReader;
     this.log = log;
     this.pool = pool;
   }
 
-  /** Reads the disk, makes what it read durable and fills {@code indexes}. */
-  List<RecoveredGroup> recoverGroups(Map<Integer, GroupIndex> indexes) {
-    List<String> names = files.listFiles();
-    names.stream().filter(SNAPSHOT_NAME.asMatchPredicate()).forEach(this::readSnapshot);
-    names.stream().filter(SEGMENT_NAME.asMatchPredicate()).forEach(this::readSegment);
+  static List<String> selectSegmentNames(List<String> names) {
+return names.stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
+}
+
+private void readFiles(List<String> names) {
+names.stream().filter(SNAPSHOT_NAME.asMatchPredicate()).forEach(this::readSnapshot);
+selectSegmentNames(names).forEach(this::readSegment);
+}
+
+/** Reads the files {@code names}, changes nothing, and returns the selected groups by id. */
+Map<Integer, GroupIndex> readIndexes(List<String> names, Predicate<Integer> groupSelector) {
+readFiles(names);
+groups.keySet().removeIf(groupSelector.negate());
+groups.forEach(this::reportDroppedEntries);
+Map<Integer, GroupIndex> indexes = new TreeMap<>();
+groups.forEach((groupId, group) -> indexes.put(groupId, group.index));
+return indexes;
+}
+
+/** Reads the disk, makes what it read durable and fills {@code indexes}. */
+List<RecoveredGroup> recoverGroups(FileOperations files, Map<Integer, GroupIndex> indexes) { List<String> names = files.listFiles();
+readFiles(names);
     // Nothing is changed before this point, so a file of a newer format leaves the disk as it was.
     if (lastSegment != null) {
       lastSegment.rewriteLastBatch(files);
@@ -83,25 +103,27 @@ final class LogRecovery implements SegmentReader.RecordHandler {
   }
 
   private void readSnapshot(String name) {
-    SnapshotFile file = SnapshotFile.read(files, name);
+    SnapshotFile file = SnapshotFile.decode(name, fileReader.apply(name));
     if (file == null) {
       log.logWarning("ignored file " + name + ": it is corrupt");
       return;
     }
     Group group = getGroup(file.groupId());
-    group.snapshot = file.snapshot();
+    group.snapshot = compactor == null ? null : file.snapshot();
     group.index.state = file.state();
     group.index.snapshotFileGeneration = file.state().generation();
     group.index.applySnapshot(file.snapshot());
   }
 
   private void readSegment(String name) {
-    byte[] content = files.readFile(name);
+    byte[] content = fileReader.apply(name);
     if (content == null) {
       return;
     }
     segmentSequence = Long.parseLong(name.substring(SegmentFormat.NAME_PREFIX.length()));
-    pool.addExistingSegment(segmentSequence, content.length);
+    if (pool != null) {
+pool.addExistingSegment(segmentSequence, content.length);
+}
     SegmentReader segment = SegmentReader.open(name, content);
     if (segment == null) {
       int length = Math.min(content.length, Envelope.HEADER_BYTES);
@@ -152,20 +174,17 @@ final class LogRecovery implements SegmentReader.RecordHandler {
     if (generation > group.index.state.generation()) {
       group.droppedEntry = entry;
     } else if (previousTerm >= 0 && group.index.getTerm(entry.index() - 1) == previousTerm) {
-      group
-          .entries
-          .subList((int) (entry.index() - 1 - snapshotIndex), group.entries.size())
-          .clear();
-      group.entries.add(entry);
       group.index.addEntry(entry, segmentSequence);
-      compactEntries(group);
+if (compactor != null) {
+group.entries.subList((int) (entry.index() - 1 - snapshotIndex), group.entries.size()).clear(); group.entries.add(entry); compactEntries(group, compactor);
+}
     } else if (group.snapshot == null || entry.term() >= group.snapshot.term()) {
       group.droppedEntry = entry;
     }
   }
 
   /** The group's index keeps describing the disk, which has the older snapshot and all entries. */
-  private void compactEntries(Group group) {
+  private static void compactEntries(Group group, LogCompactor compactor) {
     Snapshot snapshot = compactor.findSnapshot(group.snapshot, group.entries);
     if (snapshot != null) {
       List<LogEntry> covered =
@@ -197,7 +216,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
               + ": dropped the entries up to index "
               + group.droppedEntry.index()
               + " because a file is missing or corrupt; the log ends at index "
-              + (group.getSnapshotIndex() + group.entries.size())
+              + group.index.getLastIndex()
               + " and the replica will catch up from its peers");
     }
   }

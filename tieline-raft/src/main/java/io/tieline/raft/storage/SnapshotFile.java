@@ -17,8 +17,7 @@ record SnapshotFile(int groupId, GroupState state, Snapshot snapshot) {
   }
 
   /** Returns null if the file is missing or corrupt. */
-  static @Nullable SnapshotFile read(FileOperations files, String name) {
-    byte[] content = files.readFile(name);
+  static @Nullable SnapshotFile decode(String name, byte @Nullable [] content) {
     WireReader input = content == null ? null : Envelope.unwrap(name, VERSION, content);
     if (input == null) {
       return null;

@@ -46,8 +46,8 @@ public final class WriteAheadLog implements LogStore {
   @Override
   public List<RecoveredGroup> recover(LogCompactor compactor) {
     List<RecoveredGroup> recoveredGroups =
-        new LogRecovery(disk.getBlockingOperations(), loop.getLog(), pool, compactor)
-            .recoverGroups(groups);
+        new LogRecovery(disk.getBlockingOperations()::readFile, loop.getLog(), pool, compactor)
+            .recoverGroups(disk.getBlockingOperations(), groups);
     deposedHistories.recover(loop.getLog());
     deposedHistories
         .listHistories()

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import java.util.function.ToLongFunction;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.ViewEntry;
@@ -116,6 +117,7 @@ final class GraphEditor {
 
   private void editSources(ActorGraph edited, Map<ActorAddress, ActorState> imports, long version) {
     SourceTable sources = graph.getSources();
+ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
     for (ActorAddress actor : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
       if (graph.getViews().findOwnedView(actor) < 0) {
         SourceEditor.removeSource(edited, graph.findHandle(actor));
@@ -136,7 +138,7 @@ final class GraphEditor {
         if (handle >= 0) {
           sources.setView(handle, view);
         } else {
-          SourceEditor.addSource(edited, address, view, imports.get(address), version);
+          SourceEditor.addSource(edited, address, view, imports.get(address), version, stamps.applyAsLong(address));
         }
       }
     }

@@ -22,7 +22,7 @@ public final class HistoryEntries {
   }
 
   public static byte[] encodeActivation(Discontinuity discontinuity) {
-    return startEntry(EntryType.CHANGE_ACTIVATION, discontinuity).toByteArray();
+    return startEntry(EntryType.CHANGE_ACTIVATION, discontinuity).writeBoolean(true).toByteArray();
   }
 
   public static byte[] encodeHeldVersion(Discontinuity discontinuity, HeldVersion held) {
@@ -96,6 +96,8 @@ public final class HistoryEntries {
 
   /** Raises the versions above those that the actors which the sealed edit adds had elsewhere. */
   void prepareActivation(long index, WireReader input) {
+SourceAdditions additions = graph.getSources().getAdditions();
+additions.stampsEdit = false;
     if (change.getStatus().phase() != ChangeStatus.Phase.SEALED) {
       return;
     }
@@ -104,7 +106,9 @@ public final class HistoryEntries {
       return;
     }
     Discontinuity discontinuity = Discontinuity.read(input);
-    long marginVersion = change.getMinimumVersion(PartitionEdit.VERSION_MARGIN);
+    // An entry of the disk formats 2 and 3 ends here.
+additions.stampsEdit = input.hasRemaining() && input.readBoolean();
+long marginVersion = change.getMinimumVersion(PartitionEdit.VERSION_MARGIN);
     if (marginVersion == 0) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import java.util.function.ToLongFunction;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
@@ -56,14 +57,15 @@ final class InPlaceEditor {
       SourceEditor.removeSource(graph, handle);
       graph.observer.onSourceAddedOrRemoved(source);
     }
-    edit.views().forEach(entry -> editView(entry, imports, version));
+    ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
+edit.views().forEach(entry -> editView(entry, imports, stamps, version));
     changedViews.stream().forEach(view -> recomputeView(view, version));
     TopologyAgreement.updateViews(graph, version);
     graph.statuses.markSilentSources(graph.getTimeMs(), version);
     graph.publishViews();
   }
 
-  private void editView(ViewEntry entry, Map<ActorAddress, ActorState> imports, long version) {
+  private void editView(ViewEntry entry, Map<ActorAddress, ActorState> imports, ToLongFunction<ActorAddress> stamps, long version) {
     int view = views.findView(entry.address());
     views.topologyVersions[view] = entry.topologyVersion();
     if (!entry.parameters().equals(ViewEntry.trimParameters(views.listParameters(view)))) {
@@ -77,7 +79,7 @@ final class InPlaceEditor {
         sources.setView(handle, view);
         graph.getFeeds().rejoinFeed(sources.getFeedId(handle));
       } else {
-        handle = SourceEditor.addSource(graph, address, view, imports.get(address), version);
+        handle = SourceEditor.addSource(graph, address, view, imports.get(address), version, stamps.applyAsLong(address));
         graph.observer.onSourceAddedOrRemoved(address);
       }
       views.getNode(view).sources().addInt(handle);

@@ -80,6 +80,7 @@ public final class SourceTable {
   private final ActorTypes types;
   private final SourceCursor cursor;
   private final ReadingHistory history = new ReadingHistory();
+private final SourceAdditions additions = new SourceAdditions();
   final RowLoader loader = new RowLoader();
   private int count;
 
@@ -119,7 +120,11 @@ public final class SourceTable {
     return lastOutageEndMs;
   }
 
-  public ReadingHistory getHistory() {
+  public SourceAdditions getAdditions() {
+return additions;
+}
+
+public ReadingHistory getHistory() {
     return history;
   }
 
@@ -377,6 +382,7 @@ public final class SourceTable {
     clocks.writeSnapshot(output);
     ids.writeSnapshot(output);
     history.writeSnapshot(output);
+additions.writeSnapshot(output);
     sequences.writeSnapshot(output);
   }
 
@@ -394,6 +400,7 @@ public final class SourceTable {
     ids.restoreSnapshot(input, formatVersion, replaced.ids);
     if (formatVersion >= 4) {
       history.restoreSnapshot(input);
+additions.restoreSnapshot(input, count);
     }
     sequences.restoreSnapshot(input);
   }

@@ -1,0 +1,86 @@
+package io.tieline.engine.salvage;
+
+import java.util.function.BiFunction;
+import java.util.List;
+import io.tieline.protocol.cluster.ClusterSettings;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.runtime.EventLog;
+import io.tieline.raft.storage.StoredLog;
+import java.util.Objects;
+import io.tieline.runtime.disk.FileOperations;
+/** One pass over one partition's stored log. It reads and sends one chunk at a time. */
+final class LogSalvage {
+  private static final int CHUNK_READING_COUNT = 8192;
+
+  private final SalvageTarget target;
+  private final FileExecutor executor;
+  private final SalvageOptions options;
+  private final OwnerQueries owners;
+
+  /** Only the executor's jobs write it. */
+  private final DamageLog damageLog = new DamageLog();
+
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private SalvageReport report = SalvageReport.EMPTY;
+
+  LogSalvage(SalvageTarget target, FileExecutor executor, SalvageOptions options) {
+    this.target = target;
+    this.executor = executor;
+    this.options = options;
+    owners = new OwnerQueries(target.admin(), target.directory());
+  }
+
+  SalvageReport getReport() {
+    return report;
+  }
+
+  /** Call it once. The result is whether the pass reached the end; a failure is in the report. */
+  CompletableFuture<Boolean> sendLog(int partitionId, BiFunction<FileOperations, EventLog, StoredLog> opener) {
+    return owners.fetchSegmentIds(partitionId)
+        .thenCompose(liveSegmentIds -> executor.computeResult(files -> new StoredReadings(files, opener.apply(files, damageLog), target.application(), liveSegmentIds, damageLog)))
+        .thenCompose(readings -> {
+          report = new SalvageReport(0, readings.getSharedCount(), Map.of(), List.of());
+          sendRemainingChunks(readings);
+          return completion;
+        })
+        .handle((ignored, failure) -> {
+          if (failure != null) {
+            report = report.add(SalvageReport.ofFailure(failure));
+          }
+          report = report.add(damageLog.getReport());
+          return failure == null;
+        });
+  }
+
+  /** Does not chain the futures, whose number would grow with the log. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void sendRemainingChunks(StoredReadings readings) {
+    int readingCount = target.admin().getLoop().varyConstant(CHUNK_READING_COUNT, 8, 500);
+    executor.computeResult(files -> readings.readChunk(readingCount))
+        .thenCompose(chunk -> sendChunk(chunk).thenApply(ignored -> chunk.isEmpty()))
+        .whenComplete((finished, failure) -> {
+          if (failure != null) {
+            completion.completeExceptionally(failure);
+          } else if (finished) {
+            completion.complete(true);
+          } else {
+            sendRemainingChunks(readings);
+          }
+        });
+  }
+
+  private CompletableFuture<?> sendChunk(List<SourceReadings> chunk) {
+    Map<String, List<SourceReadings>> sourcesByType =
+        chunk.stream().collect(Collectors.groupingBy(source -> source.address().type(), TreeMap::new, Collectors.toList()));
+    ClusterSettings settings = Objects.requireNonNull(target.directory().getMap()).getSettings();
+    return AdminClient.runForEach(List.copyOf(sourcesByType.values()), sources -> {
+      ChunkSender sender = new ChunkSender(owners, target.router(), settings, options, sources);
+      return target.admin().retryStep("send the stored readings", attempt -> sender.runAttempt())
+          .whenComplete((ignored, failure) -> report = report.add(sender.getReport()));
+    });
+  }
+}

@@ -1,0 +1,121 @@
+package io.tieline.engine.salvage;
+
+import io.tieline.engine.history.ReadingColumns;
+import io.tieline.engine.partition.state.ActorGraph;
+import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import io.tieline.store.RowBatch;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+import io.tieline.store.Segment;
+import io.tieline.raft.StoredLogVisitor;
+import io.tieline.api.Application;
+import java.util.ArrayDeque;
+import io.tieline.store.RowSource;
+import io.tieline.runtime.EventLog;
+import io.tieline.store.CorruptSegmentException;
+import io.tieline.raft.storage.StoredLog;
+import io.tieline.store.Rows;
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.store.RowSorter;
+import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.salvage.ReplayedPartition.Part;
+import io.tieline.store.SegmentReader;
+
+/**
+ * Iterates over the saved readings of a partition's {@link StoredLog}, oldest segment first. It
+ * holds the partition's state and one page of a segment. Its methods block, and must not overlap.
+ */
+final class StoredReadings {
+
+  private final FileOperations files;
+  private final StoredLog log;
+  private final EventLog damageLog;
+  private final Set<Long> liveSegmentIds;
+  private final ReplayedPartition partition;
+  private final ArrayDeque<Supplier<RowSource>> unopenedSources = new ArrayDeque<>();
+  private RowSource openSource = rows -> false;
+  private long sharedCount;
+
+  /** Replays {@code log}. The segments {@code liveSegmentIds} are skipped, as the cluster has them. */
+  StoredReadings(FileOperations files, StoredLog log, Application application, Set<Long> liveSegmentIds, EventLog damageLog) {
+    this.files = files;
+    this.log = log;
+    this.liveSegmentIds = liveSegmentIds;
+    this.damageLog = damageLog;
+    partition = new ReplayedPartition(application, this::hasFile, damageLog);
+    StoredLogVisitor.replayLog(files, log, partition);
+    partition.listParts().forEach(this::addPart);
+    partition.listBatches().forEach(this::addBatch);
+  }
+
+  private boolean hasFile(Segment segment) {
+    return files.getFileLength(log.resolveFileName(segment.getFileName())) == segment.byteCount();
+  }
+
+  private void addPart(Part part) {
+    Segment segment = part.segment();
+    String fileName = log.resolveFileName(segment.getFileName());
+    if (liveSegmentIds.contains(segment.id())) {
+      sharedCount += segment.rowCount();
+    } else if (hasFile(segment)) {
+      unopenedSources.add(() -> new SegmentReader(files, fileName).openAllRows());
+    } else if (!part.mergedParts().isEmpty() || !part.sealedBatches().isEmpty()) {
+      part.mergedParts().forEach(this::addPart);
+      part.sealedBatches().forEach(this::addBatch);
+    } else if (!segment.lost()) {
+      damageLog.logWarning("file " + fileName + " with " + segment.rowCount() + " readings is missing");
+    }
+  }
+
+  private void addBatch(RowBatch batch) {
+    unopenedSources.add(() -> RowSorter.sortBatches(List.of(batch)));
+  }
+
+  /** Returns the number of readings in the skipped segments. */
+  long getSharedCount() {
+    return sharedCount;
+  }
+
+  /** Returns about {@code readingCount} further readings, or none at the end. */
+  List<SourceReadings> readChunk(int readingCount) {
+    ActorGraph graph = partition.getGraph();
+    Map<Integer, SourceReadings> readingsByHandle = new LinkedHashMap<>();
+    Rows rows = new Rows().ensureColumnCount(ReadingColumns.FIRST_FIELD);
+    for (int count = 0; count < readingCount && graph != null && readRows(rows.clear()); ) {
+      for (int row = 0; row < rows.getCount(); row++) {
+        int handle = (int) (rows.getSeries(row) >>> Integer.SIZE);
+        // Another series belongs to a device that this history has replaced.
+        if (partition.getHistory().getSeries(handle) == rows.getSeries(row)) {
+          readingsByHandle.computeIfAbsent(handle, key -> describeSource(graph, key)).rows().add(rows.copyColumns(row));
+          count++;
+        }
+      }
+    }
+    return List.copyOf(readingsByHandle.values());
+  }
+
+  private static SourceReadings describeSource(ActorGraph graph, int handle) {
+    SourceTable sources = graph.getSources();
+    return new SourceReadings(graph.getSourceAddress(handle), sources.getAdditions().getStamp(handle), sources.isRemoved(handle), new ArrayList<>());
+  }
+
+  private boolean readRows(Rows output) {
+    while (true) {
+      try {
+        if (openSource.readRows(output)) {
+          return true;
+        }
+        if (unopenedSources.isEmpty()) {
+          return false;
+        }
+        openSource = unopenedSources.remove().get();
+      } catch (CorruptSegmentException exception) {
+        damageLog.logWarning(String.valueOf(exception.getMessage()));
+        openSource = rows -> false;
+      }
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package io.tieline.testkit.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.engine.salvage.SalvageReport;
+import io.tieline.raft.ReplicationHost;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.Map;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
+import io.tieline.raft.GroupStatus;
+import java.util.concurrent.CompletableFuture;
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.engine.salvage.SalvageOptions;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import java.util.List;
+import static io.tieline.testkit.topology.MeterGateway.MS;
+
+/**
+ * Forks the history of site a under load. No gateway sends an acknowledged reading again, so only
+ * the salvage can make the counts exact.
+ */
+final class SalvageTest {
+  private final SiteLossFixture fixture = new SiteLossFixture(1);
+  private final TopologyFixture topology = fixture.topology;
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final SimulatedWorld world = fixture.world;
+  private final List<SimulatedNode> nodes = cluster.listNodes("a");
+  private final SimulatedSalvage salvage = new SimulatedSalvage(cluster, "c");
+
+  SalvageTest() {
+    topology.checksUpdates = false;
+    topology.stopRepeatedReadings();
+  }
+
+  @Test
+  void directoriesRepairATakeoverOfARunningSite() {
+    takeOverRunningSite();
+    Map<String, byte[]> image = nodes.getFirst().getDisk().captureImage();
+
+    SalvageReport first = salvageDirectories(SalvageOptions.DEFAULT);
+    SalvageReport second = salvageDirectories(SalvageOptions.DEFAULT);
+
+    assertThat(first.isComplete()).as("%s", first).isTrue();
+    assertThat(first.savedCount()).isGreaterThan(1_000);
+    assertThat(second).isEqualTo(new SalvageReport(0, first.savedCount() + first.duplicateCount(), Map.of(), List.of()));
+    assertThat(nodes.getFirst().getDisk().captureImage()).containsExactlyEntriesOf(image);
+    topology.checkConvergence();
+  }
+
+  @Test
+  void aMovedMeterGetsItsReadingsAndAReaddedOneDoesNot() {
+    topology.draft.transformers[24] = 0;
+    topology.applyDraft();
+    takeOverRunningSite();
+    topology.draft.transformers[0] = -1;
+    topology.draft.transformers[24] = 6;
+    topology.applyDraftFrom("c");
+    assertThat(salvageDirectories(SalvageOptions.DEFAULT).rejectedCounts()).containsOnlyKeys("unknown_source");
+    topology.getGateway("a").stop();
+    cluster.waitUntil("every reading has a result", 10_000 * MS, topology.getGateway("a")::isIdle);
+    topology.draft.transformers[0] = 0;
+    topology.applyDraftFrom("c");
+
+    SalvageReport report = salvageDirectories(SalvageOptions.DEFAULT);
+
+    assertThat(report.savedCount()).isZero();
+    assertThat(report.rejectedCounts()).containsOnlyKeys(SalvageReport.FORMER_DEVICE);
+    assertThat(fixture.countLostReadings(24)).isZero();
+    SalvageReport forced = salvageDirectories(new SalvageOptions(true, false));
+    assertThat(forced.isComplete()).as("%s", forced).isTrue();
+    assertThat(forced.savedCount()).isPositive();
+  }
+
+  @Test
+  void aMeterThatTheReconciliationAddsAgainIsTheSameDevice() {
+    topology.draft.transformers[24] = 0;
+    Runnable rollback = topology.captureDisks("a");
+    topology.applyDraft();
+    world.runFor(3_000 * MS);
+    List<SimulatedDisk> lostDisks = nodes.stream().map(this::copyDisk).toList();
+    rollback.run();
+    fixture.waitUntilFresh(30_000);
+
+    for (SimulatedDisk disk : lostDisks) {
+      assertThat(salvage.salvageDirectory(disk, SalvageOptions.DEFAULT).rejectedCounts()).isEmpty();
+    }
+    topology.checkConvergence();
+  }
+
+  @Test
+  void deposedHistoriesRepairAForcedRecoveryBesideARunningMajority() {
+    recoverBesideRunningMajority();
+    // The histories outlast power losses and the recycling of the log's segments.
+    for (SimulatedNode node : nodes) {
+      node.losePower();
+      node.start();
+      world.runFor(15_000 * MS);
+    }
+    assertThat(countDeposedHistories()).isPositive();
+
+    SalvageReport report = salvage.salvageHistories(SalvageOptions.DEFAULT);
+
+    assertThat(report.isComplete()).as("%s", report).isTrue();
+    assertThat(report.savedCount()).isGreaterThan(1_000);
+    assertThat(countDeposedHistories()).isZero();
+    assertThat(nodes).flatMap(SalvageTest::listDeposedFiles).isEmpty();
+    topology.checkConvergence();
+  }
+
+  @Test
+  void anIncompleteSalvageReleasesNothingUnasked() {
+    recoverBesideRunningMajority();
+    topology.draft.transformers[0] = -1;
+    topology.applyDraftFrom("c");
+
+    assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).rejectedCounts()).containsOnlyKeys("unknown_source");
+    assertThat(countDeposedHistories()).isEqualTo(2);
+    salvage.salvageHistories(new SalvageOptions(false, true));
+    assertThat(countDeposedHistories()).isZero();
+  }
+
+  @Test
+  void aDamagedHistoryIsReportedAndKept() {
+    recoverBesideRunningMajority();
+    SimulatedNode damaged = nodes.getLast();
+    listDeposedFiles(damaged).stream().filter(name -> name.contains(".history-")).forEach(damaged.getDisk().getFiles()::deleteFile);
+
+    assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).problems()).isNotEmpty().allMatch(problem -> problem.endsWith("is missing"));
+    assertThat(listDeposedFiles(damaged)).isNotEmpty();
+    assertThat(listDeposedFiles(nodes.get(1))).isEmpty();
+  }
+
+  /** The leader overwrites a short lost log entry by entry, and a long one with a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {600, 20_000})
+  void disksThatReturnAfterARollbackKeepTheirReadings(int lostMs) {
+    Runnable rollback = topology.captureDisks("a");
+    world.runFor(lostMs * MS);
+    List<Map<String, byte[]>> lostImages = nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    rollback.run();
+    fixture.waitUntilFresh(30_000);
+    for (int index = 0; index < nodes.size(); index++) {
+      SimulatedNode node = nodes.get(index);
+      node.losePower();
+      node.getDisk().restoreImage(lostImages.get(index));
+      interruptSettingAside(node, index);
+      world.runFor(10_000 * MS);
+    }
+
+    SalvageReport report = salvage.salvageHistories(SalvageOptions.DEFAULT);
+
+    assertThat(report.isComplete()).as("%s", report).isTrue();
+    assertThat(report.savedCount()).isPositive();
+    topology.checkConvergence();
+  }
+
+  @Test
+  void plannedMovesAndFailoversSetNothingAside() {
+    for (SimulatedNode node : nodes) {
+      node.losePower();
+      world.runFor(2_000 * MS);
+      node.start();
+      cluster.waitUntil("the node is ready", 10_000 * MS, node::isReady);
+    }
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    world.runFor(5_000 * MS);
+    cluster.waitForResult(fixture.startMove("a", "a"));
+    world.runFor(5_000 * MS);
+
+    assertThat(cluster.listNodes()).flatMap(SalvageTest::listDeposedFiles).isEmpty();
+  }
+
+  /** Starts {@code node}, and cuts its power {@code delayMs} after it has begun to set a log aside. */
+  private void interruptSettingAside(SimulatedNode node, int delayMs) {
+    CompletableFuture<Boolean> restart = new CompletableFuture<>();
+    world.setLogSink(line -> {
+      if (line.contains("setting the history")) {
+        world.setLogSink(ignored -> {});
+        world.schedule(delayMs * 3 * MS / 2, () -> {
+          node.losePower();
+          node.start();
+          restart.complete(true);
+        });
+      }
+    });
+    node.start();
+    cluster.waitForResult(restart);
+  }
+
+  private void takeOverRunningSite() {
+    world.runFor(10_000 * MS);
+    cluster.getNetwork().isolate("a");
+    world.runFor(20_000 * MS);
+    cluster.waitForResult(fixture.startTakeover("a"));
+    world.runFor(5_000 * MS);
+    cluster.getNetwork().heal();
+    cluster.waitUntil("the former nodes have stopped", 30_000 * MS, () -> nodes.stream().noneMatch(SimulatedNode::isRunning));
+    nodes.forEach(SimulatedNode::markRemoved);
+    fixture.waitUntilFresh(30_000);
+  }
+
+  private void recoverBesideRunningMajority() {
+    SimulatedNode isolated = nodes.getFirst();
+    cluster.getNetwork().isolate(isolated.getName());
+    world.runFor(25_000 * MS);
+    ReplicationHost host = isolated.getNode().getReplicationHost();
+    for (GroupStatus status : host.getStatuses()) {
+      CompletableFuture<String> failure = new CompletableFuture<>();
+      host.forceRecovery(status, ControlCallback.of(reply -> failure.complete(""), failure::complete));
+      assertThat(cluster.waitForResult(failure)).isEmpty();
+    }
+    world.runFor(3_000 * MS);
+    cluster.getNetwork().heal();
+    cluster.waitUntil("the majority is deposed", 30_000 * MS, () -> nodes.stream().skip(1).noneMatch(node -> listDeposedFiles(node).isEmpty()));
+    world.runFor(10_000 * MS);
+    fixture.waitUntilFresh(30_000);
+  }
+
+  private SimulatedDisk copyDisk(SimulatedNode node) {
+    SimulatedDisk copy = new SimulatedDisk(world);
+    copy.restoreImage(node.getDisk().captureImage());
+    return copy;
+  }
+
+  private SalvageReport salvageDirectories(SalvageOptions options) {
+    return nodes.stream().map(node -> salvage.salvageDirectory(node.getDisk(), options)).reduce(SalvageReport.EMPTY, SalvageReport::add);
+  }
+
+  private long countDeposedHistories() {
+    return fixture.getStatus().sites().getFirst().nodes().stream().mapToLong(node -> node.deposedHistories().size()).sum();
+  }
+
+  private static List<String> listDeposedFiles(SimulatedNode node) {
+    return node.getDisk().getFiles().listFiles().stream().filter(name -> name.startsWith("deposed-")).toList();
+  }
+}
