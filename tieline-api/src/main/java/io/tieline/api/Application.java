@@ -40,6 +40,15 @@ public interface Application {
   }
 
   /**
+   * Returns whether this version gives every event the effect that {@code formerVersion} gave it.
+   * Otherwise a partition whose nodes lack the former code waits for an operator, instead of
+   * applying its recent events again with this code.
+   */
+  default boolean appliesEventsLike(String formerVersion) {
+    return false;
+  }
+
+  /**
    * Returns the actor types, each after the types that it links. A type's position is its type
    * index, which is stored on disk: later versions may only append types, fields and optional event
    * fields.

@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.DrainNode.class,
       ClusterCommand.RemoveNode.class,
       ClusterCommand.SetValues.class,
+AcceptReplayCommand.class,
       ClusterCommand.AcknowledgeLoss.class,
       ClusterCommand.SkipVerification.class,
       SplitCommand.class,

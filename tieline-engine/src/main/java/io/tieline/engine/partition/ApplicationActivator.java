@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * stays. Otherwise the version of a majority of the voters succeeds it. The leader logs a
  * checkpoint if it has the chosen version, and else transfers the leadership to a voter that has
  * it. Voters with the {@linkplain VersionedState#hasOriginalState original state} take precedence.
- * If only a voter with another version has that state, the leader fetches it.
+ * If only a voter with another version has that state, the leader fetches it. If none has it, and acknowledged events would get another effect, the leader waits for an operator.
  */
 final class ApplicationActivator {
   private static final long POLL_INTERVAL_NS = 100_000_000;
@@ -35,7 +35,8 @@ final class ApplicationActivator {
   private final Replica replica;
 
   private final VersionedState versioned;
-  private final VoterVersions voters;
+  private final Application application;
+private final VoterVersions voters;
   private final IntConsumer activationProposer;
   private final Timer pollTimer;
   private boolean chosen;
@@ -43,6 +44,7 @@ final class ApplicationActivator {
   private @Nullable WireWriter checkpoint;
   private int proposedBytes;
   private boolean fetching;
+private boolean waitingForOperator;
 
   /**
    * The index of an empty chunk, which makes followers apply all earlier entries; negative if none.
@@ -54,13 +56,14 @@ final class ApplicationActivator {
       EventLoop loop,
       Replica replica,
       VersionedState versioned,
-      VoterVersions voters,
+      Application application, VoterVersions voters,
       IntConsumer activationProposer) {
     this.loop = loop;
     this.replica = replica;
 
     this.versioned = versioned;
-    this.voters = voters;
+    this.application = application;
+this.voters = voters;
     this.activationProposer = activationProposer;
     pollTimer = loop.createTimer(this::pollVoters);
     pollTimer.scheduleBy(loop.getNowNs());
@@ -95,7 +98,10 @@ final class ApplicationActivator {
               target.equals(VoterVersions.describeVersion(versioned))
                   && (preferred.isEmpty() || versioned.hasOriginalState())
                   && versioned.prepareSnapshot();
-          if (chosen && !versioned.hasOriginalState() && !originalStateVoters.isEmpty()) {
+          waitingForOperator = chosen && originalStateVoters.isEmpty() && versioned.mayChangeEffects(application);
+if (waitingForOperator) {
+chosen = false;
+} else if (chosen && !versioned.hasOriginalState() && !originalStateVoters.isEmpty()) {
             fetchCheckpoint(originalStateVoters.iterator().next());
           } else if (chosen) {
             proposeCheckpoint();
@@ -108,7 +114,11 @@ final class ApplicationActivator {
         });
   }
 
-  /** After a failure, the next poll chooses again. */
+  boolean isWaitingForOperator() {
+return waitingForOperator;
+}
+
+/** After a failure, the next poll chooses again. */
   private void fetchCheckpoint(String voter) {
     WireWriter state = new WireWriter();
     if (barrierIndex < 0) {

@@ -92,7 +92,11 @@ final class ApplicationRunner {
       return "application version %s failed with %s on an entry of version %s, and can still become active"
           .formatted(versioned.getNodeVersion(), failureCause, versioned.getActiveVersion());
     }
-    if (activator != null && versioned.hasWithdrawnState()) {
+    if (activator != null && activator.isWaitingForOperator()) {
+return ("no running replica has the state or the code of application version '%s', which applied the latest events."
+ + " Start a replica with that version or its application-*.jar, or run 'tieline cluster accept-replay' to apply those events again with version %s").formatted(versioned.getActiveVersion(), versioned.getNodeVersion());
+}
+if (activator != null && versioned.hasWithdrawnState()) {
       return "waiting for a replica whose state the active application version computed; start every replica";
     }
     return activator == null
@@ -127,7 +131,7 @@ final class ApplicationRunner {
     if (activator == null) {
       activator =
           new ApplicationActivator(
-              loop, replica, versioned, host.getVoterVersions(), this::proposeVersion);
+              loop, replica, versioned, application, host.getVoterVersions(), this::proposeVersion);
     }
     activator.proposeCheckpoint();
     return false;

@@ -1,5 +1,8 @@
 package io.tieline.engine.partition;
 
+import io.tieline.protocol.admin.AdminClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.runtime.Endpoint;
@@ -23,7 +26,8 @@ public final class VoterVersions {
     static final Answer NONE = new Answer("", false);
   }
 
-  private static final String METHOD = "partition.application-version";
+  private static final String ACCEPT_METHOD = "partition.accept-replay";
+private static final String METHOD = "partition.application-version";
   private static final String CHECKPOINT_METHOD = "partition.request-checkpoint";
   private static final String STATE_METHOD = "partition.original-state";
 
@@ -62,7 +66,8 @@ public final class VoterVersions {
                   .writeString(stopping ? "" : host.findUsableVersion(partitionId))
                   .writeBoolean(versioned != null && versioned.hasOriginalState()));
         });
-    server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
+    server.register(ACCEPT_METHOD, Role.ADMIN, (request, reply) -> handleAcceptance(reply));
+server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
     server.register(
         CHECKPOINT_METHOD,
         Role.NODE,
@@ -87,7 +92,20 @@ public final class VoterVersions {
         });
   }
 
-  private void handleStateRequest(WireReader request, ControlCallback reply) {
+  /**
+ * Lets each partition that waits for a former version's code continue with the effects that its
+ * nodes' version gives the latest events.
+ */
+public static CompletableFuture<?> acceptReplay(AdminClient admin, ClusterMap map) {
+return AdminClient.collectResults(map.getSites().stream().flatMap(site -> site.nodes().stream()).toList(), node -> admin.call(node.endpoint(), ACCEPT_METHOD, new WireWriter(0)));
+}
+
+private void handleAcceptance(ControlCallback reply) {
+host.listPartitionIds().stream().map(host::findVersionedState).filter(Objects::nonNull).forEach(VersionedState::acceptReplay);
+reply.onSuccess(new WireWriter(0));
+}
+
+private void handleStateRequest(WireReader request, ControlCallback reply) {
     VersionedState versioned = host.findVersionedState(request.readVarInt());
     long minIndex = request.readVarLong();
     int offset = request.readVarInt();

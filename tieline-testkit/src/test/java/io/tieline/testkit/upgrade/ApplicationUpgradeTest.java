@@ -56,7 +56,8 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
     cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
     restartNodes(cluster.listNodes(), DOUBLING);
 
-    assertThat(waitForAmount("sensor/b", 60).getVersion()).isGreaterThan(version);
+    acceptReplay();
+assertThat(waitForAmount("sensor/b", 60).getVersion()).isGreaterThan(version);
     waitForAmount("total/all", 60);
   }
 
@@ -112,7 +113,10 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
 
     restartNodes(cluster.listNodes(), DOUBLING);
 
-    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(hasFormerCode ? 200 : 400);
+    if (!hasFormerCode) {
+acceptReplay();
+}
+assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(hasFormerCode ? 200 : 400);
   }
 
   @Test
@@ -337,8 +341,16 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
     waitForAmount("sensor/b", 30);
     cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
     restartNodes(cluster.listNodes(), DOUBLING);
-    long amount = client.readView("sensor/b").getField("amount");
-    KnownIssue.expectFailure("60", () -> assertThat(amount).isEqualTo(30));
+    world.runFor(30 * SECOND_NS);
+assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(30);
+assertThat(client.getFreshness(client.readView("sensor/b")).status()).isEqualTo(ViewStatus.STALE);
+
+// A node that has run the former version once has its code.
+List<SimulatedNode> restoredNodes = List.of(cluster.getNode("b-2"));
+restartNodes(restoredNodes, ORIGINAL);
+restartNodes(restoredNodes, DOUBLING);
+saveAmount("b", 1);
+waitForAmount("total/all", 32);
   }
 
   @ParameterizedTest

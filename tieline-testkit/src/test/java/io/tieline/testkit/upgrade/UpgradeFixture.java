@@ -1,5 +1,6 @@
 package io.tieline.testkit.upgrade;
 
+import io.tieline.engine.partition.VoterVersions;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,7 +74,14 @@ abstract class UpgradeFixture {
     world.runFor(4 * SECOND_NS);
   }
 
-  void transferOwnership(SimulatedNode target) {
+  /** Checks that the partition of site b waits for an operator, and ends the wait. */
+void acceptReplay() {
+assertThat(getGroup(collectStatus()).owner()).isNull();
+assertThat(getGroup(collectStatus()).problems()).anyMatch(problem -> problem.contains("cluster accept-replay"));
+cluster.waitForResult(VoterVersions.acceptReplay(cluster.createAdminClient("a"), cluster.getNewestMap("b")));
+}
+
+void transferOwnership(SimulatedNode target) {
     SimulatedNode owner = requireNonNull(cluster.findOwner(getPartitionId()));
     requireNonNull(owner.getNode().getPartitionHost().findReplica(getPartitionId()))
         .transferLeadership(target.getName());

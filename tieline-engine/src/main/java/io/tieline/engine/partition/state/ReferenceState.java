@@ -26,7 +26,7 @@ final class ReferenceState {
 
   private final VersionedState state;
   private final Consumer<Throwable> failureListener;
-  private boolean failureReported;
+  private @Nullable Throwable firstFailure;
   private Replay replay;
   private long updateBytes;
 
@@ -51,13 +51,18 @@ final class ReferenceState {
 
   /** {@link #rewindToFailure} repeats the failure, which is reported only once. */
   private void reportFailure(Throwable failure) {
-    if (!failureReported) {
-      failureReported = true;
+    if (firstFailure == null) {
+firstFailure = failure;
       failureListener.accept(failure);
     }
   }
 
-  VersionedState getState() {
+  /** Returns whether the failure is that of an incomplete archive, and not of the version itself. */
+boolean lacksCode() {
+return firstFailure instanceof LinkageError;
+}
+
+VersionedState getState() {
     return state;
   }
 

@@ -47,7 +47,13 @@ public final class VersionedState {
    */
   private long recoveryIndex = -1;
 
-  private boolean skippedTopology;
+  /** Whether another version than the active one has applied an event to this state. */
+private boolean eventsReplayed;
+
+/** Whether the active version threw at an entry, so that no later event has had an effect. */
+private boolean activeVersionFailed;
+
+private boolean skippedTopology;
   private String refusal = "";
 
   /** {@code archiveFailureListener} gets the version and the exception of archived code. */
@@ -106,7 +112,17 @@ public final class VersionedState {
         && !hasFailed();
   }
 
-  private VersionedState getCheckpointSource() {
+  /** Returns whether a checkpoint of this state, on a node that runs {@code application}, may give an acknowledged event another effect. */
+public boolean mayChangeEffects(Application application) {
+return !hasOriginalState() && eventsReplayed && !activeVersionFailed && !application.appliesEventsLike(activeVersion);
+}
+
+/** Records an operator's consent to the effects that this version has given the events so far. */
+public void acceptReplay() {
+eventsReplayed = false;
+}
+
+private VersionedState getCheckpointSource() {
     return reference == null ? this : reference.getState();
   }
 
@@ -210,7 +226,8 @@ public final class VersionedState {
   /** No replica can have a result of the active version from the failing entry on. */
   private void continueFromFailedReference(ReferenceState failed) {
     reference = null;
-    ReferenceState.Replay replay = failed.rewindToFailure();
+    activeVersionFailed = !failed.lacksCode();
+ReferenceState.Replay replay = failed.rewindToFailure();
     restoreOwnSnapshot(replay.index(), new WireReader(replay.snapshot()));
     replay.updates().forEach(update -> update.action().accept(this));
   }
@@ -258,7 +275,9 @@ public final class VersionedState {
     if (!defined && type.hasOwnerTime()) {
       throw new IllegalStateException("the application refused the logged definition: " + refusal);
     }
-    refusal = state.applyEntry(type, index, input);
+    long eventCount = countEvents();
+refusal = state.applyEntry(type, index, input);
+eventsReplayed |= divergent && countEvents() > eventCount;
     ActorGraph graph = state.getGraph();
     if (graph != null && !defined) {
       activeVersion = state.definingVersion;
@@ -266,7 +285,12 @@ public final class VersionedState {
     }
   }
 
-  private void stageChunk(WireReader input) {
+  private long countEvents() {
+ActorGraph graph = state.getGraph();
+return graph == null ? 0 : graph.getEventApplier().getTotalEventCount();
+}
+
+private void stageChunk(WireReader input) {
     int offset = input.readVarInt();
     if (offset == 0) {
       checkpoint.reset();
@@ -293,6 +317,8 @@ public final class VersionedState {
     if (replacesState) {
       divergent = false;
       recoveryIndex = -1;
+eventsReplayed = false;
+activeVersionFailed = false;
       state.fallbackSettings =
           nodeVersion.equals(activeVersion)
               ? activation.settings().applicationSettings()
@@ -374,7 +400,8 @@ public final class VersionedState {
   public void restoreSnapshot(long index, WireReader input) {
     appliedIndex = index;
     exportedCheckpoint = null;
-    WireReader snapshot = input.createDuplicate();
+    activeVersionFailed = false;
+WireReader snapshot = input.createDuplicate();
     restoreOwnSnapshot(index, input);
     startReference(activeVersion, index, () -> snapshot.readRaw(snapshot.getRemaining()));
   }
@@ -388,6 +415,7 @@ public final class VersionedState {
         activeVersion = input.readString();
         settingsRevision = input.readVarLong();
         divergent = input.readBoolean();
+eventsReplayed = divergent;
         int length = input.readVarInt();
         checkpoint.writeRaw(input.getArray(), input.skipBytes(length), length);
       }
