@@ -123,6 +123,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The standby of {{ $labels.owner_site }} is over a minute behind. A takeover would lose that much."
+      - alert: TielineDataLost
+        expr: max by (site) (tieline_reported_losses) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} has lost acknowledged writes. 'tieline cluster status' says how to restore them."
+      - alert: TielineHistoryDeposed
+        expr: sum by (site) (tieline_deposed_histories) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes of {{ $labels.site }} keep readings that the cluster may lack. Run 'tieline cluster salvage'."
       - alert: TielineDiskStalled
         expr: tieline_log_sync_delay_seconds > 1
         labels: {severity: critical}

@@ -136,3 +136,23 @@ tests:
             exp_annotations:
               summary: "The standby of a is over a minute behind. A takeover would lose that much."
       - {eval_time: 10m, alertname: TielineStandbyBehind, exp_alerts: []}
+  - name: a loss and a deposed history alert until they are acknowledged and salvaged
+    interval: 15s
+    input_series:
+      - {series: 'tieline_reported_losses{site="a", node="a-1"}', values: 0 1 1 0}
+      - {series: 'tieline_deposed_histories{site="a", node="a-2"}', values: 0 2 0 0}
+    alert_rule_test:
+      - eval_time: 15s
+        alertname: TielineDataLost
+        exp_alerts:
+          - exp_labels: {severity: critical, site: a}
+            exp_annotations:
+              summary: "a has lost acknowledged writes. 'tieline cluster status' says how to restore them."
+      - eval_time: 15s
+        alertname: TielineHistoryDeposed
+        exp_alerts:
+          - exp_labels: {severity: warning, site: a}
+            exp_annotations:
+              summary: "Nodes of a keep readings that the cluster may lack. Run 'tieline cluster salvage'."
+      - {eval_time: 30s, alertname: TielineHistoryDeposed, exp_alerts: []}
+      - {eval_time: 45s, alertname: TielineDataLost, exp_alerts: []}

@@ -36,6 +36,7 @@ record NodeSample(
     Map<String, ViewCounts> pinnedViews,
     Map<String, Long> standbyLagsMs,
     List<ConfirmationWait> confirmationWaits,
+LossSample losses,
     OwnerSample owners) {
 
   /** {@code maxAgeNs} covers only the copies that have a proof. */
@@ -86,6 +87,7 @@ record NodeSample(
         pinnedViews,
         node.getStandbyService().listLagsMs(),
         node.getDirectory().listConfirmationWaits(),
+LossSample.capture(node),
         new OwnerSample(loop, node.getPartitionHost()));
   }
 }
