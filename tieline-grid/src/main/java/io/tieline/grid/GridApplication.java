@@ -29,12 +29,12 @@ public final class GridApplication implements Application {
   }
 
   /** Each release applies the entries of earlier disk formats as those did. */
-@Override
-public boolean appliesEventsLike(String formerVersion) {
-return true;
-}
+  @Override
+  public boolean appliesEventsLike(String formerVersion) {
+    return true;
+  }
 
-@Override
+  @Override
   public List<ActorType> createTypes(Map<String, String> settings) {
     for (String name : settings.keySet()) {
       if (!SETTINGS.contains(name)) {

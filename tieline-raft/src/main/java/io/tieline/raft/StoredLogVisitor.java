@@ -1,9 +1,10 @@
 package io.tieline.raft;
 
 import io.tieline.raft.storage.Snapshot;
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.raft.storage.StoredLog;
 import io.tieline.runtime.disk.FileOperations;
+import io.tieline.runtime.wire.WireReader;
+
 /** Receives the content of a {@link StoredLog} as a {@link StateMachine} would. */
 public interface StoredLogVisitor {
   void restoreSnapshot(long index, WireReader input);
@@ -20,12 +21,14 @@ public interface StoredLogVisitor {
       SnapshotManager.readHeader(input);
       visitor.restoreSnapshot(snapshot.index(), input);
     }
-    log.readEntries(files, entry -> {
-      if (entry.kind() == GroupLog.COMMAND) {
-        visitor.apply(entry.index(), entry.openPayload());
-      } else if (entry.kind() == GroupLog.DISCONTINUITY) {
-        visitor.applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));
-      }
-    });
+    log.readEntries(
+        files,
+        entry -> {
+          if (entry.kind() == GroupLog.COMMAND) {
+            visitor.apply(entry.index(), entry.openPayload());
+          } else if (entry.kind() == GroupLog.DISCONTINUITY) {
+            visitor.applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));
+          }
+        });
   }
 }

@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog;
 
-import io.tieline.runtime.disk.FileOperations;
 import io.tieline.api.Application;
 import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.AbstractDirectory;
@@ -22,6 +21,7 @@ import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.disk.StorageException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -232,18 +232,18 @@ public final class NodeDirectory extends AbstractDirectory {
   }
 
   /** Returns the map in the data directory of another node; null if it has no intact one. */
-public static @Nullable ClusterMap readStoredMap(FileOperations files) {
-WireReader saved = AtomicFile.readFile(files, FILE_NAME, FILE_VERSION);
-if (saved == null) {
-return null;
-}
-// The names of the node and of its site.
-saved.readString();
-saved.readString();
-return MapCodec.readMap(saved);
-}
+  public static @Nullable ClusterMap readStoredMap(FileOperations files) {
+    WireReader saved = AtomicFile.readFile(files, FILE_NAME, FILE_VERSION);
+    if (saved == null) {
+      return null;
+    }
+    // The names of the node and of its site.
+    saved.readString();
+    saved.readString();
+    return MapCodec.readMap(saved);
+  }
 
-private void restoreMap(WireReader saved) {
+  private void restoreMap(WireReader saved) {
     String owner = describeNode(saved.readString(), saved.readString());
     ClusterMap map = MapCodec.readMap(saved);
     if (!owner.equals(describeNode(self.name(), self.site()))) {

@@ -116,11 +116,12 @@ public final class ReadingHistory {
   }
 
   /** Returns what {@link #recordBatch} would record; null if no event was saved. */
-public @Nullable RowBatch createBatch(ByteBuffer batchBytes, long wallClockMs, byte @Nullable [] results) {
-return ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
-}
+  public @Nullable RowBatch createBatch(
+      ByteBuffer batchBytes, long wallClockMs, byte @Nullable [] results) {
+    return ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
+  }
 
-private void addBatch(ReadingBatch batch) {
+  private void addBatch(ReadingBatch batch) {
     unsealedBatches.add(batch);
     unsealedBytes += batch.getByteCount();
     unsealedReadingCount += batch.getReadingCount();

@@ -1,7 +1,5 @@
 package io.tieline.engine.node;
 
-import io.tieline.engine.salvage.SalvageTarget;
-import io.tieline.engine.salvage.SalvageService;
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
@@ -19,6 +17,8 @@ import io.tieline.engine.recovery.RecoveryService;
 import io.tieline.engine.relay.FallbackService;
 import io.tieline.engine.relay.LinkService;
 import io.tieline.engine.rule.ScanService;
+import io.tieline.engine.salvage.SalvageService;
+import io.tieline.engine.salvage.SalvageTarget;
 import io.tieline.engine.standby.StandbyService;
 import io.tieline.engine.topology.PartitionClient;
 import io.tieline.engine.topology.TopologyService;
@@ -147,8 +147,13 @@ public final class Node {
             replicationHost);
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
-AdminClient salvageAdmin = new AdminClient(loop, controlClient, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
-new SalvageService(disk, logStore.getDeposedHistories(), new SalvageTarget(salvageAdmin, directory, ingestRouter, application)).registerControlMethods(controlServer, partitionHost);
+    AdminClient salvageAdmin =
+        new AdminClient(loop, controlClient, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    new SalvageService(
+            disk,
+            logStore.getDeposedHistories(),
+            new SalvageTarget(salvageAdmin, directory, ingestRouter, application))
+        .registerControlMethods(controlServer, partitionHost);
   }
 
   private void startReplication() {

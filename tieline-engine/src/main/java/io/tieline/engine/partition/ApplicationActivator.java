@@ -1,5 +1,6 @@
 package io.tieline.engine.partition;
 
+import io.tieline.api.Application;
 import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * stays. Otherwise the version of a majority of the voters succeeds it. The leader logs a
  * checkpoint if it has the chosen version, and else transfers the leadership to a voter that has
  * it. Voters with the {@linkplain VersionedState#hasOriginalState original state} take precedence.
- * If only a voter with another version has that state, the leader fetches it. If none has it, and acknowledged events would get another effect, the leader waits for an operator.
+ * If only a voter with another version has that state, the leader fetches it. If none has it, and
+ * acknowledged events would get another effect, the leader waits for an operator.
  */
 final class ApplicationActivator {
   private static final long POLL_INTERVAL_NS = 100_000_000;
@@ -36,7 +38,7 @@ final class ApplicationActivator {
 
   private final VersionedState versioned;
   private final Application application;
-private final VoterVersions voters;
+  private final VoterVersions voters;
   private final IntConsumer activationProposer;
   private final Timer pollTimer;
   private boolean chosen;
@@ -44,7 +46,7 @@ private final VoterVersions voters;
   private @Nullable WireWriter checkpoint;
   private int proposedBytes;
   private boolean fetching;
-private boolean waitingForOperator;
+  private boolean waitingForOperator;
 
   /**
    * The index of an empty chunk, which makes followers apply all earlier entries; negative if none.
@@ -56,14 +58,15 @@ private boolean waitingForOperator;
       EventLoop loop,
       Replica replica,
       VersionedState versioned,
-      Application application, VoterVersions voters,
+      Application application,
+      VoterVersions voters,
       IntConsumer activationProposer) {
     this.loop = loop;
     this.replica = replica;
 
     this.versioned = versioned;
     this.application = application;
-this.voters = voters;
+    this.voters = voters;
     this.activationProposer = activationProposer;
     pollTimer = loop.createTimer(this::pollVoters);
     pollTimer.scheduleBy(loop.getNowNs());
@@ -98,10 +101,11 @@ this.voters = voters;
               target.equals(VoterVersions.describeVersion(versioned))
                   && (preferred.isEmpty() || versioned.hasOriginalState())
                   && versioned.prepareSnapshot();
-          waitingForOperator = chosen && originalStateVoters.isEmpty() && versioned.mayChangeEffects(application);
-if (waitingForOperator) {
-chosen = false;
-} else if (chosen && !versioned.hasOriginalState() && !originalStateVoters.isEmpty()) {
+          waitingForOperator =
+              chosen && originalStateVoters.isEmpty() && versioned.mayChangeEffects(application);
+          if (waitingForOperator) {
+            chosen = false;
+          } else if (chosen && !versioned.hasOriginalState() && !originalStateVoters.isEmpty()) {
             fetchCheckpoint(originalStateVoters.iterator().next());
           } else if (chosen) {
             proposeCheckpoint();
@@ -115,10 +119,10 @@ chosen = false;
   }
 
   boolean isWaitingForOperator() {
-return waitingForOperator;
-}
+    return waitingForOperator;
+  }
 
-/** After a failure, the next poll chooses again. */
+  /** After a failure, the next poll chooses again. */
   private void fetchCheckpoint(String voter) {
     WireWriter state = new WireWriter();
     if (barrierIndex < 0) {

@@ -93,10 +93,11 @@ final class ApplicationRunner {
           .formatted(versioned.getNodeVersion(), failureCause, versioned.getActiveVersion());
     }
     if (activator != null && activator.isWaitingForOperator()) {
-return ("no running replica has the state or the code of application version '%s', which applied the latest events."
- + " Start a replica with that version or its application-*.jar, or run 'tieline cluster accept-replay' to apply those events again with version %s").formatted(versioned.getActiveVersion(), versioned.getNodeVersion());
-}
-if (activator != null && versioned.hasWithdrawnState()) {
+      return ("no running replica has the state or the code of application version '%s', which applied the latest events."
+              + " Start a replica with that version or its application-*.jar, or run 'tieline cluster accept-replay' to apply those events again with version %s")
+          .formatted(versioned.getActiveVersion(), versioned.getNodeVersion());
+    }
+    if (activator != null && versioned.hasWithdrawnState()) {
       return "waiting for a replica whose state the active application version computed; start every replica";
     }
     return activator == null

@@ -1,9 +1,7 @@
 package io.tieline.engine.partition;
 
-import io.tieline.protocol.admin.AdminClient;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import io.tieline.engine.partition.state.VersionedState;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Replica;
@@ -14,6 +12,8 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,7 +27,7 @@ public final class VoterVersions {
   }
 
   private static final String ACCEPT_METHOD = "partition.accept-replay";
-private static final String METHOD = "partition.application-version";
+  private static final String METHOD = "partition.application-version";
   private static final String CHECKPOINT_METHOD = "partition.request-checkpoint";
   private static final String STATE_METHOD = "partition.original-state";
 
@@ -67,7 +67,7 @@ private static final String METHOD = "partition.application-version";
                   .writeBoolean(versioned != null && versioned.hasOriginalState()));
         });
     server.register(ACCEPT_METHOD, Role.ADMIN, (request, reply) -> handleAcceptance(reply));
-server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
+    server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
     server.register(
         CHECKPOINT_METHOD,
         Role.NODE,
@@ -93,19 +93,24 @@ server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
   }
 
   /**
- * Lets each partition that waits for a former version's code continue with the effects that its
- * nodes' version gives the latest events.
- */
-public static CompletableFuture<?> acceptReplay(AdminClient admin, ClusterMap map) {
-return AdminClient.collectResults(map.getSites().stream().flatMap(site -> site.nodes().stream()).toList(), node -> admin.call(node.endpoint(), ACCEPT_METHOD, new WireWriter(0)));
-}
+   * Lets each partition that waits for a former version's code continue with the effects that its
+   * nodes' version gives the latest events.
+   */
+  public static CompletableFuture<?> acceptReplay(AdminClient admin, ClusterMap map) {
+    return AdminClient.collectResults(
+        map.getSites().stream().flatMap(site -> site.nodes().stream()).toList(),
+        node -> admin.call(node.endpoint(), ACCEPT_METHOD, new WireWriter(0)));
+  }
 
-private void handleAcceptance(ControlCallback reply) {
-host.listPartitionIds().stream().map(host::findVersionedState).filter(Objects::nonNull).forEach(VersionedState::acceptReplay);
-reply.onSuccess(new WireWriter(0));
-}
+  private void handleAcceptance(ControlCallback reply) {
+    host.listPartitionIds().stream()
+        .map(host::findVersionedState)
+        .filter(Objects::nonNull)
+        .forEach(VersionedState::acceptReplay);
+    reply.onSuccess(new WireWriter(0));
+  }
 
-private void handleStateRequest(WireReader request, ControlCallback reply) {
+  private void handleStateRequest(WireReader request, ControlCallback reply) {
     VersionedState versioned = host.findVersionedState(request.readVarInt());
     long minIndex = request.readVarLong();
     int offset = request.readVarInt();

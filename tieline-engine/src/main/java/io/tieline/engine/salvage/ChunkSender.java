@@ -1,23 +1,24 @@
 package io.tieline.engine.salvage;
 
-import java.util.List;
-import io.tieline.protocol.admin.AdminException;
-import io.tieline.protocol.ingest.IngestRouter;
-import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.api.ActorSchema;
-import java.util.Map;
-import io.tieline.protocol.ingest.IngestReply;
-import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.engine.history.ReadingColumns;
 import io.tieline.engine.partition.state.SourceAdditions;
-import java.util.ArrayList;
-import io.tieline.protocol.ingest.EventResult;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.ingest.IngestRouter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Sends readings of one source type as backfill, until each has a final result. Every attempt first
  * checks that a source is still the device that produced them.
@@ -36,7 +37,12 @@ final class ChunkSender {
   private long duplicateCount;
 
   /** {@code sources} must not be empty. */
-  ChunkSender(OwnerQueries owners, IngestRouter router, ClusterSettings settings, SalvageOptions options, List<SourceReadings> sources) {
+  ChunkSender(
+      OwnerQueries owners,
+      IngestRouter router,
+      ClusterSettings settings,
+      SalvageOptions options,
+      List<SourceReadings> sources) {
     this.owners = owners;
     this.router = router;
     this.options = options;
@@ -52,11 +58,15 @@ final class ChunkSender {
   /** Fails with an {@link AdminException} if readings remain for another attempt. */
   CompletableFuture<Boolean> runAttempt() {
     List<String> ids = pendingSources.stream().map(source -> source.address().id()).toList();
-    return owners.fetchStamps(typeIndex, ids)
+    return owners
+        .fetchStamps(typeIndex, ids)
         .thenCompose(stamps -> sendReadings(selectSources(stamps)))
         .thenApply(ignored -> {
           if (!pendingSources.isEmpty()) {
-            throw new AdminException("no owner has saved the readings of " + pendingSources.getFirst().address() + "; see 'tieline cluster status'");
+            throw new AdminException(
+                "no owner has saved the readings of "
+                    + pendingSources.getFirst().address()
+                    + "; see 'tieline cluster status'");
           }
           return true;
         });
@@ -73,7 +83,8 @@ final class ChunkSender {
         pendingSources.add(source);
       } else if (stamp == OwnerQueries.UNKNOWN_SOURCE) {
         rejectSource(source, getReason(EventResult.UNKNOWN_SOURCE));
-      } else if (SourceAdditions.isSameDevice(stamp, source.additionStamp()) || options.includesReaddedSources()) {
+      } else if (SourceAdditions.isSameDevice(stamp, source.additionStamp())
+          || options.includesReaddedSources()) {
         selected.add(source);
       } else {
         rejectSource(source, SalvageReport.FORMER_DEVICE);
@@ -104,11 +115,19 @@ final class ChunkSender {
         Arrays.fill(fields, ActorSchema.NULL);
         int storedFieldCount = Math.min(fieldCount, row.length - ReadingColumns.FIRST_FIELD);
         System.arraycopy(row, ReadingColumns.FIRST_FIELD, fields, 0, storedFieldCount);
-        events.addEvent(source.address().id(), row[ReadingColumns.GENERATION], row[ReadingColumns.SEQUENCE], row[ReadingColumns.TIMESTAMP], row[ReadingColumns.MEASURED], fields, 0);
+        events.addEvent(
+            source.address().id(),
+            row[ReadingColumns.GENERATION],
+            row[ReadingColumns.SEQUENCE],
+            row[ReadingColumns.TIMESTAMP],
+            row[ReadingColumns.MEASURED],
+            fields,
+            0);
       }
     }
     CompletableFuture<IngestReply> reply = new CompletableFuture<>();
-    router.submit(new IngestRequest(typeIndex, events, "", true, null, ATTEMPT_TIMEOUT_NS), reply::complete);
+    router.submit(
+        new IngestRequest(typeIndex, events, "", true, null, ATTEMPT_TIMEOUT_NS), reply::complete);
     return reply.thenApply(received -> {
       recordResults(sources, received);
       return true;
@@ -132,7 +151,9 @@ final class ChunkSender {
         }
       }
       if (!remainingRows.isEmpty()) {
-        pendingSources.add(new SourceReadings(source.address(), source.additionStamp(), source.departed(), remainingRows));
+        pendingSources.add(
+            new SourceReadings(
+                source.address(), source.additionStamp(), source.departed(), remainingRows));
       }
     }
   }

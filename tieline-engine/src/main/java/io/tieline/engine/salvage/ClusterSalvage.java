@@ -1,19 +1,19 @@
 package io.tieline.engine.salvage;
 
-import io.tieline.protocol.cluster.NodeInfo;
-import java.util.List;
-import io.tieline.protocol.cluster.ClusterMap;
-import java.util.Map;
-import io.tieline.runtime.wire.WireReader;
+import io.tieline.engine.salvage.SalvageService.Phase;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.DeposedStatus;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import io.tieline.runtime.wire.WireWriter;
-import io.tieline.protocol.admin.AdminClient;
 import java.util.function.Consumer;
-import io.tieline.protocol.admin.NodeStatus;
-import io.tieline.engine.salvage.SalvageService.Phase;
 
 /** Has every reachable node salvage its deposed histories. */
 public final class ClusterSalvage {
@@ -31,7 +31,8 @@ public final class ClusterSalvage {
   private final List<SalvageOutcome> outcomes = new ArrayList<>();
 
   /** {@code listener} gets each outcome as soon as it is known. */
-  public ClusterSalvage(AdminClient admin, SalvageOptions options, Consumer<SalvageOutcome> listener) {
+  public ClusterSalvage(
+      AdminClient admin, SalvageOptions options, Consumer<SalvageOutcome> listener) {
     this.admin = admin;
     this.options = options;
     this.listener = listener.andThen(outcomes::add);
@@ -40,34 +41,54 @@ public final class ClusterSalvage {
   /** Call it once. */
   public CompletableFuture<Result> salvageHistories(ClusterMap map) {
     Map<String, NodeInfo> silentNodes = new TreeMap<>();
-    map.getSites().forEach(site -> site.listAllNodes().forEach(node -> silentNodes.put(node.name(), node)));
-    return AdminClient.collectResults(List.copyOf(silentNodes.values()), node -> admin.getStatus(node.endpoint()))
+    map.getSites()
+        .forEach(site -> site.listAllNodes().forEach(node -> silentNodes.put(node.name(), node)));
+    return AdminClient.collectResults(
+            List.copyOf(silentNodes.values()), node -> admin.getStatus(node.endpoint()))
         .thenCompose(statuses -> {
           statuses.forEach(status -> silentNodes.remove(status.node().name()));
-          return AdminClient.runInLanes(statuses.stream().filter(status -> !status.deposedHistories().isEmpty()).iterator(), NODE_LANE_COUNT, this::salvageNode);
+          return AdminClient.runInLanes(
+              statuses.stream().filter(status -> !status.deposedHistories().isEmpty()).iterator(),
+              NODE_LANE_COUNT,
+              this::salvageNode);
         })
         .thenApply(ignored -> new Result(List.copyOf(outcomes), List.copyOf(silentNodes.keySet())));
   }
 
   private CompletableFuture<?> salvageNode(NodeStatus status) {
-    return AdminClient.runInLanes(status.deposedHistories().iterator(), 1, history -> salvageHistory(status.node(), history).thenAccept(listener));
+    return AdminClient.runInLanes(
+        status.deposedHistories().iterator(),
+        1,
+        history -> salvageHistory(status.node(), history).thenAccept(listener));
   }
 
   private CompletableFuture<SalvageOutcome> salvageHistory(NodeInfo node, DeposedStatus history) {
-    WireWriter request = new WireWriter().writeLong(admin.getLoop().getRandom().nextLong()).writeString(history.id());
+    WireWriter request =
+        new WireWriter()
+            .writeLong(admin.getLoop().getRandom().nextLong())
+            .writeString(history.id());
     CompletableFuture<Progress> end = new CompletableFuture<>();
     pollRun(node, options.write(request), end);
     String name = "partition " + history.partitionId() + " on node " + node.name();
-    return end.handle((progress, failure) -> failure == null
-        ? new SalvageOutcome(name, progress.report(), progress.phase() == Phase.RELEASED)
-        : new SalvageOutcome(name, SalvageReport.ofFailure(failure), false));
+    return end.handle((progress, failure) ->
+        failure == null
+            ? new SalvageOutcome(name, progress.report(), progress.phase() == Phase.RELEASED)
+            : new SalvageOutcome(name, SalvageReport.ofFailure(failure), false));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void pollRun(NodeInfo node, WireWriter request, CompletableFuture<Progress> end) {
-    admin.waitForDuration(POLL_INTERVAL_NS)
-        .thenCompose(ignored -> admin.retryStep("salvage a history of node " + node.name(),
-            attempt -> admin.call(node.endpoint(), SalvageService.RUN_METHOD, request, ClusterSalvage::readProgress)))
+    admin
+        .waitForDuration(POLL_INTERVAL_NS)
+        .thenCompose(ignored ->
+            admin.retryStep(
+                "salvage a history of node " + node.name(),
+                attempt ->
+                    admin.call(
+                        node.endpoint(),
+                        SalvageService.RUN_METHOD,
+                        request,
+                        ClusterSalvage::readProgress)))
         .whenComplete((progress, failure) -> {
           if (failure != null) {
             end.completeExceptionally(failure);

@@ -1,6 +1,7 @@
 package io.tieline.engine.salvage;
 
 import io.tieline.runtime.EventLog;
+
 /** Collects the warnings about damaged files, each of which makes a salvage incomplete. */
 final class DamageLog implements EventLog {
   private SalvageReport report = SalvageReport.EMPTY;

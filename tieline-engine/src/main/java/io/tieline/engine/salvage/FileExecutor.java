@@ -1,9 +1,10 @@
 package io.tieline.engine.salvage;
 
-import java.util.function.Function;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
 import io.tieline.runtime.disk.FileOperations;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /** Runs blocking jobs on one directory outside the event loop. */
 @FunctionalInterface
 public interface FileExecutor {

@@ -1,9 +1,10 @@
 package io.tieline.engine.salvage;
 
-import java.nio.ByteBuffer;
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.engine.partition.state.EntryType;
+import io.tieline.runtime.wire.WireReader;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /** The entries with events of the disk formats 1 to 3, which no history records. */
 final class LegacyEventEntries {
   private LegacyEventEntries() {}

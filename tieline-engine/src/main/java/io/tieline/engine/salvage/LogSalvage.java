@@ -1,17 +1,18 @@
 package io.tieline.engine.salvage;
 
-import java.util.function.BiFunction;
-import java.util.List;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterSettings;
-import java.util.stream.Collectors;
+import io.tieline.raft.storage.StoredLog;
+import io.tieline.runtime.EventLog;
+import io.tieline.runtime.disk.FileOperations;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import io.tieline.protocol.admin.AdminClient;
-import io.tieline.runtime.EventLog;
-import io.tieline.raft.storage.StoredLog;
-import java.util.Objects;
-import io.tieline.runtime.disk.FileOperations;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+
 /** One pass over one partition's stored log. It reads and sends one chunk at a time. */
 final class LogSalvage {
   private static final int CHUNK_READING_COUNT = 8192;
@@ -39,9 +40,18 @@ final class LogSalvage {
   }
 
   /** Call it once. The result is whether the pass reached the end; a failure is in the report. */
-  CompletableFuture<Boolean> sendLog(int partitionId, BiFunction<FileOperations, EventLog, StoredLog> opener) {
-    return owners.fetchSegmentIds(partitionId)
-        .thenCompose(liveSegmentIds -> executor.computeResult(files -> new StoredReadings(files, opener.apply(files, damageLog), target.application(), liveSegmentIds, damageLog)))
+  CompletableFuture<Boolean> sendLog(
+      int partitionId, BiFunction<FileOperations, EventLog, StoredLog> opener) {
+    return owners
+        .fetchSegmentIds(partitionId)
+        .thenCompose(liveSegmentIds ->
+            executor.computeResult(files ->
+                new StoredReadings(
+                    files,
+                    opener.apply(files, damageLog),
+                    target.application(),
+                    liveSegmentIds,
+                    damageLog)))
         .thenCompose(readings -> {
           report = new SalvageReport(0, readings.getSharedCount(), Map.of(), List.of());
           sendRemainingChunks(readings);
@@ -60,7 +70,8 @@ final class LogSalvage {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void sendRemainingChunks(StoredReadings readings) {
     int readingCount = target.admin().getLoop().varyConstant(CHUNK_READING_COUNT, 8, 500);
-    executor.computeResult(files -> readings.readChunk(readingCount))
+    executor
+        .computeResult(files -> readings.readChunk(readingCount))
         .thenCompose(chunk -> sendChunk(chunk).thenApply(ignored -> chunk.isEmpty()))
         .whenComplete((finished, failure) -> {
           if (failure != null) {
@@ -75,12 +86,19 @@ final class LogSalvage {
 
   private CompletableFuture<?> sendChunk(List<SourceReadings> chunk) {
     Map<String, List<SourceReadings>> sourcesByType =
-        chunk.stream().collect(Collectors.groupingBy(source -> source.address().type(), TreeMap::new, Collectors.toList()));
+        chunk.stream()
+            .collect(
+                Collectors.groupingBy(
+                    source -> source.address().type(), TreeMap::new, Collectors.toList()));
     ClusterSettings settings = Objects.requireNonNull(target.directory().getMap()).getSettings();
-    return AdminClient.runForEach(List.copyOf(sourcesByType.values()), sources -> {
-      ChunkSender sender = new ChunkSender(owners, target.router(), settings, options, sources);
-      return target.admin().retryStep("send the stored readings", attempt -> sender.runAttempt())
-          .whenComplete((ignored, failure) -> report = report.add(sender.getReport()));
-    });
+    return AdminClient.runForEach(
+        List.copyOf(sourcesByType.values()),
+        sources -> {
+          ChunkSender sender = new ChunkSender(owners, target.router(), settings, options, sources);
+          return target
+              .admin()
+              .retryStep("send the stored readings", attempt -> sender.runAttempt())
+              .whenComplete((ignored, failure) -> report = report.add(sender.getReport()));
+        });
   }
 }

@@ -1,30 +1,30 @@
 package io.tieline.engine.salvage;
 
+import io.tieline.api.Application;
+import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.partition.state.ActorGraph;
-import java.util.function.Predicate;
-import java.util.List;
-import io.tieline.engine.partition.state.VersionedState;
-import java.nio.ByteBuffer;
-import java.util.Map;
-import io.tieline.runtime.wire.WireReader;
+import io.tieline.engine.partition.state.ApplicationArchive;
+import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.state.FailureGuard;
 import io.tieline.engine.partition.state.HistoryEntries;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.state.VersionedState;
+import io.tieline.raft.Discontinuity;
+import io.tieline.raft.StoredLogVisitor;
+import io.tieline.runtime.EventLog;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.store.CatalogEdit;
+import io.tieline.store.RowBatch;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentCatalog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.tieline.store.RowBatch;
-import io.tieline.engine.partition.state.PartitionState;
-import java.util.ArrayList;
-import io.tieline.store.CatalogEdit;
-import io.tieline.store.SegmentCatalog;
-import io.tieline.engine.partition.state.EntryType;
-import io.tieline.store.Segment;
-import io.tieline.raft.StoredLogVisitor;
-import io.tieline.api.Application;
-import io.tieline.raft.Discontinuity;
-import io.tieline.engine.partition.state.FailureGuard;
-import java.util.HashMap;
-import io.tieline.runtime.EventLog;
-import io.tieline.engine.partition.state.ApplicationArchive;
-import io.tieline.engine.history.ReadingHistory;
 
 /**
  * The state at the end of a partition's {@link StoredLog}.
@@ -39,16 +39,23 @@ final class ReplayedPartition implements StoredLogVisitor {
   private final Predicate<Segment> fileCheck;
   private final PartitionState state;
   private final FailureGuard guard;
-private final VersionedState versioned;
-private final List<RowBatch> legacyBatches = new ArrayList<>();
+  private final VersionedState versioned;
+  private final List<RowBatch> legacyBatches = new ArrayList<>();
   private final Map<Long, Part> partsWithoutFile = new HashMap<>();
 
   /** {@code fileCheck} returns whether a segment's file exists. */
   ReplayedPartition(Application application, Predicate<Segment> fileCheck, EventLog log) {
     this.fileCheck = fileCheck;
     state = new PartitionState(application);
-    guard = new FailureGuard(failure -> log.logWarning("the replay of the log failed with " + failure));
-    versioned = new VersionedState(state, guard, application.getVersion(), ApplicationArchive.EMPTY, (version, failure) -> {});
+    guard =
+        new FailureGuard(failure -> log.logWarning("the replay of the log failed with " + failure));
+    versioned =
+        new VersionedState(
+            state,
+            guard,
+            application.getVersion(),
+            ApplicationArchive.EMPTY,
+            (version, failure) -> {});
   }
 
   /** Returns null if the log defines no actors. */
@@ -63,12 +70,16 @@ private final List<RowBatch> legacyBatches = new ArrayList<>();
 
   /** Returns the segments that hold readings, oldest first. */
   List<Part> listParts() {
-    return getHistory().getCatalog().segments().stream().filter(segment -> segment.kind() == Segment.Kind.ROWS).map(this::getPart).toList();
+    return getHistory().getCatalog().segments().stream()
+        .filter(segment -> segment.kind() == Segment.Kind.ROWS)
+        .map(this::getPart)
+        .toList();
   }
 
   /** Returns the saved readings that are in no segment. */
   List<RowBatch> listBatches() {
-    return Stream.concat(legacyBatches.stream(), getHistory().listUnsealedBatches().stream()).toList();
+    return Stream.concat(legacyBatches.stream(), getHistory().listUnsealedBatches().stream())
+        .toList();
   }
 
   private Part getPart(Segment segment) {
@@ -82,7 +93,10 @@ private final List<RowBatch> legacyBatches = new ArrayList<>();
 
   @Override
   public void applyDiscontinuity(long index, Discontinuity discontinuity) {
-    versioned.changeState(index, (target, graph) -> new HistoryEntries(graph, target.getChange()).applyDiscontinuity(index, discontinuity));
+    versioned.changeState(
+        index,
+        (target, graph) ->
+            new HistoryEntries(graph, target.getChange()).applyDiscontinuity(index, discontinuity));
   }
 
   @Override
@@ -96,10 +110,13 @@ private final List<RowBatch> legacyBatches = new ArrayList<>();
     ActorGraph graph = state.getGraph();
     ByteBuffer legacyBatch = LegacyEventEntries.findBatch(type, body);
     if (graph != null && legacyBatch != null && !guard.hasFailed()) {
-      RowBatch batch = getHistory().createBatch(legacyBatch, graph.getWallClockMs(), graph.getEventApplier().getResults());
-if (batch != null) {
-legacyBatches.add(batch);
-}
+      RowBatch batch =
+          getHistory()
+              .createBatch(
+                  legacyBatch, graph.getWallClockMs(), graph.getEventApplier().getResults());
+      if (batch != null) {
+        legacyBatches.add(batch);
+      }
     }
   }
 
@@ -109,12 +126,17 @@ legacyBatches.add(batch);
     if (edited == null) {
       return;
     }
-    List<Part> removedParts = catalog.segments().stream().filter(segment -> edit.removedIds().contains(segment.id())).map(this::getPart).toList();
+    List<Part> removedParts =
+        catalog.segments().stream()
+            .filter(segment -> edit.removedIds().contains(segment.id()))
+            .map(this::getPart)
+            .toList();
     edit.removedIds().forEach(partsWithoutFile::remove);
     int sealedCount = (int) (edited.lastSealedBatch() - catalog.lastSealedBatch());
     for (Segment added : edit.addedSegments()) {
       if (added.kind() == Segment.Kind.ROWS && !fileCheck.test(added)) {
-        List<RowBatch> batches = List.copyOf(getHistory().listUnsealedBatches().subList(0, sealedCount));
+        List<RowBatch> batches =
+            List.copyOf(getHistory().listUnsealedBatches().subList(0, sealedCount));
         partsWithoutFile.put(added.id(), new Part(added, removedParts, batches));
       }
     }

@@ -1,7 +1,8 @@
 package io.tieline.engine.salvage;
 
-import io.tieline.runtime.wire.WireWriter;
 import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
 /**
  * The operator's choices for one salvage.
  *

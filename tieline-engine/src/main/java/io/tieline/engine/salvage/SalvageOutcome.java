@@ -1,6 +1,7 @@
 package io.tieline.engine.salvage;
 
 import java.util.List;
+
 /**
  * The result for one stored history.
  *
@@ -9,6 +10,8 @@ import java.util.List;
  */
 public record SalvageOutcome(String history, SalvageReport report, boolean released) {
   public static SalvageReport sumReports(List<SalvageOutcome> outcomes) {
-    return outcomes.stream().map(SalvageOutcome::report).reduce(SalvageReport.EMPTY, SalvageReport::add);
+    return outcomes.stream()
+        .map(SalvageOutcome::report)
+        .reduce(SalvageReport.EMPTY, SalvageReport::add);
   }
 }

@@ -1,21 +1,23 @@
 package io.tieline.engine.salvage;
 
-import io.tieline.runtime.wire.WireWriter;
 import io.tieline.protocol.admin.AdminClient;
-import java.util.Map;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
-import java.util.Objects;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /**
  * What a salvage has done so far.
  *
  * @param rejectedCounts by reason
  * @param problems what could not be read or sent
  */
-public record SalvageReport(long savedCount, long duplicateCount, Map<String, Long> rejectedCounts, List<String> problems) {
+public record SalvageReport(
+    long savedCount, long duplicateCount, Map<String, Long> rejectedCounts, List<String> problems) {
   public static final SalvageReport EMPTY = new SalvageReport(0, 0, Map.of(), List.of());
 
   /** The reason for a reading whose source has since been removed and added again. */
@@ -44,16 +46,26 @@ public record SalvageReport(long savedCount, long duplicateCount, Map<String, Lo
   public SalvageReport add(SalvageReport other) {
     Map<String, Long> counts = new TreeMap<>(rejectedCounts);
     other.rejectedCounts.forEach((reason, count) -> counts.merge(reason, count, Long::sum));
-    return new SalvageReport(savedCount + other.savedCount, duplicateCount + other.duplicateCount, counts,
-        Stream.concat(problems.stream(), other.problems.stream()).limit(MAX_PROBLEM_COUNT).toList());
+    return new SalvageReport(
+        savedCount + other.savedCount,
+        duplicateCount + other.duplicateCount,
+        counts,
+        Stream.concat(problems.stream(), other.problems.stream())
+            .limit(MAX_PROBLEM_COUNT)
+            .toList());
   }
 
   static SalvageReport read(WireReader input) {
-    return new SalvageReport(input.readVarLong(), input.readVarLong(), MapCodec.readEntries(input, WireReader::readVarLong), input.readList(WireReader::readString));
+    return new SalvageReport(
+        input.readVarLong(),
+        input.readVarLong(),
+        MapCodec.readEntries(input, WireReader::readVarLong),
+        input.readList(WireReader::readString));
   }
 
   WireWriter write(WireWriter output) {
     output.writeVarLong(savedCount).writeVarLong(duplicateCount);
-    return MapCodec.writeEntries(output, rejectedCounts, WireWriter::writeVarLong).writeList(problems, WireWriter::writeString);
+    return MapCodec.writeEntries(output, rejectedCounts, WireWriter::writeVarLong)
+        .writeList(problems, WireWriter::writeString);
   }
 }

@@ -1,16 +1,17 @@
 package io.tieline.engine.salvage;
 
-import io.tieline.runtime.disk.Disk;
-import io.tieline.runtime.Role;
 import io.tieline.engine.partition.PartitionHost;
-import io.tieline.runtime.wire.WireReader;
-import io.tieline.runtime.control.ControlCallback;
-import io.tieline.raft.storage.DeposedHistory;
-import org.jspecify.annotations.Nullable;
-import io.tieline.runtime.wire.WireWriter;
-import io.tieline.runtime.control.ControlServer;
-import io.tieline.raft.storage.StoredLog;
 import io.tieline.raft.storage.DeposedHistories;
+import io.tieline.raft.storage.DeposedHistory;
+import io.tieline.raft.storage.StoredLog;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Salvages the deposed histories of this node at an operator's request, one at a time, and releases
  * each of which the cluster has every reading.
@@ -55,7 +56,11 @@ public final class SalvageService {
       reply.onSuccess(encodeReply(phase, salvage.getReport()));
       return;
     }
-    DeposedHistory history = histories.listHistories().stream().filter(stored -> stored.id().equals(historyId)).findFirst().orElse(null);
+    DeposedHistory history =
+        histories.listHistories().stream()
+            .filter(stored -> stored.id().equals(historyId))
+            .findFirst()
+            .orElse(null);
     if (phase == Phase.RUNNING) {
       reply.onFailure("the node is busy with another salvage");
     } else if (target.directory().getMap() == null) {
@@ -75,14 +80,23 @@ public final class SalvageService {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void startRun(DeposedHistory history, SalvageOptions options) {
-    LogSalvage started = new LogSalvage(target, (job, callback) -> disk.submit(Disk.JobQueue.HISTORY_MERGE, job, callback), options);
+    LogSalvage started =
+        new LogSalvage(
+            target,
+            (job, callback) -> disk.submit(Disk.JobQueue.HISTORY_MERGE, job, callback),
+            options);
     salvage = started;
     phase = Phase.RUNNING;
-    started.sendLog(history.groupId(), (files, log) -> StoredLog.openDeposed(files, history, log))
+    started
+        .sendLog(history.groupId(), (files, log) -> StoredLog.openDeposed(files, history, log))
         .thenAccept(reachedEnd -> {
           SalvageReport report = started.getReport();
           boolean releases = reachedEnd && (report.isComplete() || options.releasesIncomplete());
-          target.admin().getLoop().getLog().logInfo((releases ? "releasing " : "keeping ") + history.id() + " after " + report);
+          target
+              .admin()
+              .getLoop()
+              .getLog()
+              .logInfo((releases ? "releasing " : "keeping ") + history.id() + " after " + report);
           if (releases) {
             histories.releaseHistory(history, () -> phase = Phase.RELEASED);
           } else {

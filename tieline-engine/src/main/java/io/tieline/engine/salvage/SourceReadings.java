@@ -1,9 +1,10 @@
 package io.tieline.engine.salvage;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.ReadingColumns;
 import io.tieline.engine.partition.state.SourceAdditions;
-import io.tieline.api.ActorAddress;
 import java.util.List;
+
 /**
  * Some stored readings of one source.
  *
@@ -11,4 +12,5 @@ import java.util.List;
  * @param departed whether the stored history has itself removed the source, or moved it elsewhere
  * @param rows each with the {@link ReadingColumns}
  */
-record SourceReadings(ActorAddress address, long additionStamp, boolean departed, List<long[]> rows) {}
+record SourceReadings(
+    ActorAddress address, long additionStamp, boolean departed, List<long[]> rows) {}

@@ -1,28 +1,28 @@
 package io.tieline.engine.salvage;
 
+import io.tieline.api.Application;
 import io.tieline.engine.history.ReadingColumns;
 import io.tieline.engine.partition.state.ActorGraph;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
-import io.tieline.store.RowBatch;
-import java.util.ArrayList;
-import java.util.function.Supplier;
-import io.tieline.store.Segment;
-import io.tieline.raft.StoredLogVisitor;
-import io.tieline.api.Application;
-import java.util.ArrayDeque;
-import io.tieline.store.RowSource;
-import io.tieline.runtime.EventLog;
-import io.tieline.store.CorruptSegmentException;
-import io.tieline.raft.storage.StoredLog;
-import io.tieline.store.Rows;
-import io.tieline.runtime.disk.FileOperations;
-import io.tieline.store.RowSorter;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.engine.salvage.ReplayedPartition.Part;
+import io.tieline.raft.StoredLogVisitor;
+import io.tieline.raft.storage.StoredLog;
+import io.tieline.runtime.EventLog;
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.store.CorruptSegmentException;
+import io.tieline.store.RowBatch;
+import io.tieline.store.RowSorter;
+import io.tieline.store.RowSource;
+import io.tieline.store.Rows;
+import io.tieline.store.Segment;
 import io.tieline.store.SegmentReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Iterates over the saved readings of a partition's {@link StoredLog}, oldest segment first. It
@@ -39,8 +39,15 @@ final class StoredReadings {
   private RowSource openSource = rows -> false;
   private long sharedCount;
 
-  /** Replays {@code log}. The segments {@code liveSegmentIds} are skipped, as the cluster has them. */
-  StoredReadings(FileOperations files, StoredLog log, Application application, Set<Long> liveSegmentIds, EventLog damageLog) {
+  /**
+   * Replays {@code log}. The segments {@code liveSegmentIds} are skipped, as the cluster has them.
+   */
+  StoredReadings(
+      FileOperations files,
+      StoredLog log,
+      Application application,
+      Set<Long> liveSegmentIds,
+      EventLog damageLog) {
     this.files = files;
     this.log = log;
     this.liveSegmentIds = liveSegmentIds;
@@ -66,7 +73,8 @@ final class StoredReadings {
       part.mergedParts().forEach(this::addPart);
       part.sealedBatches().forEach(this::addBatch);
     } else if (!segment.lost()) {
-      damageLog.logWarning("file " + fileName + " with " + segment.rowCount() + " readings is missing");
+      damageLog.logWarning(
+          "file " + fileName + " with " + segment.rowCount() + " readings is missing");
     }
   }
 
@@ -89,7 +97,10 @@ final class StoredReadings {
         int handle = (int) (rows.getSeries(row) >>> Integer.SIZE);
         // Another series belongs to a device that this history has replaced.
         if (partition.getHistory().getSeries(handle) == rows.getSeries(row)) {
-          readingsByHandle.computeIfAbsent(handle, key -> describeSource(graph, key)).rows().add(rows.copyColumns(row));
+          readingsByHandle
+              .computeIfAbsent(handle, key -> describeSource(graph, key))
+              .rows()
+              .add(rows.copyColumns(row));
           count++;
         }
       }
@@ -99,7 +110,11 @@ final class StoredReadings {
 
   private static SourceReadings describeSource(ActorGraph graph, int handle) {
     SourceTable sources = graph.getSources();
-    return new SourceReadings(graph.getSourceAddress(handle), sources.getAdditions().getStamp(handle), sources.isRemoved(handle), new ArrayList<>());
+    return new SourceReadings(
+        graph.getSourceAddress(handle),
+        sources.getAdditions().getStamp(handle),
+        sources.isRemoved(handle),
+        new ArrayList<>());
   }
 
   private boolean readRows(Rows output) {

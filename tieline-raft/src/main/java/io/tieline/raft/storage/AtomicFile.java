@@ -53,12 +53,12 @@ public final class AtomicFile {
   }
 
   /** Like {@link #read}, for a directory that this process does not own. It logs nothing. */
-public static @Nullable WireReader readFile(FileOperations files, String name, int version) {
-byte[] content = files.readFile(name);
-return content == null ? null : Envelope.unwrap(name, version, content);
-}
+  public static @Nullable WireReader readFile(FileOperations files, String name, int version) {
+    byte[] content = files.readFile(name);
+    return content == null ? null : Envelope.unwrap(name, version, content);
+  }
 
-/**
+  /**
    * Copies {@code content} and replaces the file. {@code callback} runs once this content or that
    * of a later call is durable.
    */

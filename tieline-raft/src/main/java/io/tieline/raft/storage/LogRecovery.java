@@ -1,7 +1,5 @@
 package io.tieline.raft.storage;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.disk.FileOperations;
 import java.util.ArrayList;
@@ -9,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -40,43 +40,50 @@ final class LogRecovery implements SegmentReader.RecordHandler {
   }
 
   private final Function<String, byte @Nullable []> fileReader;
-private final EventLog log;
-private final @Nullable SegmentPool pool;
+  private final EventLog log;
+  private final @Nullable SegmentPool pool;
 
-/** Null if only the groups' indexes are needed. */
-private final @Nullable LogCompactor compactor;
+  /** Null if only the groups' indexes are needed. */
+  private final @Nullable LogCompactor compactor;
 
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   private @Nullable SegmentReader lastSegment;
   private long segmentSequence;
 
-  LogRecovery(Function<String, byte @Nullable []> fileReader, EventLog log, @Nullable SegmentPool pool, @Nullable LogCompactor compactor) { this.compactor = compactor; this.fileReader = fileReader;
+  LogRecovery(
+      Function<String, byte @Nullable []> fileReader,
+      EventLog log,
+      @Nullable SegmentPool pool,
+      @Nullable LogCompactor compactor) {
+    this.compactor = compactor;
+    this.fileReader = fileReader;
     this.log = log;
     this.pool = pool;
   }
 
   static List<String> selectSegmentNames(List<String> names) {
-return names.stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
-}
+    return names.stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
+  }
 
-private void readFiles(List<String> names) {
-names.stream().filter(SNAPSHOT_NAME.asMatchPredicate()).forEach(this::readSnapshot);
-selectSegmentNames(names).forEach(this::readSegment);
-}
+  private void readFiles(List<String> names) {
+    names.stream().filter(SNAPSHOT_NAME.asMatchPredicate()).forEach(this::readSnapshot);
+    selectSegmentNames(names).forEach(this::readSegment);
+  }
 
-/** Reads the files {@code names}, changes nothing, and returns the selected groups by id. */
-Map<Integer, GroupIndex> readIndexes(List<String> names, Predicate<Integer> groupSelector) {
-readFiles(names);
-groups.keySet().removeIf(groupSelector.negate());
-groups.forEach(this::reportDroppedEntries);
-Map<Integer, GroupIndex> indexes = new TreeMap<>();
-groups.forEach((groupId, group) -> indexes.put(groupId, group.index));
-return indexes;
-}
+  /** Reads the files {@code names}, changes nothing, and returns the selected groups by id. */
+  Map<Integer, GroupIndex> readIndexes(List<String> names, Predicate<Integer> groupSelector) {
+    readFiles(names);
+    groups.keySet().removeIf(groupSelector.negate());
+    groups.forEach(this::reportDroppedEntries);
+    Map<Integer, GroupIndex> indexes = new TreeMap<>();
+    groups.forEach((groupId, group) -> indexes.put(groupId, group.index));
+    return indexes;
+  }
 
-/** Reads the disk, makes what it read durable and fills {@code indexes}. */
-List<RecoveredGroup> recoverGroups(FileOperations files, Map<Integer, GroupIndex> indexes) { List<String> names = files.listFiles();
-readFiles(names);
+  /** Reads the disk, makes what it read durable and fills {@code indexes}. */
+  List<RecoveredGroup> recoverGroups(FileOperations files, Map<Integer, GroupIndex> indexes) {
+    List<String> names = files.listFiles();
+    readFiles(names);
     // Nothing is changed before this point, so a file of a newer format leaves the disk as it was.
     if (lastSegment != null) {
       lastSegment.rewriteLastBatch(files);
@@ -122,8 +129,8 @@ readFiles(names);
     }
     segmentSequence = Long.parseLong(name.substring(SegmentFormat.NAME_PREFIX.length()));
     if (pool != null) {
-pool.addExistingSegment(segmentSequence, content.length);
-}
+      pool.addExistingSegment(segmentSequence, content.length);
+    }
     SegmentReader segment = SegmentReader.open(name, content);
     if (segment == null) {
       int length = Math.min(content.length, Envelope.HEADER_BYTES);
@@ -175,9 +182,14 @@ pool.addExistingSegment(segmentSequence, content.length);
       group.droppedEntry = entry;
     } else if (previousTerm >= 0 && group.index.getTerm(entry.index() - 1) == previousTerm) {
       group.index.addEntry(entry, segmentSequence);
-if (compactor != null) {
-group.entries.subList((int) (entry.index() - 1 - snapshotIndex), group.entries.size()).clear(); group.entries.add(entry); compactEntries(group, compactor);
-}
+      if (compactor != null) {
+        group
+            .entries
+            .subList((int) (entry.index() - 1 - snapshotIndex), group.entries.size())
+            .clear();
+        group.entries.add(entry);
+        compactEntries(group, compactor);
+      }
     } else if (group.snapshot == null || entry.term() >= group.snapshot.term()) {
       group.droppedEntry = entry;
     }

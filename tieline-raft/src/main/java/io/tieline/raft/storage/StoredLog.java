@@ -1,15 +1,16 @@
 package io.tieline.raft.storage;
 
-import java.util.List;
-import io.tieline.runtime.disk.StorageException;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import io.tieline.runtime.EventLog;
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.runtime.disk.StorageException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import io.tieline.runtime.disk.FileOperations;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One group's snapshot and entries in files that no replica uses: a {@link DeposedHistory}, or the
  * directory of a stopped node. It changes no file, and holds one log segment in memory at a time.
@@ -30,29 +31,32 @@ public final class StoredLog {
   public static List<StoredLog> openDirectory(FileOperations files, EventLog log) {
     return new LogRecovery(files::readFile, log, null, null)
         .readIndexes(files.listFiles(), groupId -> true).entrySet().stream()
-        .filter(group -> group.getValue().getLastIndex() > 0)
-        .map(group -> new StoredLog(group.getKey(), group.getValue(), null))
-        .toList();
+            .filter(group -> group.getValue().getLastIndex() > 0)
+            .map(group -> new StoredLog(group.getKey(), group.getValue(), null))
+            .toList();
   }
 
   /** Like {@link #openDirectory}, for the log of {@code history}. */
   public static StoredLog openDeposed(FileOperations files, DeposedHistory history, EventLog log) {
     List<String> names = new ArrayList<>(history.fileNames());
-    List<String> missingNames = names.stream().filter(name -> files.getFileLength(history.getLinkName(name)) < 0).toList();
-    LogRecovery.selectSegmentNames(missingNames).forEach(name -> log.logWarning("file " + history.getLinkName(name) + " is missing"));
+    List<String> missingNames =
+        names.stream().filter(name -> files.getFileLength(history.getLinkName(name)) < 0).toList();
+    LogRecovery.selectSegmentNames(missingNames)
+        .forEach(name -> log.logWarning("file " + history.getLinkName(name) + " is missing"));
     names.removeAll(missingNames);
     GroupIndex index =
         new LogRecovery(name -> readLinkedFile(files, history, name), log, null, null)
             .readIndexes(names, groupId -> groupId == history.groupId())
             .get(history.groupId());
     // The files hold an earlier generation if no record of this one had reached the disk.
-if (index == null || index.state.generation() != history.end().generation()) {
-index = new GroupIndex();
-}
-return new StoredLog(history.groupId(), index, history);
+    if (index == null || index.state.generation() != history.end().generation()) {
+      index = new GroupIndex();
+    }
+    return new StoredLog(history.groupId(), index, history);
   }
 
-  private static byte @Nullable [] readLinkedFile(FileOperations files, DeposedHistory history, String name) {
+  private static byte @Nullable [] readLinkedFile(
+      FileOperations files, DeposedHistory history, String name) {
     byte[] content = files.readFile(history.getLinkName(name));
     return content != null && name.equals(SegmentFormat.getName(history.end().segmentSequence()))
         ? Arrays.copyOf(content, (int) Math.min(content.length, history.end().segmentBytes()))
@@ -99,7 +103,8 @@ return new StoredLog(history.groupId(), index, history);
       }
     }
     if (selector.nextIndex <= index.getLastIndex()) {
-      throw new StorageException("entry " + selector.nextIndex + " of group " + groupId + " changed while it was read");
+      throw new StorageException(
+          "entry " + selector.nextIndex + " of group " + groupId + " changed while it was read");
     }
   }
 
@@ -117,7 +122,10 @@ return new StoredLog(history.groupId(), index, history);
 
     @Override
     public void onEntry(int recordGroupId, long generation, long previousTerm, LogEntry entry) {
-      if (recordGroupId == groupId && generation == index.state.generation() && entry.index() == nextIndex && entry.term() == index.getTerm(nextIndex)) {
+      if (recordGroupId == groupId
+          && generation == index.state.generation()
+          && entry.index() == nextIndex
+          && entry.term() == index.getTerm(nextIndex)) {
         nextIndex++;
         consumer.accept(entry);
       }

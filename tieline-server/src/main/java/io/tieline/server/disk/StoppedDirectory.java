@@ -1,11 +1,11 @@
 package io.tieline.server.disk;
 
-import java.io.IOException;
 import io.tieline.runtime.disk.FileOperations;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.channels.FileChannel;
+import org.jspecify.annotations.Nullable;
 
 /** The data directory of a node that is stopped, and that cannot start until this is closed. */
 public final class StoppedDirectory implements AutoCloseable {
@@ -22,7 +22,10 @@ public final class StoppedDirectory implements AutoCloseable {
     lockChannel = Files.exists(lockFile) ? FileChannel.open(lockFile) : null;
     if (lockChannel != null && lockChannel.tryLock(0, Long.MAX_VALUE, true) == null) {
       lockChannel.close();
-      throw new IllegalArgumentException("data directory " + directory + " is in use by a running node; stop it, or omit --data-directory to salvage its deposed histories");
+      throw new IllegalArgumentException(
+          "data directory "
+              + directory
+              + " is in use by a running node; stop it, or omit --data-directory to salvage its deposed histories");
     }
   }
 

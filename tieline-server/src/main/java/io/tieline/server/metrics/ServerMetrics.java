@@ -248,9 +248,15 @@ public final class ServerMetrics {
   }
 
   private void registerOwnerMeters() {
-    addGauge("tieline.reported.losses", "Partitions and sites on this node with a loss that is not acknowledged", state -> state.losses().reportedCount());
-addGauge("tieline.deposed.histories", "Histories that this node has set aside for a salvage", state -> state.losses().deposedHistoryCount());
-addGauge("tieline.sources", "Sources that this node owns", state -> state.owners().sourceCount);
+    addGauge(
+        "tieline.reported.losses",
+        "Partitions and sites on this node with a loss that is not acknowledged",
+        state -> state.losses().reportedCount());
+    addGauge(
+        "tieline.deposed.histories",
+        "Histories that this node has set aside for a salvage",
+        state -> state.losses().deposedHistoryCount());
+    addGauge("tieline.sources", "Sources that this node owns", state -> state.owners().sourceCount);
     addGauge(
         "tieline.unreachable.sources",
         "Those behind a lost feed",

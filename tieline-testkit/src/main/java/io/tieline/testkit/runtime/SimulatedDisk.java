@@ -118,11 +118,11 @@ public final class SimulatedDisk {
   }
 
   /** Returns the files for a tool that reads them while no process is attached. */
-public FileOperations getFiles() {
-return directory;
-}
+  public FileOperations getFiles() {
+    return directory;
+  }
 
-/** Returns a copy of the files, as a backup of this instant would have them. */
+  /** Returns a copy of the files, as a backup of this instant would have them. */
   public Map<String, byte[]> captureImage() {
     Map<String, byte[]> image = new TreeMap<>();
     directory.files.forEach((name, file) -> image.put(name, file.read()));

@@ -1,23 +1,24 @@
 package io.tieline.testkit.topology;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tieline.runtime.control.ControlCallback;
-import io.tieline.engine.salvage.SalvageReport;
-import io.tieline.raft.ReplicationHost;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
-import java.util.Map;
-import io.tieline.testkit.simulation.cluster.SimulatedCluster;
-import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
-import io.tieline.raft.GroupStatus;
-import java.util.concurrent.CompletableFuture;
-import io.tieline.testkit.runtime.SimulatedDisk;
-import io.tieline.engine.salvage.SalvageOptions;
-import io.tieline.testkit.runtime.SimulatedWorld;
-import java.util.List;
 import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.engine.salvage.SalvageOptions;
+import io.tieline.engine.salvage.SalvageReport;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Forks the history of site a under load. No gateway sends an acknowledged reading again, so only
@@ -46,7 +47,9 @@ final class SalvageTest {
 
     assertThat(first.isComplete()).as("%s", first).isTrue();
     assertThat(first.savedCount()).isGreaterThan(1_000);
-    assertThat(second).isEqualTo(new SalvageReport(0, first.savedCount() + first.duplicateCount(), Map.of(), List.of()));
+    assertThat(second)
+        .isEqualTo(
+            new SalvageReport(0, first.savedCount() + first.duplicateCount(), Map.of(), List.of()));
     assertThat(nodes.getFirst().getDisk().captureImage()).containsExactlyEntriesOf(image);
     topology.checkConvergence();
   }
@@ -59,7 +62,8 @@ final class SalvageTest {
     topology.draft.transformers[0] = -1;
     topology.draft.transformers[24] = 6;
     topology.applyDraftFrom("c");
-    assertThat(salvageDirectories(SalvageOptions.DEFAULT).rejectedCounts()).containsOnlyKeys("unknown_source");
+    assertThat(salvageDirectories(SalvageOptions.DEFAULT).rejectedCounts())
+        .containsOnlyKeys("unknown_source");
     topology.getGateway("a").stop();
     cluster.waitUntil("every reading has a result", 10_000 * MS, topology.getGateway("a")::isIdle);
     topology.draft.transformers[0] = 0;
@@ -117,7 +121,8 @@ final class SalvageTest {
     topology.draft.transformers[0] = -1;
     topology.applyDraftFrom("c");
 
-    assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).rejectedCounts()).containsOnlyKeys("unknown_source");
+    assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).rejectedCounts())
+        .containsOnlyKeys("unknown_source");
     assertThat(countDeposedHistories()).isEqualTo(2);
     salvage.salvageHistories(new SalvageOptions(false, true));
     assertThat(countDeposedHistories()).isZero();
@@ -127,9 +132,13 @@ final class SalvageTest {
   void aDamagedHistoryIsReportedAndKept() {
     recoverBesideRunningMajority();
     SimulatedNode damaged = nodes.getLast();
-    listDeposedFiles(damaged).stream().filter(name -> name.contains(".history-")).forEach(damaged.getDisk().getFiles()::deleteFile);
+    listDeposedFiles(damaged).stream()
+        .filter(name -> name.contains(".history-"))
+        .forEach(damaged.getDisk().getFiles()::deleteFile);
 
-    assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).problems()).isNotEmpty().allMatch(problem -> problem.endsWith("is missing"));
+    assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).problems())
+        .isNotEmpty()
+        .allMatch(problem -> problem.endsWith("is missing"));
     assertThat(listDeposedFiles(damaged)).isNotEmpty();
     assertThat(listDeposedFiles(nodes.get(1))).isEmpty();
   }
@@ -140,7 +149,8 @@ final class SalvageTest {
   void disksThatReturnAfterARollbackKeepTheirReadings(int lostMs) {
     Runnable rollback = topology.captureDisks("a");
     world.runFor(lostMs * MS);
-    List<Map<String, byte[]>> lostImages = nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    List<Map<String, byte[]>> lostImages =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
     rollback.run();
     fixture.waitUntilFresh(30_000);
     for (int index = 0; index < nodes.size(); index++) {
@@ -174,17 +184,21 @@ final class SalvageTest {
     assertThat(cluster.listNodes()).flatMap(SalvageTest::listDeposedFiles).isEmpty();
   }
 
-  /** Starts {@code node}, and cuts its power {@code delayMs} after it has begun to set a log aside. */
+  /**
+   * Starts {@code node}, and cuts its power {@code delayMs} after it has begun to set a log aside.
+   */
   private void interruptSettingAside(SimulatedNode node, int delayMs) {
     CompletableFuture<Boolean> restart = new CompletableFuture<>();
     world.setLogSink(line -> {
       if (line.contains("setting the history")) {
         world.setLogSink(ignored -> {});
-        world.schedule(delayMs * 3 * MS / 2, () -> {
-          node.losePower();
-          node.start();
-          restart.complete(true);
-        });
+        world.schedule(
+            delayMs * 3 * MS / 2,
+            () -> {
+              node.losePower();
+              node.start();
+              restart.complete(true);
+            });
       }
     });
     node.start();
@@ -198,7 +212,10 @@ final class SalvageTest {
     cluster.waitForResult(fixture.startTakeover("a"));
     world.runFor(5_000 * MS);
     cluster.getNetwork().heal();
-    cluster.waitUntil("the former nodes have stopped", 30_000 * MS, () -> nodes.stream().noneMatch(SimulatedNode::isRunning));
+    cluster.waitUntil(
+        "the former nodes have stopped",
+        30_000 * MS,
+        () -> nodes.stream().noneMatch(SimulatedNode::isRunning));
     nodes.forEach(SimulatedNode::markRemoved);
     fixture.waitUntilFresh(30_000);
   }
@@ -210,12 +227,16 @@ final class SalvageTest {
     ReplicationHost host = isolated.getNode().getReplicationHost();
     for (GroupStatus status : host.getStatuses()) {
       CompletableFuture<String> failure = new CompletableFuture<>();
-      host.forceRecovery(status, ControlCallback.of(reply -> failure.complete(""), failure::complete));
+      host.forceRecovery(
+          status, ControlCallback.of(reply -> failure.complete(""), failure::complete));
       assertThat(cluster.waitForResult(failure)).isEmpty();
     }
     world.runFor(3_000 * MS);
     cluster.getNetwork().heal();
-    cluster.waitUntil("the majority is deposed", 30_000 * MS, () -> nodes.stream().skip(1).noneMatch(node -> listDeposedFiles(node).isEmpty()));
+    cluster.waitUntil(
+        "the majority is deposed",
+        30_000 * MS,
+        () -> nodes.stream().skip(1).noneMatch(node -> listDeposedFiles(node).isEmpty()));
     world.runFor(10_000 * MS);
     fixture.waitUntilFresh(30_000);
   }
@@ -227,14 +248,20 @@ final class SalvageTest {
   }
 
   private SalvageReport salvageDirectories(SalvageOptions options) {
-    return nodes.stream().map(node -> salvage.salvageDirectory(node.getDisk(), options)).reduce(SalvageReport.EMPTY, SalvageReport::add);
+    return nodes.stream()
+        .map(node -> salvage.salvageDirectory(node.getDisk(), options))
+        .reduce(SalvageReport.EMPTY, SalvageReport::add);
   }
 
   private long countDeposedHistories() {
-    return fixture.getStatus().sites().getFirst().nodes().stream().mapToLong(node -> node.deposedHistories().size()).sum();
+    return fixture.getStatus().sites().getFirst().nodes().stream()
+        .mapToLong(node -> node.deposedHistories().size())
+        .sum();
   }
 
   private static List<String> listDeposedFiles(SimulatedNode node) {
-    return node.getDisk().getFiles().listFiles().stream().filter(name -> name.startsWith("deposed-")).toList();
+    return node.getDisk().getFiles().listFiles().stream()
+        .filter(name -> name.startsWith("deposed-"))
+        .toList();
   }
 }

@@ -28,7 +28,6 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
@@ -57,7 +56,7 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
     restartNodes(cluster.listNodes(), DOUBLING);
 
     acceptReplay();
-assertThat(waitForAmount("sensor/b", 60).getVersion()).isGreaterThan(version);
+    assertThat(waitForAmount("sensor/b", 60).getVersion()).isGreaterThan(version);
     waitForAmount("total/all", 60);
   }
 
@@ -114,9 +113,9 @@ assertThat(waitForAmount("sensor/b", 60).getVersion()).isGreaterThan(version);
     restartNodes(cluster.listNodes(), DOUBLING);
 
     if (!hasFormerCode) {
-acceptReplay();
-}
-assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(hasFormerCode ? 200 : 400);
+      acceptReplay();
+    }
+    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(hasFormerCode ? 200 : 400);
   }
 
   @Test
@@ -342,15 +341,16 @@ assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(hasFormerCo
     cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
     restartNodes(cluster.listNodes(), DOUBLING);
     world.runFor(30 * SECOND_NS);
-assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(30);
-assertThat(client.getFreshness(client.readView("sensor/b")).status()).isEqualTo(ViewStatus.STALE);
+    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(30);
+    assertThat(client.getFreshness(client.readView("sensor/b")).status())
+        .isEqualTo(ViewStatus.STALE);
 
-// A node that has run the former version once has its code.
-List<SimulatedNode> restoredNodes = List.of(cluster.getNode("b-2"));
-restartNodes(restoredNodes, ORIGINAL);
-restartNodes(restoredNodes, DOUBLING);
-saveAmount("b", 1);
-waitForAmount("total/all", 32);
+    // A node that has run the former version once has its code.
+    List<SimulatedNode> restoredNodes = List.of(cluster.getNode("b-2"));
+    restartNodes(restoredNodes, ORIGINAL);
+    restartNodes(restoredNodes, DOUBLING);
+    saveAmount("b", 1);
+    waitForAmount("total/all", 32);
   }
 
   @ParameterizedTest

@@ -86,9 +86,9 @@ final class IncompatibleVersionTest extends UpgradeFixture {
     List<String> lines = new ArrayList<>();
     world.setLogSink(lines::add);
     restartNodes(cluster.listNodes(), DOUBLING);
-if (!hasFormerCode) {
-acceptReplay();
-}
+    if (!hasFormerCode) {
+      acceptReplay();
+    }
 
     assertThat(cluster.waitForResult(result).isAcknowledged()).isTrue();
     assertThat(lines)

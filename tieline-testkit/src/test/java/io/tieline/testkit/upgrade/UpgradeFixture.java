@@ -1,10 +1,10 @@
 package io.tieline.testkit.upgrade;
 
-import io.tieline.engine.partition.VoterVersions;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.partition.VoterVersions;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.ViewSnapshot;
@@ -75,13 +75,15 @@ abstract class UpgradeFixture {
   }
 
   /** Checks that the partition of site b waits for an operator, and ends the wait. */
-void acceptReplay() {
-assertThat(getGroup(collectStatus()).owner()).isNull();
-assertThat(getGroup(collectStatus()).problems()).anyMatch(problem -> problem.contains("cluster accept-replay"));
-cluster.waitForResult(VoterVersions.acceptReplay(cluster.createAdminClient("a"), cluster.getNewestMap("b")));
-}
+  void acceptReplay() {
+    assertThat(getGroup(collectStatus()).owner()).isNull();
+    assertThat(getGroup(collectStatus()).problems())
+        .anyMatch(problem -> problem.contains("cluster accept-replay"));
+    cluster.waitForResult(
+        VoterVersions.acceptReplay(cluster.createAdminClient("a"), cluster.getNewestMap("b")));
+  }
 
-void transferOwnership(SimulatedNode target) {
+  void transferOwnership(SimulatedNode target) {
     SimulatedNode owner = requireNonNull(cluster.findOwner(getPartitionId()));
     requireNonNull(owner.getNode().getPartitionHost().findReplica(getPartitionId()))
         .transferLeadership(target.getName());

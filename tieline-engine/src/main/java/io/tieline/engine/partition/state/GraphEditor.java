@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import java.util.function.ToLongFunction;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.ViewEntry;
@@ -12,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +117,7 @@ final class GraphEditor {
 
   private void editSources(ActorGraph edited, Map<ActorAddress, ActorState> imports, long version) {
     SourceTable sources = graph.getSources();
-ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
+    ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
     for (ActorAddress actor : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
       if (graph.getViews().findOwnedView(actor) < 0) {
         SourceEditor.removeSource(edited, graph.findHandle(actor));
@@ -138,7 +138,8 @@ ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
         if (handle >= 0) {
           sources.setView(handle, view);
         } else {
-          SourceEditor.addSource(edited, address, view, imports.get(address), version, stamps.applyAsLong(address));
+          SourceEditor.addSource(
+              edited, address, view, imports.get(address), version, stamps.applyAsLong(address));
         }
       }
     }

@@ -96,8 +96,8 @@ public final class HistoryEntries {
 
   /** Raises the versions above those that the actors which the sealed edit adds had elsewhere. */
   void prepareActivation(long index, WireReader input) {
-SourceAdditions additions = graph.getSources().getAdditions();
-additions.stampsEdit = false;
+    SourceAdditions additions = graph.getSources().getAdditions();
+    additions.stampsEdit = false;
     if (change.getStatus().phase() != ChangeStatus.Phase.SEALED) {
       return;
     }
@@ -107,8 +107,8 @@ additions.stampsEdit = false;
     }
     Discontinuity discontinuity = Discontinuity.read(input);
     // An entry of the disk formats 2 and 3 ends here.
-additions.stampsEdit = input.hasRemaining() && input.readBoolean();
-long marginVersion = change.getMinimumVersion(PartitionEdit.VERSION_MARGIN);
+    additions.stampsEdit = input.hasRemaining() && input.readBoolean();
+    long marginVersion = change.getMinimumVersion(PartitionEdit.VERSION_MARGIN);
     if (marginVersion == 0) {
       return;
     }

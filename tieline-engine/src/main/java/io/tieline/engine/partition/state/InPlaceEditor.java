@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import java.util.function.ToLongFunction;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
@@ -8,6 +7,7 @@ import io.tieline.engine.partition.change.ViewEntry;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -58,14 +58,18 @@ final class InPlaceEditor {
       graph.observer.onSourceAddedOrRemoved(source);
     }
     ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
-edit.views().forEach(entry -> editView(entry, imports, stamps, version));
+    edit.views().forEach(entry -> editView(entry, imports, stamps, version));
     changedViews.stream().forEach(view -> recomputeView(view, version));
     TopologyAgreement.updateViews(graph, version);
     graph.statuses.markSilentSources(graph.getTimeMs(), version);
     graph.publishViews();
   }
 
-  private void editView(ViewEntry entry, Map<ActorAddress, ActorState> imports, ToLongFunction<ActorAddress> stamps, long version) {
+  private void editView(
+      ViewEntry entry,
+      Map<ActorAddress, ActorState> imports,
+      ToLongFunction<ActorAddress> stamps,
+      long version) {
     int view = views.findView(entry.address());
     views.topologyVersions[view] = entry.topologyVersion();
     if (!entry.parameters().equals(ViewEntry.trimParameters(views.listParameters(view)))) {
@@ -79,7 +83,9 @@ edit.views().forEach(entry -> editView(entry, imports, stamps, version));
         sources.setView(handle, view);
         graph.getFeeds().rejoinFeed(sources.getFeedId(handle));
       } else {
-        handle = SourceEditor.addSource(graph, address, view, imports.get(address), version, stamps.applyAsLong(address));
+        handle =
+            SourceEditor.addSource(
+                graph, address, view, imports.get(address), version, stamps.applyAsLong(address));
         graph.observer.onSourceAddedOrRemoved(address);
       }
       views.getNode(view).sources().addInt(handle);

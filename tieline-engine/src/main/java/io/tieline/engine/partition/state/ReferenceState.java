@@ -5,6 +5,7 @@ import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that the active application version computes, on a node that runs another version.
@@ -52,17 +53,19 @@ final class ReferenceState {
   /** {@link #rewindToFailure} repeats the failure, which is reported only once. */
   private void reportFailure(Throwable failure) {
     if (firstFailure == null) {
-firstFailure = failure;
+      firstFailure = failure;
       failureListener.accept(failure);
     }
   }
 
-  /** Returns whether the failure is that of an incomplete archive, and not of the version itself. */
-boolean lacksCode() {
-return firstFailure instanceof LinkageError;
-}
+  /**
+   * Returns whether the failure is that of an incomplete archive, and not of the version itself.
+   */
+  boolean lacksCode() {
+    return firstFailure instanceof LinkageError;
+  }
 
-VersionedState getState() {
+  VersionedState getState() {
     return state;
   }
 

@@ -1,18 +1,19 @@
 package io.tieline.engine.partition.state;
 
-import java.util.function.ToLongFunction;
-import java.util.HashSet;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.EditRecovery;
+import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Set;
-import io.tieline.engine.partition.change.PartitionEdit;
+import java.util.function.ToLongFunction;
+
 /**
  * Tells the successive devices of one source id apart, also between histories. A source's stamp
- * holds the version of the topology change that added it, and moves with it. That version is 0
- * for a source of the initial topology, and for one that disk format 3 or earlier added.
+ * holds the version of the topology change that added it, and moves with it. That version is 0 for
+ * a source of the initial topology, and for one that disk format 3 or earlier added.
  *
  * <p>A reconciliation repeats the additions of lost changes under a new version. Its stamps
  * therefore hold only a lower bound of the original version.
@@ -28,7 +29,8 @@ public final class SourceAdditions {
 
   /** Returns whether a source with {@code liveStamp} is the one that had {@code storedStamp}. */
   public static boolean isSameDevice(long liveStamp, long storedStamp) {
-    return liveStamp == storedStamp || ((liveStamp & LOWER_BOUND_FLAG) != 0 && storedStamp >> 1 >= liveStamp >> 1);
+    return liveStamp == storedStamp
+        || ((liveStamp & LOWER_BOUND_FLAG) != 0 && storedStamp >> 1 >= liveStamp >> 1);
   }
 
   /** A removed source keeps its stamp until its handle is used again. */
@@ -45,7 +47,8 @@ public final class SourceAdditions {
     }
     Set<ActorAddress> unarchivedActors = new HashSet<>(recovery.unarchivedActors());
     long firstLostVersion = edit.baseVersions().editVersion() + 1;
-    return address -> (unarchivedActors.contains(address) ? 0 : firstLostVersion << 1) | LOWER_BOUND_FLAG;
+    return address ->
+        (unarchivedActors.contains(address) ? 0 : firstLostVersion << 1) | LOWER_BOUND_FLAG;
   }
 
   void setStamp(int handle, long stamp) {
@@ -72,7 +75,9 @@ public final class SourceAdditions {
   /** Fills a new object, for a table of {@code handleCount} handles. */
   void restoreSnapshot(WireReader input, int handleCount) {
     int start = 0;
-    for (int length = input.readIndex(handleCount + 1); length > 0; length = input.readIndex(handleCount - start + 1)) {
+    for (int length = input.readIndex(handleCount + 1);
+        length > 0;
+        length = input.readIndex(handleCount - start + 1)) {
       stamps = stamps.length == 0 ? new long[handleCount] : stamps;
       Arrays.fill(stamps, start, start + length, input.readVarLong());
       start += length;

@@ -164,13 +164,18 @@ final class SourceEditor {
 
   /** Adds a source that {@code graph} lacks. The caller lists it in {@code view}. */
   static int addSource(
-      ActorGraph graph, ActorAddress address, int view, @Nullable ActorState state, long version, long additionStamp) {
+      ActorGraph graph,
+      ActorAddress address,
+      int view,
+      @Nullable ActorState state,
+      long version,
+      long additionStamp) {
     SourceTable sources = graph.getSources();
     int typeIndex = DefinitionCodec.getTypeIndex(graph.getSettings(), address.type());
     int handle = sources.addOrRestoreSource(typeIndex, view, address.id());
     sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
     if (state == null) {
-sources.getAdditions().setStamp(handle, additionStamp);
+      sources.getAdditions().setStamp(handle, additionStamp);
       graph
           .types
           .getSourceType(typeIndex)

@@ -80,7 +80,7 @@ public final class SourceTable {
   private final ActorTypes types;
   private final SourceCursor cursor;
   private final ReadingHistory history = new ReadingHistory();
-private final SourceAdditions additions = new SourceAdditions();
+  private final SourceAdditions additions = new SourceAdditions();
   final RowLoader loader = new RowLoader();
   private int count;
 
@@ -121,10 +121,10 @@ private final SourceAdditions additions = new SourceAdditions();
   }
 
   public SourceAdditions getAdditions() {
-return additions;
-}
+    return additions;
+  }
 
-public ReadingHistory getHistory() {
+  public ReadingHistory getHistory() {
     return history;
   }
 
@@ -382,7 +382,7 @@ public ReadingHistory getHistory() {
     clocks.writeSnapshot(output);
     ids.writeSnapshot(output);
     history.writeSnapshot(output);
-additions.writeSnapshot(output);
+    additions.writeSnapshot(output);
     sequences.writeSnapshot(output);
   }
 
@@ -400,7 +400,7 @@ additions.writeSnapshot(output);
     ids.restoreSnapshot(input, formatVersion, replaced.ids);
     if (formatVersion >= 4) {
       history.restoreSnapshot(input);
-additions.restoreSnapshot(input, count);
+      additions.restoreSnapshot(input, count);
     }
     sequences.restoreSnapshot(input);
   }

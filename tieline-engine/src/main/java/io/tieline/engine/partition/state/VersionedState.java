@@ -48,12 +48,12 @@ public final class VersionedState {
   private long recoveryIndex = -1;
 
   /** Whether another version than the active one has applied an event to this state. */
-private boolean eventsReplayed;
+  private boolean eventsReplayed;
 
-/** Whether the active version threw at an entry, so that no later event has had an effect. */
-private boolean activeVersionFailed;
+  /** Whether the active version threw at an entry, so that no later event has had an effect. */
+  private boolean activeVersionFailed;
 
-private boolean skippedTopology;
+  private boolean skippedTopology;
   private String refusal = "";
 
   /** {@code archiveFailureListener} gets the version and the exception of archived code. */
@@ -112,17 +112,23 @@ private boolean skippedTopology;
         && !hasFailed();
   }
 
-  /** Returns whether a checkpoint of this state, on a node that runs {@code application}, may give an acknowledged event another effect. */
-public boolean mayChangeEffects(Application application) {
-return !hasOriginalState() && eventsReplayed && !activeVersionFailed && !application.appliesEventsLike(activeVersion);
-}
+  /**
+   * Returns whether a checkpoint of this state, on a node that runs {@code application}, may give
+   * an acknowledged event another effect.
+   */
+  public boolean mayChangeEffects(Application application) {
+    return !hasOriginalState()
+        && eventsReplayed
+        && !activeVersionFailed
+        && !application.appliesEventsLike(activeVersion);
+  }
 
-/** Records an operator's consent to the effects that this version has given the events so far. */
-public void acceptReplay() {
-eventsReplayed = false;
-}
+  /** Records an operator's consent to the effects that this version has given the events so far. */
+  public void acceptReplay() {
+    eventsReplayed = false;
+  }
 
-private VersionedState getCheckpointSource() {
+  private VersionedState getCheckpointSource() {
     return reference == null ? this : reference.getState();
   }
 
@@ -227,7 +233,7 @@ private VersionedState getCheckpointSource() {
   private void continueFromFailedReference(ReferenceState failed) {
     reference = null;
     activeVersionFailed = !failed.lacksCode();
-ReferenceState.Replay replay = failed.rewindToFailure();
+    ReferenceState.Replay replay = failed.rewindToFailure();
     restoreOwnSnapshot(replay.index(), new WireReader(replay.snapshot()));
     replay.updates().forEach(update -> update.action().accept(this));
   }
@@ -276,8 +282,8 @@ ReferenceState.Replay replay = failed.rewindToFailure();
       throw new IllegalStateException("the application refused the logged definition: " + refusal);
     }
     long eventCount = countEvents();
-refusal = state.applyEntry(type, index, input);
-eventsReplayed |= divergent && countEvents() > eventCount;
+    refusal = state.applyEntry(type, index, input);
+    eventsReplayed |= divergent && countEvents() > eventCount;
     ActorGraph graph = state.getGraph();
     if (graph != null && !defined) {
       activeVersion = state.definingVersion;
@@ -286,11 +292,11 @@ eventsReplayed |= divergent && countEvents() > eventCount;
   }
 
   private long countEvents() {
-ActorGraph graph = state.getGraph();
-return graph == null ? 0 : graph.getEventApplier().getTotalEventCount();
-}
+    ActorGraph graph = state.getGraph();
+    return graph == null ? 0 : graph.getEventApplier().getTotalEventCount();
+  }
 
-private void stageChunk(WireReader input) {
+  private void stageChunk(WireReader input) {
     int offset = input.readVarInt();
     if (offset == 0) {
       checkpoint.reset();
@@ -317,8 +323,8 @@ private void stageChunk(WireReader input) {
     if (replacesState) {
       divergent = false;
       recoveryIndex = -1;
-eventsReplayed = false;
-activeVersionFailed = false;
+      eventsReplayed = false;
+      activeVersionFailed = false;
       state.fallbackSettings =
           nodeVersion.equals(activeVersion)
               ? activation.settings().applicationSettings()
@@ -401,7 +407,7 @@ activeVersionFailed = false;
     appliedIndex = index;
     exportedCheckpoint = null;
     activeVersionFailed = false;
-WireReader snapshot = input.createDuplicate();
+    WireReader snapshot = input.createDuplicate();
     restoreOwnSnapshot(index, input);
     startReference(activeVersion, index, () -> snapshot.readRaw(snapshot.getRemaining()));
   }
@@ -415,7 +421,7 @@ WireReader snapshot = input.createDuplicate();
         activeVersion = input.readString();
         settingsRevision = input.readVarLong();
         divergent = input.readBoolean();
-eventsReplayed = divergent;
+        eventsReplayed = divergent;
         int length = input.readVarInt();
         checkpoint.writeRaw(input.getArray(), input.skipBytes(length), length);
       }
