@@ -1,5 +1,8 @@
 package io.tieline.testkit.upgrade;
 
+import io.tieline.engine.salvage.SalvageOptions;
+import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
+import io.tieline.engine.salvage.SalvageReport;
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
@@ -61,6 +64,22 @@ final class Format2DataTest {
   }
 
   @Test
+void salvagesTheReadingsThatABackupLacks() {
+archive.startNodes(cluster, "a", "b", "c");
+List<SimulatedNode> lostNodes = cluster.listNodes("a");
+lostNodes.forEach(SimulatedNode::losePower);
+lostNodes.forEach(SimulatedNode::markRemoved);
+world.runFor(10 * SECOND_NS);
+cluster.waitForResult(new SiteTakeover(cluster.createAdminClient("b"), cluster.getNewestMap("b"), "a", Backup.open(archive)).takeOverSite());
+
+SalvageReport report = new SimulatedSalvage(cluster, "b").salvageDirectory(archive.createDisk(world, "a-1"), SalvageOptions.DEFAULT);
+
+assertThat(report.isComplete()).as("%s", report).isTrue();
+assertThat(report.savedCount()).isEqualTo(5 * 16);
+checkRows("rows");
+}
+
+@Test
   void keepsRowsDuplicateDetectionAndTheShedState() {
     archive.startNodes(cluster, "a", "b", "c");
     checkHealthy();

@@ -1,5 +1,7 @@
 package io.tieline.testkit.upgrade;
 
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.runtime.SimulatedDisk;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 
@@ -60,7 +62,14 @@ final class ReleaseArchive implements Backup.Storage {
     }
   }
 
-  @Override
+  /** Returns a disk with the directory of {@code nodeName}, as that release left it. */
+SimulatedDisk createDisk(SimulatedWorld world, String nodeName) {
+SimulatedDisk disk = new SimulatedDisk(world);
+disk.restoreImage(requireNonNull(images.get(nodeName)));
+return disk;
+}
+
+@Override
   public byte[] readFile(String name) {
     return requireNonNull(requireNonNull(images.get("backup")).get(name), name);
   }
