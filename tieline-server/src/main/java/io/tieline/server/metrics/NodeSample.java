@@ -36,7 +36,7 @@ record NodeSample(
     Map<String, ViewCounts> pinnedViews,
     Map<String, Long> standbyLagsMs,
     List<ConfirmationWait> confirmationWaits,
-LossSample losses,
+    LossSample losses,
     OwnerSample owners) {
 
   /** {@code maxAgeNs} covers only the copies that have a proof. */
@@ -87,7 +87,7 @@ LossSample losses,
         pinnedViews,
         node.getStandbyService().listLagsMs(),
         node.getDirectory().listConfirmationWaits(),
-LossSample.capture(node),
+        LossSample.capture(node),
         new OwnerSample(loop, node.getPartitionHost()));
   }
 }

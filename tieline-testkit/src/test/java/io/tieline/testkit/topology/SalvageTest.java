@@ -87,7 +87,7 @@ final class SalvageTest {
     world.runFor(3_000 * MS);
     List<SimulatedDisk> lostDisks = nodes.stream().map(this::copyDisk).toList();
     rollback.run();
-world.runFor(5_000 * MS);
+    world.runFor(5_000 * MS);
     fixture.waitUntilFresh(30_000);
 
     for (SimulatedDisk disk : lostDisks) {
@@ -153,7 +153,7 @@ world.runFor(5_000 * MS);
     List<Map<String, byte[]>> lostImages =
         nodes.stream().map(node -> node.getDisk().captureImage()).toList();
     rollback.run();
-world.runFor(5_000 * MS);
+    world.runFor(5_000 * MS);
     fixture.waitUntilFresh(30_000);
     for (int index = 0; index < nodes.size(); index++) {
       SimulatedNode node = nodes.get(index);

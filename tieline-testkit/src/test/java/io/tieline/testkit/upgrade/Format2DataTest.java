@@ -1,8 +1,5 @@
 package io.tieline.testkit.upgrade;
 
-import io.tieline.engine.salvage.SalvageOptions;
-import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
-import io.tieline.engine.salvage.SalvageReport;
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +9,8 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleStatus;
+import io.tieline.engine.salvage.SalvageOptions;
+import io.tieline.engine.salvage.SalvageReport;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.engine.standby.operation.SiteTakeover;
@@ -24,6 +23,7 @@ import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -64,22 +64,30 @@ final class Format2DataTest {
   }
 
   @Test
-void salvagesTheReadingsThatABackupLacks() {
-archive.startNodes(cluster, "a", "b", "c");
-List<SimulatedNode> lostNodes = cluster.listNodes("a");
-lostNodes.forEach(SimulatedNode::losePower);
-lostNodes.forEach(SimulatedNode::markRemoved);
-world.runFor(10 * SECOND_NS);
-cluster.waitForResult(new SiteTakeover(cluster.createAdminClient("b"), cluster.getNewestMap("b"), "a", Backup.open(archive)).takeOverSite());
+  void salvagesTheReadingsThatABackupLacks() {
+    archive.startNodes(cluster, "a", "b", "c");
+    List<SimulatedNode> lostNodes = cluster.listNodes("a");
+    lostNodes.forEach(SimulatedNode::losePower);
+    lostNodes.forEach(SimulatedNode::markRemoved);
+    world.runFor(10 * SECOND_NS);
+    cluster.waitForResult(
+        new SiteTakeover(
+                cluster.createAdminClient("b"),
+                cluster.getNewestMap("b"),
+                "a",
+                Backup.open(archive))
+            .takeOverSite());
 
-SalvageReport report = new SimulatedSalvage(cluster, "b").salvageDirectory(archive.createDisk(world, "a-1"), SalvageOptions.DEFAULT);
+    SalvageReport report =
+        new SimulatedSalvage(cluster, "b")
+            .salvageDirectory(archive.createDisk(world, "a-1"), SalvageOptions.DEFAULT);
 
-assertThat(report.isComplete()).as("%s", report).isTrue();
-assertThat(report.savedCount()).isEqualTo(5 * 16);
-checkRows("rows");
-}
+    assertThat(report.isComplete()).as("%s", report).isTrue();
+    assertThat(report.savedCount()).isEqualTo(5 * 16);
+    checkRows("rows");
+  }
 
-@Test
+  @Test
   void keepsRowsDuplicateDetectionAndTheShedState() {
     archive.startNodes(cluster, "a", "b", "c");
     checkHealthy();

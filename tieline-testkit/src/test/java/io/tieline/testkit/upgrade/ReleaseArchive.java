@@ -1,12 +1,12 @@
 package io.tieline.testkit.upgrade;
 
-import io.tieline.testkit.runtime.SimulatedWorld;
-import io.tieline.testkit.runtime.SimulatedDisk;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
@@ -63,13 +63,13 @@ final class ReleaseArchive implements Backup.Storage {
   }
 
   /** Returns a disk with the directory of {@code nodeName}, as that release left it. */
-SimulatedDisk createDisk(SimulatedWorld world, String nodeName) {
-SimulatedDisk disk = new SimulatedDisk(world);
-disk.restoreImage(requireNonNull(images.get(nodeName)));
-return disk;
-}
+  SimulatedDisk createDisk(SimulatedWorld world, String nodeName) {
+    SimulatedDisk disk = new SimulatedDisk(world);
+    disk.restoreImage(requireNonNull(images.get(nodeName)));
+    return disk;
+  }
 
-@Override
+  @Override
   public byte[] readFile(String name) {
     return requireNonNull(requireNonNull(images.get("backup")).get(name), name);
   }

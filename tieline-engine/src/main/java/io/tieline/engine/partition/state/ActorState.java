@@ -32,7 +32,7 @@ final class ActorState {
    */
   private static final int NO_ACTIVITY = 0x02;
 
-  /** In that byte: the state ends with {@link #history}. */
+  /** In that byte: the state ends with {@link #history} and {@link #additionStamp}. */
   private static final int HAS_HISTORY = 0x08;
 
   final ActorAddress address;
@@ -58,6 +58,7 @@ final class ActorState {
   private boolean feedLost;
   private long feedProofWallClockMs;
   private HistoryReference history = HistoryReference.EMPTY;
+  private long additionStamp;
 
   private ActorState(ActorAddress address) {
     this.address = address;
@@ -87,6 +88,7 @@ final class ActorState {
     state.flags = sources.getMetadata(handle) & FLAG_MASK;
     state.history =
         sources.getHistory().exportSource(partitionId, handle, sources.getKeyBounds(handle));
+    state.additionStamp = sources.getAdditions().getStamp(handle);
     Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
     if (feed != null) {
       state.feedName = feed.getKey();
@@ -151,6 +153,7 @@ final class ActorState {
     sources.rows[offset + SourceTable.ACTIVITY] = activityMs << SourceTable.LAG_BITS | (char) lagMs;
     sources.clocks.importRecord(handle, clockRecord);
     sources.getHistory().importSource(handle, history);
+    sources.getAdditions().setStamp(handle, additionStamp);
     Feed feed = graph.getFeeds().findFeed(feedName);
     // The feed finds this partition when the site's map announces the change.
     if (feed == null && !feedName.isEmpty()) {
@@ -190,6 +193,7 @@ final class ActorState {
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
     if (!history.isEmpty()) {
       history.write(output);
+      output.writeVarLong(additionStamp);
     }
   }
 
@@ -217,6 +221,7 @@ final class ActorState {
     state.feedProofWallClockMs = input.readVarLong();
     if ((flagByte & HAS_HISTORY) != 0) {
       state.history = HistoryReference.read(input);
+      state.additionStamp = input.readVarLong();
     }
     return state;
   }
