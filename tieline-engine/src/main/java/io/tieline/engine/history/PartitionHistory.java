@@ -22,9 +22,7 @@ import org.jspecify.annotations.Nullable;
  * keeps.
  */
 public final class PartitionHistory {
-  /** A checkpoint this soon after a seal has few unsealed batches. */
-  private static final long COMPACT_PERIOD_NS = 500_000_000;
-
+  /** Unsealed batches of up to this size delay no checkpoint. */
   private static final int MAX_COMPACT_BYTES = 128 << 10;
 
   /** What the history needs from its replica's state machine. */
@@ -72,7 +70,7 @@ public final class PartitionHistory {
 
   private @Nullable CatalogEdit lastCommittedEdit;
   private @Nullable Leadership leadership;
-  private long lastSealNs;
+  private long bytesAtLastSeal;
 
   PartitionHistory(HistoryService service, Replica replica, Host host) {
     this.service = service;
@@ -211,7 +209,7 @@ public final class PartitionHistory {
         && edited.lastSealedBatch() > state.getCatalog().lastSealedBatch()) {
       resealer.captureBatches(edit.addedSegments().getFirst(), state);
       reader.dropBatchIndex();
-      lastSealNs = leadership == null ? 0 : service.loop.getNowNs();
+      bytesAtLastSeal = state.getUnsealedBytes();
     }
     if (!catalogKnown && edited != null && edit.equals(lastCommittedEdit)) {
       committedCatalog = edited;
@@ -239,8 +237,7 @@ public final class PartitionHistory {
 
   /** Returns whether a checkpoint would now repeat few unsealed batches. */
   public boolean isCompact() {
-    return getState().getUnsealedBytes() <= MAX_COMPACT_BYTES
-        || service.loop.getNowNs() - lastSealNs <= COMPACT_PERIOD_NS;
+    return getState().getUnsealedBytes() <= Math.max(MAX_COMPACT_BYTES, bytesAtLastSeal / 3);
   }
 
   /**

@@ -285,6 +285,17 @@ final class HistoryFixture {
     return listMainFacts(cluster.waitForResult(startLookup(waitForOwner(), List.of(reading))), 0);
   }
 
+  int getReadingCount() {
+    return readings.size();
+  }
+
+  /** Forgets the readings after the first {@code count}, which a rollback has undone. */
+  void truncateReadings(int count) {
+    while (readings.size() > count) {
+      acknowledgementsNs.remove(readings.removeLast());
+    }
+  }
+
   Reading getFirstReading() {
     return readings.getFirst();
   }

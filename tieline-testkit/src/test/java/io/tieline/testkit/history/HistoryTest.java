@@ -171,6 +171,40 @@ class HistoryTest {
   }
 
   @Test
+  void setsTheSegmentsOfAnotherHistoryAside() {
+    sealOneSegment();
+    int readingCount = site.getReadingCount();
+    List<SimulatedNode> nodes = site.cluster.listNodes();
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    sealOneSegment();
+    Segment deposed = site.getCatalog().segments().getLast();
+    SimulatedNode returning = nodes.getFirst();
+    Map<String, byte[]> deposedImage = returning.getDisk().captureImage();
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(node -> node.getDisk().restoreImage(images.get(nodes.indexOf(node))));
+    nodes.forEach(SimulatedNode::start);
+    site.truncateReadings(readingCount);
+    site.waitForOwner();
+    sealOneSegment();
+    assertThat(site.getCatalog().segments())
+        .anyMatch(segment -> segment.firstBatch() == deposed.firstBatch());
+
+    returning.kill();
+    returning.getDisk().restoreImage(deposedImage);
+    returning.start();
+
+    site.waitUntil(
+        "it has only the group's files",
+        () ->
+            site.hasAllSegments(returning)
+                && !readSegmentFiles(returning).containsKey(deposed.getFileName()));
+    assertThat(returning.getDisk().captureImage().keySet())
+        .anyMatch(name -> name.endsWith(deposed.getFileName()));
+    site.checkEveryReadingIsStoredOnce();
+  }
+
+  @Test
   void keepsAVoterUntilItsReplacementHasTheHistory() {
     sealOneSegment();
     SimulatedNode leaving = site.listFollowers().getFirst();
