@@ -12,6 +12,10 @@ final class BitWriter {
     this.output = output;
   }
 
+  int getBitCount() {
+    return output.getLength() * Byte.SIZE + pendingCount;
+  }
+
   /** Returns the number of bits of the unsigned {@code value}. */
   static int computeWidth(long value) {
     return Long.SIZE - Long.numberOfLeadingZeros(value);

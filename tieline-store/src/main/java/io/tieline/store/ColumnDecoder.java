@@ -4,9 +4,7 @@ import io.tieline.runtime.wire.WireReader;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decodes the blocks of one column of a page. Ascending blocks cost one pass over its parameters.
- */
+/** Decodes the blocks of one column of a page. */
 final class ColumnDecoder {
   private final ByteBuffer bytes;
   private final int column;
@@ -19,6 +17,7 @@ final class ColumnDecoder {
   private final PackedArray exceptionCounts;
   private final PackedArray bases;
   private final PackedArray steps;
+  private final long[] groupBitCounts;
   private final int startBitOffset;
   private int nextBlock;
   private int bitOffset;
@@ -35,6 +34,10 @@ final class ColumnDecoder {
     exceptionCounts = PackedArray.read(input, bytes, blockLengths.count());
     bases = PackedArray.read(input, bytes, blockLengths.count());
     steps = PackedArray.read(input, bytes, blockLengths.count());
+    groupBitCounts = new long[(blockLengths.count() - 1) / PageFormat.BLOCKS_PER_GROUP];
+    if (groupBitCounts.length > 0) {
+      PackedArray.read(input, bytes, groupBitCounts.length).decodeValues(groupBitCounts, 0);
+    }
     startBitOffset = input.getPosition() * Byte.SIZE;
     bitOffset = startBitOffset;
   }
@@ -44,9 +47,13 @@ final class ColumnDecoder {
    * timestamps.
    */
   void decodeBlock(int block, Rows output, int firstRow, long[] residuals) {
-    if (block < nextBlock) {
-      nextBlock = 0;
+    int group = block / PageFormat.BLOCKS_PER_GROUP;
+    if (block < nextBlock || group * PageFormat.BLOCKS_PER_GROUP > nextBlock) {
+      nextBlock = group * PageFormat.BLOCKS_PER_GROUP;
       bitOffset = startBitOffset;
+      for (int index = 0; index < group; index++) {
+        bitOffset += (int) groupBitCounts[index];
+      }
     }
     for (; nextBlock < block; nextBlock++) {
       readResiduals(readBitmap(), null);

@@ -13,6 +13,8 @@ final class ColumnEncoder {
   private final long[] values = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] differences = new long[PageFormat.MAX_ROW_COUNT];
   private final long[] intercepts = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] groupBitCounts =
+      new long[PageFormat.MAX_ROW_COUNT / PageFormat.BLOCKS_PER_GROUP];
   private final ArrayPacker differencePacker = new ArrayPacker();
   private final ArrayPacker interceptPacker = new ArrayPacker();
   private final ArrayPacker parameterPacker = new ArrayPacker();
@@ -39,7 +41,12 @@ final class ColumnEncoder {
     }
     long scale = divideByCommonFactor(valueCount);
     residuals.reset();
-    for (int block = 0, start = 0; block < blockCount; block++) {
+    int groupCount = 0;
+    for (int block = 0, start = 0, groupStartBit = 0; block < blockCount; block++) {
+      if (block == (groupCount + 1) * PageFormat.BLOCKS_PER_GROUP) {
+        groupBitCounts[groupCount++] = residualBits.getBitCount() - groupStartBit;
+        groupStartBit = residualBits.getBitCount();
+      }
       int count = Long.bitCount(bitmaps[block]);
       presences[block] =
           count == blockLengths[block]
@@ -64,6 +71,9 @@ final class ColumnEncoder {
     for (long[] parameters :
         List.of(presences, predictors, widths, exceptionCounts, bases, steps)) {
       parameterPacker.writeArray(parameters, blockCount, header);
+    }
+    if (groupCount > 0) {
+      parameterPacker.writeArray(groupBitCounts, groupCount, header);
     }
     output
         .writeVarLong((long) header.getLength() + residuals.getLength())

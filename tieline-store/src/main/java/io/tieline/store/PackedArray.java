@@ -50,17 +50,23 @@ record PackedArray(
   }
 
   long get(int index) {
+    if ((width | exceptionCount) == 0) {
+      return minimum;
+    }
     long slot = readBits(bytes, bitOffset + index * width, width);
     return minimum
         + (exceptionCount > 0 && slot == computeMask(width) ? findException(index, slot) : slot);
   }
 
   private long findException(int index, long defaultDistance) {
-    for (int exception = 0; exception < exceptionCount; exception++) {
-      int exceptionIndex = readExceptionIndex(exception);
-      if (exceptionIndex >= index) {
-        return exceptionIndex == index ? readExceptionDistance(exception) : defaultDistance;
+    for (int start = 0, end = exceptionCount; start < end; ) {
+      int middle = (start + end) >>> 1;
+      int middleIndex = readExceptionIndex(middle);
+      if (middleIndex == index) {
+        return readExceptionDistance(middle);
       }
+      start = middleIndex < index ? middle + 1 : start;
+      end = middleIndex < index ? end : middle;
     }
     return defaultDistance;
   }

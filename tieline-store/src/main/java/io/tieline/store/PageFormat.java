@@ -10,6 +10,9 @@ final class PageFormat {
   /** A block's presence bitmap fits in one word. */
   static final int MAX_BLOCK_LENGTH = Long.SIZE;
 
+  /** A column states the length of each group of this many blocks, so that a search can skip it. */
+  static final int BLOCKS_PER_GROUP = 16;
+
   /** The bits in which a block states the width of its exceptions. */
   static final int WIDTH_BITS = 7;
 

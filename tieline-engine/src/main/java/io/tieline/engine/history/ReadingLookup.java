@@ -236,9 +236,26 @@ public final class ReadingLookup {
     long fromMs =
         includesNear ? subtractSkew(getTimestampMs(firstProbe)) : getTimestampMs(firstProbe);
     long toMs = includesNear ? addSkew(getTimestampMs(lastProbe)) : getTimestampMs(lastProbe);
+    return mayHaveTimestamps(segment, probes.getSeries(firstProbe), fromMs, toMs);
+  }
+
+  /**
+   * Returns whether {@code segment} may lower the {@link #getNextTimestampMs} of a probe of {@code
+   * group}.
+   */
+  boolean mayHaveNextTimestamp(SeriesProbes group, Segment segment) {
+    int lastProbe = timeOrder[group.end - 1];
+    long toMs =
+        nextTimestampsMs[lastProbe] == Rows.ABSENT
+            ? addSkew(getTimestampMs(lastProbe))
+            : nextTimestampsMs[lastProbe];
+    return mayHaveTimestamps(segment, group.series, getTimestampMs(timeOrder[group.start]), toMs);
+  }
+
+  private boolean mayHaveTimestamps(Segment segment, long series, long fromMs, long toMs) {
     return (segment.kind() != Segment.Kind.ROWS
             || fromMs <= segment.maxSavedMs() + FastClocks.MAX_LEAD_MS
-            || fastClockCheck.test(probes.getSeries(firstProbe)))
+            || fastClockCheck.test(series))
         && segment.timestamps().overlaps(fromMs, toMs);
   }
 

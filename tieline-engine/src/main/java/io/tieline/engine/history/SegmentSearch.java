@@ -102,7 +102,9 @@ final class SegmentSearch {
     if (!secondPass || hasTimestamp) {
       return !secondPass && hasTimestamp;
     }
-    return seeksKeys(group) || lookup.overlapsSegment(group, segment, true);
+    return group.hasSequences
+        ? seeksKeys(group) || lookup.overlapsSegment(group, segment, true)
+        : lookup.mayHaveNextTimestamp(group, segment);
   }
 
   /** Returns the number of rows. */

@@ -21,6 +21,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -32,6 +33,7 @@ import java.util.stream.IntStream;
  */
 public final class SegmentBenchmark {
   private static final int METER_COUNT = 31_250;
+  private static final int SEARCH_COUNT = 3_000;
   private static final int FAN_IN = 8;
   private static final int SEAL_STEP_COUNT = 4;
 
@@ -132,6 +134,16 @@ public final class SegmentBenchmark {
     total[2] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
     String name = "segment-" + ++fileCount;
     files.writeFile(name, 0, output.getArray(), 0, output.getLength());
+    long[] searchTotal = totals.computeIfAbsent(label + ", one search", key -> new long[3]);
+    SegmentReader reader = new SegmentReader(files, name);
+    Rows rows = new Rows();
+    searchTotal[2] -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    searchTotal[0] +=
+        new SplittableRandom(1)
+            .longs(SEARCH_COUNT, 0, METER_COUNT)
+            .filter(meter -> reader.openSeries(meter << Integer.SIZE).readRows(rows.clear()))
+            .count();
+    searchTotal[2] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     return name;
   }
 }
