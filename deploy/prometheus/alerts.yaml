@@ -138,6 +138,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "An fsync on {{ $labels.node }} has waited for more than 1 s."
+      - alert: TielineSegmentCorrupt
+        expr: increase(tieline_history_corrupt_segments_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} found a corrupt file of stored readings, and fetches it again. Check its disk."
+      - alert: TielineSegmentLost
+        expr: tieline_history_lost_segments > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "No node of {{ $labels.site }} has some stored readings. See 'tieline cluster status'."
       - alert: TielineDiskNearlyFull
         expr: disk_free_bytes{job="tieline"} / disk_total_bytes{job="tieline"} < 0.1
         for: 5m

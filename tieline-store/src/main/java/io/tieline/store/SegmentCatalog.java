@@ -15,12 +15,21 @@ import org.jspecify.annotations.Nullable;
  * @param segments in the order of their {@linkplain SegmentName names}
  * @param lastSealedBatch every batch up to this number is in exactly one segment, or has expired
  * @param expiredBeforeMs retention has deleted no row that was saved at or after this time
+ * @param retainedFromMs the same for lost rows too; 0 if no row was deleted or lost
  */
-public record SegmentCatalog(List<Segment> segments, long lastSealedBatch, long expiredBeforeMs) {
+public record SegmentCatalog(
+    List<Segment> segments, long lastSealedBatch, long expiredBeforeMs, long retainedFromMs) {
   public static final SegmentCatalog EMPTY = new SegmentCatalog(List.of(), 0, 0);
 
-  /** Returns the time from which every saved row is still stored; 0 if none was deleted or lost. */
-  public long retainedFromMs() {
+  private SegmentCatalog(List<Segment> segments, long lastSealedBatch, long expiredBeforeMs) {
+    this(
+        segments,
+        lastSealedBatch,
+        expiredBeforeMs,
+        computeRetainedFromMs(segments, expiredBeforeMs));
+  }
+
+  private static long computeRetainedFromMs(List<Segment> segments, long expiredBeforeMs) {
     long fromMs = expiredBeforeMs;
     for (Segment segment : segments) {
       if (segment.lost() && segment.kind() == Segment.Kind.ROWS) {

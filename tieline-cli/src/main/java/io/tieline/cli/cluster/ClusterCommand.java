@@ -93,7 +93,7 @@ public final class ClusterCommand {
         arity = "0..*",
         paramLabel = "KEY=VALUE",
         description =
-            "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, or an application setting.")
+            "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, retention_ms, or an application setting.")
     Map<String, String> values = new TreeMap<>();
 
     @Option(

@@ -5,6 +5,7 @@ import io.tieline.store.Rows;
 import io.tieline.store.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -56,6 +57,12 @@ public final class ReadingLookup {
     }
   }
 
+  // Further bits of the facts of a key's first probe.
+  private static final int HAS_PREDECESSOR = 1 << Fact.values().length;
+  private static final int HAS_SUCCESSOR = HAS_PREDECESSOR << 1;
+  private static final int FILLS_GAP = HAS_PREDECESSOR | HAS_SUCCESSOR;
+
+  private final BitSet singleCycleProbes = new BitSet(0);
   private final int fieldCount;
   private final Rows probes = new Rows();
   private final Rows scratch = new Rows();
@@ -105,6 +112,14 @@ public final class ReadingLookup {
    */
   public void searchAllKeys() {
     searchesAllKeys = true;
+  }
+
+  /**
+   * States that the probe's counter has never restarted. If the sequences before and after its own
+   * are stored with near timestamps, its key is then not sought any further away.
+   */
+  public void markSingleCycle(int probe) {
+    singleCycleProbes.set(probe);
   }
 
   public int getProbeCount() {
@@ -294,6 +309,12 @@ public final class ReadingLookup {
     int keyStart =
         findFirstIndex(
             group.start, group.end, index -> compareKey(keyOrder[index], rows, row) >= 0);
+    if (keyStart < group.end) {
+      addNeighbour(keyOrder[keyStart], rows, row, -1);
+    }
+    if (keyStart > group.start) {
+      addNeighbour(firstProbesOfKey[keyOrder[keyStart - 1]], rows, row, 1);
+    }
     if (keyStart == group.end || compareKey(keyOrder[keyStart], rows, row) != 0) {
       return;
     }
@@ -306,8 +327,7 @@ public final class ReadingLookup {
         index++) {
       int probe = keyOrder[index];
       addFact(probe, Fact.SAME_KEY_AND_VALUES);
-      if (storedMs >= subtractSkew(getTimestampMs(probe))
-          && storedMs <= addSkew(getTimestampMs(probe))) {
+      if (isNear(probe, storedMs)) {
         addFact(probe, Fact.NEAR_COPY);
       }
       if (storedMs == getTimestampMs(probe) && !hasFact(probe, Fact.EQUAL)) {
@@ -315,6 +335,39 @@ public final class ReadingLookup {
         group.openCount--;
       }
     }
+  }
+
+  private void addNeighbour(int probe, Rows rows, int row, int step) {
+    long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
+    if (rows.get(row, ReadingColumns.SEQUENCE) == probes.get(probe, ReadingColumns.SEQUENCE) + step
+        && compareColumn(probe, rows, row, ReadingColumns.GENERATION) == 0
+        && isNear(probe, storedMs)) {
+      facts[probe] |= step < 0 ? HAS_PREDECESSOR : HAS_SUCCESSOR;
+    }
+  }
+
+  private boolean isNear(int probe, long storedMs) {
+    return storedMs >= subtractSkew(getTimestampMs(probe))
+        && storedMs <= addSkew(getTimestampMs(probe));
+  }
+
+  /**
+   * Returns false if each open probe of {@code group} is the one missing reading of a counter that
+   * has never restarted.
+   */
+  boolean mayReuseKeys(SeriesProbes group) {
+    for (int index = group.start; index < group.end; index++) {
+      int probe = keyOrder[index];
+      int first = firstProbesOfKey[probe];
+      boolean fillsGap =
+          singleCycleProbes.get(probe)
+              && (facts[first] & FILLS_GAP) == FILLS_GAP
+              && getTimestampMs(probe) == getTimestampMs(first);
+      if (!fillsGap && hasSequence(probes, probe) && !hasFact(probe, Fact.EQUAL)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void updateNextTimestamps(SeriesProbes group, long storedMs) {

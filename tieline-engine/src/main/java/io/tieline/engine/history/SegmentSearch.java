@@ -91,7 +91,8 @@ final class SegmentSearch {
   private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
     return secondPass
         && group.hasSequences
-        && (lookup.searchesAllKeys() || newerSegmentCount < RECENT_SEGMENT_COUNT);
+        && (lookup.searchesAllKeys()
+            || (newerSegmentCount < RECENT_SEGMENT_COUNT && lookup.mayReuseKeys(group)));
   }
 
   private boolean needsSegment(ReadingLookup.SeriesProbes group, Segment segment) {

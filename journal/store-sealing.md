@@ -1,0 +1,47 @@
+# Sealing and encoding segments
+
+**Problem.** Store 1M readings/s in at most 5 B each, including the saved time, outside the event loop. A prototype sealed four fixed columns in 37 ns.
+All times here are thread CPU time on cores shared with other work, and varied by a third between runs. `SegmentBenchmark` has 31,250 meters that report every 2 s, half without sequences.
+
+## Minutes at once, or 8 s and merges
+
+| Per reading | Usual values | Noisy values | CPU | Unsealed, per partition | Copied to each replica |
+|---|---|---|---|---|---|
+| Seal 8 s | 5.93 B | 8.24 B | 240 ns | 1.5 MB | 5.9 B |
+| and merge to 64 s | 3.53 | 5.57 | + 195 | | + 3.5 |
+| and merge to 512 s | 3.44 | 5.42 | + 115 | | + 3.4 |
+| Seal 64 s at once | 3.53 | 5.58 | 195 | 12 MB | 3.5 |
+| Seal 256 s at once | 3.45 | 5.42 | 165 | 49 MB | 3.5 |
+
+Sealing minutes at once takes a third of the CPU and of the copies. But the unsealed readings [are in every checkpoint](store-replication.md), and would otherwise have to be
+replayed at a failover: 780 MB for an owner of 16 such partitions. A standby also needs the readings every 8 s. Failover time ranks above CPU, so we seal every 8 s.
+A light partition needs merges in any case, or it would have 2,400 files a week.
+
+The second merge saves few bytes. It keeps a week at about 1,200 files, and a look-up at few segments.
+
+## Sorting
+
+| Seal of 8 s; of 64 s | |
+|---|---|
+| Decode into one table, sort indexes, gather | 208; 219 ns, without the decoding. The table is a humongous allocation of 9 MB |
+| No table: read each row from its packed batch (commit "Try sealing by random access to the packed batches") | 333; 997 ns. The guess was that 1.5 MB would stay in the cache, but a row touches a line per column |
+| **Sort the series first, then decode in order and scatter into small chunks** | 170; 140 ns, before exceptions were added |
+
+## Outliers
+
+The first encoding gave each block of a column one bit width. The benchmark showed 3.6 B, but a real cluster under the load generator took 8.0 to 9.7 B. Its late
+readings differ from their neighbours in every column, and its size limit prevented most merges. With exceptions for outliers, and segments of up to a third of a
+replica's share, a run at half the rate took 5.1 to 5.4 B; the two changes were not measured separately. In the benchmark exceptions and a better choice of slope gave 3.60 to 3.44 B, for about 30% more CPU.
+
+The generator's voltage is uniform over 14 bits and its power over 9, so with both times it has about 4 B of entropy. The target of 5 B is met for usual values, and missed for these and for the noisy profile.
+
+## Searching a page
+
+Looking up 1.5% of 200,000 readings/s took 0.6 cores, about 200 µs each. Reading the file was 4% of that. The rest walked the parameters of up to 255 earlier blocks, with a linear
+search for each exception. With the bit length of each 16 blocks, which costs 0.08 B per reading before the first merge, and a binary search, one series in one segment takes 3 µs, or 11 µs
+with 256 readings.
+
+## What remains
+
+Sealing and both merges take about 550 ns per reading, against the prototype's 37. Most of it is per block and column, which blocks of four readings multiply. Column-wise
+tables, one width per page for short blocks, and merges that copy full blocks without decoding them are untried.
