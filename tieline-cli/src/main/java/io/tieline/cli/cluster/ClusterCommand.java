@@ -31,12 +31,14 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.DrainNode.class,
       ClusterCommand.RemoveNode.class,
       ClusterCommand.SetValues.class,
+      AcceptReplayCommand.class,
       ClusterCommand.AcknowledgeLoss.class,
       ClusterCommand.SkipVerification.class,
       SplitCommand.class,
       ConfirmSiteCommand.class,
       ForceRecoverCommand.class,
       TakeOverSiteCommand.class,
+      SalvageCommand.class,
       MoveSiteCommand.class,
       BackupCommand.class,
       RestoreCommand.class
@@ -91,7 +93,7 @@ public final class ClusterCommand {
         arity = "0..*",
         paramLabel = "KEY=VALUE",
         description =
-            "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, or an application setting.")
+            "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, retention_ms, or an application setting.")
     Map<String, String> values = new TreeMap<>();
 
     @Option(

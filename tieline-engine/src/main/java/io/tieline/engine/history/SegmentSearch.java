@@ -91,7 +91,8 @@ final class SegmentSearch {
   private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
     return secondPass
         && group.hasSequences
-        && (lookup.searchesAllKeys() || newerSegmentCount < RECENT_SEGMENT_COUNT);
+        && (lookup.searchesAllKeys()
+            || (newerSegmentCount < RECENT_SEGMENT_COUNT && lookup.mayReuseKeys(group)));
   }
 
   private boolean needsSegment(ReadingLookup.SeriesProbes group, Segment segment) {
@@ -102,7 +103,9 @@ final class SegmentSearch {
     if (!secondPass || hasTimestamp) {
       return !secondPass && hasTimestamp;
     }
-    return seeksKeys(group) || lookup.overlapsSegment(group, segment, true);
+    return group.hasSequences
+        ? seeksKeys(group) || lookup.overlapsSegment(group, segment, true)
+        : lookup.mayHaveNextTimestamp(group, segment);
   }
 
   /** Returns the number of rows. */

@@ -26,7 +26,7 @@ final class ActorState {
   /** In the byte with the flags: the state is not of the formats 1 to 3. */
   private static final int FORMAT_4 = 0x04;
 
-  /** In that byte: the state ends with {@link #history}. */
+  /** In that byte: the state ends with {@link #history} and {@link #additionStamp}. */
   private static final int HAS_HISTORY = 0x08;
 
   final ActorAddress address;
@@ -53,6 +53,7 @@ final class ActorState {
   private boolean feedLost;
   private long feedProofWallClockMs;
   private HistoryReference history = HistoryReference.EMPTY;
+  private long additionStamp;
 
   private ActorState(ActorAddress address) {
     this.address = address;
@@ -79,6 +80,7 @@ final class ActorState {
     state.flags = sources.getMetadata(handle) & FLAG_MASK;
     state.history =
         sources.getHistory().exportSource(partitionId, handle, sources.getKeyBounds(handle));
+    state.additionStamp = sources.getAdditions().getStamp(handle);
     Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
     if (feed != null) {
       state.feedName = feed.getKey();
@@ -149,6 +151,7 @@ final class ActorState {
         graph.getWallClockMs() - graph.getTimeMs(),
         new WireReader(identity));
     sources.getHistory().importSource(handle, history);
+    sources.getAdditions().setStamp(handle, additionStamp);
     Feed feed = graph.getFeeds().findFeed(feedName);
     // The feed finds this partition when the site's map announces the change.
     if (feed == null && !feedName.isEmpty()) {
@@ -175,6 +178,7 @@ final class ActorState {
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
     if (!history.isEmpty()) {
       history.write(output);
+      output.writeVarLong(additionStamp);
     }
   }
 
@@ -203,6 +207,7 @@ final class ActorState {
     state.feedProofWallClockMs = input.readVarLong();
     if ((flagByte & HAS_HISTORY) != 0) {
       state.history = HistoryReference.read(input);
+      state.additionStamp = input.readVarLong();
     }
     return state;
   }

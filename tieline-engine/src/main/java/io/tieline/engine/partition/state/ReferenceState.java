@@ -5,6 +5,7 @@ import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that the active application version computes, on a node that runs another version.
@@ -26,7 +27,7 @@ final class ReferenceState {
 
   private final VersionedState state;
   private final Consumer<Throwable> failureListener;
-  private boolean failureReported;
+  private @Nullable Throwable firstFailure;
   private Replay replay;
   private long updateBytes;
 
@@ -51,10 +52,17 @@ final class ReferenceState {
 
   /** {@link #rewindToFailure} repeats the failure, which is reported only once. */
   private void reportFailure(Throwable failure) {
-    if (!failureReported) {
-      failureReported = true;
+    if (firstFailure == null) {
+      firstFailure = failure;
       failureListener.accept(failure);
     }
+  }
+
+  /**
+   * Returns whether the failure is that of an incomplete archive, and not of the version itself.
+   */
+  boolean lacksCode() {
+    return firstFailure instanceof LinkageError;
   }
 
   VersionedState getState() {

@@ -67,6 +67,7 @@ public final class SourceTable {
 
   private final ActorTypes types;
   private final ReadingHistory history = new ReadingHistory();
+  private final SourceAdditions additions = new SourceAdditions();
   final RowLoader loader = new RowLoader();
   private int count;
 
@@ -109,6 +110,10 @@ public final class SourceTable {
    */
   public long getLastOutageEndMs() {
     return identities.getClock().getShortOutageEndMs();
+  }
+
+  public SourceAdditions getAdditions() {
+    return additions;
   }
 
   public ReadingHistory getHistory() {
@@ -353,6 +358,7 @@ public final class SourceTable {
     ids.writeSnapshot(output);
     legacy.writeSnapshot(output);
     history.writeSnapshot(output);
+    additions.writeSnapshot(output);
   }
 
   /** Fills an empty table. It takes the memory of {@code replaced}, which becomes invalid. */
@@ -371,6 +377,7 @@ public final class SourceTable {
     ids.restoreSnapshot(input, formatVersion, replaced.ids);
     legacy.restoreSnapshot(input);
     history.restoreSnapshot(input);
+    additions.restoreSnapshot(input, count);
   }
 
   /** Like {@link #restoreSnapshot}, for the formats 1 to 3. */
