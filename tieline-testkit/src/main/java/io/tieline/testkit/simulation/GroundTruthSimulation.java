@@ -57,6 +57,7 @@ final class GroundTruthSimulation implements SeedRun {
       long healNs = world.getTimeNs();
       world.runFor(Disruptions.RECOVERY_NS + UNEXEMPTED_NS);
       workload.checkResults(healNs);
+      workload.checkStoredReadings();
     } catch (Violation violation) {
       workload.logReadings();
       throw violation;

@@ -6,6 +6,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.fault.FaultInjector;
 import io.tieline.testkit.simulation.fault.FaultKind;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import io.tieline.testkit.simulation.oracle.StoreChecker;
 import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.GridModel;
@@ -138,6 +139,7 @@ public final class Simulation implements SeedRun {
     // Once a proof is later than the last acknowledgement, the age check admits only exact copies.
     long lastAcknowledgementNs = world.getTimeNs() + 1;
     waitUntilResolved(stopNs, () -> workload.findLaggingCopy(lastAcknowledgementNs));
+    ReadBackChecker.checkMeters(cluster, workload.getGrid().listMeters());
     return recoveryNs;
   }
 

@@ -10,7 +10,6 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.workload.Reading;
 import io.tieline.testkit.simulation.workload.ReadingWriter;
-import io.tieline.testkit.simulation.workload.RequestWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +49,7 @@ final class Gateway {
   private final String name;
   private final String site;
   private final boolean isFeed;
+  private final boolean sendsMeasuredTimes;
   private final ReadingWriter writer;
   private final Disruptions disruptions;
   private final List<QueuedReading> queue = new ArrayList<>();
@@ -81,6 +81,7 @@ final class Gateway {
     this.writer = writer;
     this.disruptions = disruptions;
     random = world.getRandom().split();
+    sendsMeasuredTimes = random.nextInt(3) == 0;
   }
 
   String getSite() {
@@ -91,9 +92,8 @@ final class Gateway {
     return isFeed;
   }
 
-  /** Returns whether the writer repeats a reading without counting another attempt. */
-  boolean retriesInternally() {
-    return !(writer instanceof RequestWriter);
+  boolean sendsMeasuredTimes() {
+    return sendsMeasuredTimes;
   }
 
   boolean isInterrupted() {
@@ -119,9 +119,6 @@ final class Gateway {
     if (!reading.hasResult() || reading.mayBeLost) {
       reading.isSentAsBackfill |= backfill;
       reading.isSentAsCurrent |= !backfill;
-    }
-    if (reading.mayBeLost && reading.hasResult() && !backfill) {
-      reading.replayedNs = world.getTimeNs();
     }
     writer.addReading(new Reading(meter, reading.number, backfill));
   }

@@ -1,6 +1,7 @@
 package io.tieline.testkit.simulation.groundtruth;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.List;
 
@@ -12,9 +13,6 @@ final class Measurement {
 
   /** What a device reports when it has no data. */
   static final long NO_DATA_POWER_W = Integer.MAX_VALUE;
-
-  /** The Java router abandons no attempt on an open connection sooner. */
-  private static final long MIN_RESEND_NS = 300_000_000;
 
   final int number;
   final long measuredNs;
@@ -32,16 +30,14 @@ final class Measurement {
   /** The meter's clock stepped just before this reading. */
   boolean followsClockStep;
 
-  /**
-   * The meter's sequences contradict each other, so {@code sequence_conflict} is a valid result.
-   */
-  boolean mayConflict;
+  /** This reading or an earlier one has a reset, corrupt or missing sequence. */
+  boolean followsKeyFault;
 
-  /** Its sequence and timestamp are those of a late reading, so it may be counted and not shown. */
-  boolean resemblesLateReading;
+  /** Another reading that may be saved has the same generation and sequence. */
+  boolean sharesKey;
 
-  /** An attempt got {@code expired}, which does not say whether it is saved. */
-  boolean isExpired;
+  /** From when on the meter must not show this reading. */
+  long replacedNs = NEVER;
 
   /** A site rollback may have undone the reading, whatever its result. */
   boolean mayBeLost;
@@ -52,14 +48,9 @@ final class Measurement {
   boolean isSentAsCurrent;
   boolean isSentAsBackfill;
   boolean isSaved;
-  int attemptCount;
-  int rejectionCount;
   long sentNs = NEVER;
   long acknowledgedNs = NEVER;
   long rejectedNs = NEVER;
-
-  /** When the gateway last sent it again after a rollback, not as backfill. */
-  long replayedNs = NEVER;
 
   /** When the first current reading through this gateway was acknowledged. */
   long joinedNs = NEVER;
@@ -69,6 +60,9 @@ final class Measurement {
 
   /** Nothing before the reading gives an owner a reason to doubt that it is current. */
   boolean hasSteadyOffset;
+
+  /** Its clock runs, and no delay can have become the usual one. */
+  boolean hasUsualOffset;
 
   Measurement(
       int number,
@@ -96,16 +90,31 @@ final class Measurement {
     return SimulatedWorld.convertToTrueTimeNs(timestampMs) - measuredNs;
   }
 
-  /**
-   * Returns whether the delay of the first attempt, or of the one answered at {@code resultNs},
-   * equals the clock's lead, as if that clock had just been corrected.
-   */
-  boolean resemblesCorrectedClock(long resultNs) {
-    long timestampNs = measuredNs + getClockErrorNs();
-    return isSentAsCurrent
-        && getClockErrorNs() > 12_000_000_000L
-        && Math.min(Math.abs(sentNs - timestampNs), Math.abs(resultNs - timestampNs))
-            < 7_000_000_000L;
+  /** Returns the true time that {@code measured_ms}, or else the timestamp, names. */
+  long getClaimedTimeNs() {
+    return SimulatedWorld.convertToTrueTimeNs(hasMeasuredTime() ? measuredMs : timestampMs);
+  }
+
+  boolean hasSequence() {
+    return sequence != ActorSchema.NULL;
+  }
+
+  boolean hasMeasuredTime() {
+    return measuredMs != ActorSchema.NULL;
+  }
+
+  boolean hasKeyOf(Measurement other) {
+    return hasSequence() && sequence == other.sequence && generation == other.generation;
+  }
+
+  /** Timing, counters and clocks cause no other rejection. */
+  boolean mayBeRejectedAs(EventResult result) {
+    return switch (result) {
+      case TIMESTAMP_IN_FUTURE ->
+          !hasSequence() && getClockErrorNs() > MeterTruth.MAX_CLOCK_ERROR_NS;
+      case IMPLAUSIBLE_VALUE -> powerW == NO_DATA_POWER_W;
+      default -> false;
+    };
   }
 
   boolean hasResult() {
@@ -116,26 +125,12 @@ final class Measurement {
     return acknowledgedNs < timeNs && !mayBeLost;
   }
 
-  /** Returns whether the meter must show this reading or a later one at {@code timeNs}. */
-  boolean mustShowAt(long timeNs) {
-    return mustCountAt(timeNs) && !(mayConflict && isWithheld) && !resemblesLateReading;
-  }
-
   boolean mustCountAt(long timeNs) {
     return isDurableBefore(timeNs) && powerW != NO_DATA_POWER_W;
   }
 
   boolean mayBeSavedAt(long timeNs) {
-    boolean hasUndecidedAttempt =
-        rejectionCount < attemptCount
-            || (gateway.retriesInternally() && rejectedNs - sentNs > MIN_RESEND_NS);
-    return sentNs <= timeNs
-        && (rejectedNs == NEVER
-            || acknowledgedNs != NEVER
-            || mayBeLost
-            || (isExpired
-                && hasUndecidedAttempt
-                && (mayConflict || resemblesCorrectedClock(rejectedNs))));
+    return sentNs <= timeNs && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost);
   }
 
   @Override
@@ -158,6 +153,7 @@ final class Measurement {
         + (rejectedNs == NEVER
             ? ", acknowledged " + formatTime(acknowledgedNs)
             : ", rejected " + formatTime(rejectedNs))
+        + (hasMeasuredTime() ? ", with measured_ms" : "")
         + (mayBeLost ? ", rolled back" : "")
         + (isLastGasp ? ", last gasp" : "");
   }

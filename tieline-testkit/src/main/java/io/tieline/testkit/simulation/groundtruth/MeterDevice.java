@@ -47,15 +47,10 @@ final class MeterDevice {
   private long counter;
   private long generation;
   private boolean hasHighLoad;
-  private boolean hasContradiction;
+  private boolean hasKeyFault;
   private boolean hasSteppedClock;
-  private boolean wasClockSetBack;
-  private boolean wasClockSetBackBeforeReset;
   private long darkUntilNs;
   private long noDataUntilNs;
-
-  /** Readings up to this number precede a reset of the clock, and are never sent again. */
-  private int clockResetNumber;
 
   private @Nullable IdentityFault nextFault;
 
@@ -92,8 +87,7 @@ final class MeterDevice {
     lowPowerW = random.nextInt(5) == 0 ? random.nextLong(-4_000, 0) : random.nextLong(100, 1_000);
     highPowerW = lowPowerW + random.nextLong(1_000, 3_000);
     truth =
-        new MeterTruth(
-            id, gateway.getSite(), clockResolutionMs == 1, intervalNs, silentAfterNs, disruptions);
+        new MeterTruth(id, gateway.getSite(), clockResolutionMs == 1, silentAfterNs, disruptions);
   }
 
   void startReporting() {
@@ -139,20 +133,9 @@ final class MeterDevice {
     noDataUntilNs = world.getTimeNs() + durationNs;
   }
 
-  /** The fault takes effect once all earlier readings have their results. */
+  /** The fault takes effect with the next reading. */
   void scheduleIdentityFault(IdentityFault fault) {
-    boolean hasCoarseClock = clockResolutionMs > 1;
-    // After these combinations, a delayed reading has the identity of a current one.
-    boolean isUndecidable =
-        switch (fault) {
-          case CLOCK_STEP ->
-              hasCoarseClock || hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
-          case FUTURE_SEQUENCE -> hasCoarseClock || wasClockSetBack;
-          case OMITTED_SEQUENCE -> hasCoarseClock || clockResetNumber > 0;
-          case FUTURE_TIMESTAMP -> hasCoarseClock;
-          case COUNTER_RESET, COUNTER_AND_CLOCK_RESET, DEVICE_SWAP -> false;
-        };
-    if (hasCounter ? !isUndecidable : fault == IdentityFault.FUTURE_TIMESTAMP) {
+    if (hasCounter || fault == IdentityFault.FUTURE_TIMESTAMP) {
       nextFault = fault;
     }
   }
@@ -161,10 +144,8 @@ final class MeterDevice {
   void resendReadings(long fromNs, boolean backfill) {
     for (Measurement reading : truth.getMeasurements()) {
       if (reading.measuredNs >= fromNs
-          && reading.number > clockResetNumber
           && reading.gateway == gateway
           && reading.acknowledgedNs != Measurement.NEVER) {
-        reading.mayConflict |= hasContradiction;
         gateway.sendReading(truth, reading, backfill);
       }
     }
@@ -188,7 +169,7 @@ final class MeterDevice {
             world.getTimeNs() < noDataUntilNs
                 ? Measurement.NO_DATA_POWER_W
                 : getPowerW(hasHighLoad));
-    if (random.nextInt(60) > 0 || reading.mayConflict || reading.followsClockStep) {
+    if (random.nextInt(60) > 0) {
       gateway.receiveReading(truth, reading);
     } else {
       reading.isWithheld = true;
@@ -201,10 +182,9 @@ final class MeterDevice {
     if (!lateReadings.isEmpty()
         && !gateway.isInterrupted()
         && random.nextInt(4) == 0
-        && truth.getMeasurements().getLast().mustShowAt(world.getTimeNs())) {
+        && truth.getMeasurements().getLast().mustCountAt(world.getTimeNs())) {
       Measurement reading = lateReadings.remove();
       reading.gateway = gateway;
-      reading.mayConflict |= hasContradiction;
       gateway.sendReading(truth, reading, random.nextBoolean());
     }
   }
@@ -213,13 +193,7 @@ final class MeterDevice {
     List<Measurement> readings = truth.getMeasurements();
     IdentityFault fault = null;
     boolean wraps = hasCounter && counter >= COUNTER_MODULUS;
-    if ((nextFault != null || wraps)
-        && !readings.isEmpty()
-        && readings.getLast().hasResult()
-        && readings.stream()
-            .allMatch(reading ->
-                reading.hasResult()
-                    || (reading.isWithheld && reading.sentNs == Measurement.NEVER))) {
+    if (nextFault != null || wraps) {
       fault = wraps ? IdentityFault.COUNTER_RESET : nextFault;
       nextFault = null;
       world.writeLog(
@@ -248,66 +222,35 @@ final class MeterDevice {
             gateway);
     reading.followsClockStep =
         hasCounter && (followsClockStep || hasSteppedClock || clockErrorMs != previousErrorMs);
-    reading.mayConflict = hasContradiction || fault == IdentityFault.OMITTED_SEQUENCE;
-    reading.resemblesLateReading =
-        fault == IdentityFault.OMITTED_SEQUENCE
-            ? followsUnsavedStepBack()
-            : precedesEarlierReading(reading);
+    reading.followsKeyFault = hasKeyFault;
+    if (gateway.sendsMeasuredTimes()) {
+      reading.measuredMs = SimulatedWorld.convertToWallClockMs(world.getTimeNs());
+    }
     truth.addMeasurement(reading);
     return reading;
   }
 
-  /**
-   * After a reset, a stopped, coarse or stepped clock does not show that a reading is the newest.
-   */
-  private boolean precedesEarlierReading(Measurement reading) {
-    return hasContradiction
-        && (clockResolutionMs > 1 || wasClockSetBackBeforeReset)
-        && truth.getMeasurements().stream()
-            .anyMatch(earlier ->
-                earlier.generation == reading.generation
-                    && earlier.sequence > reading.sequence
-                    && earlier.timestampMs >= reading.timestampMs);
-  }
-
-  /** A reading without a sequence then has only the timestamp of a late one. */
-  private boolean followsUnsavedStepBack() {
-    return wasClockSetBack
-        && truth.getMeasurements().reversed().stream()
-            .takeWhile(earlier -> !earlier.mustShowAt(world.getTimeNs()))
-            .anyMatch(earlier -> earlier.followsClockStep);
-  }
-
   private void applyLastingFault(IdentityFault fault) {
     switch (fault) {
-      case COUNTER_RESET, COUNTER_AND_CLOCK_RESET -> {
-        hasContradiction = true;
-        wasClockSetBackBeforeReset = wasClockSetBack;
+      case COUNTER_RESET -> {
+        hasKeyFault = true;
         counter = 0;
-        // Below the first saved sequence, a reading with an old timestamp is a valid late event.
-        if (fault == IdentityFault.COUNTER_AND_CLOCK_RESET
-            && generation == 0
-            && truth.getMeasurements().getFirst().mustShowAt(world.getTimeNs())) {
-          counter = firstCounter;
-          // A timestamp before 1970 is invalid, so a third reset only halves the clock's time.
-          long clockMs = SimulatedWorld.convertToWallClockMs(world.getTimeNs()) + clockErrorMs;
-          clockErrorMs -= clockMs > CLOCK_RESET_MS ? CLOCK_RESET_MS : clockMs / 2;
-          clockResetNumber = truth.getMeasurements().size();
-          wasClockSetBack = true;
-          lateReadings.clear();
-        }
+      }
+      case COUNTER_AND_CLOCK_RESET -> {
+        hasKeyFault = true;
+        counter = random.nextBoolean() ? 0 : firstCounter;
+        // A timestamp before 1970 is invalid, so a third reset only halves the clock's time.
+        long clockMs = SimulatedWorld.convertToWallClockMs(world.getTimeNs()) + clockErrorMs;
+        clockErrorMs -= clockMs > CLOCK_RESET_MS ? CLOCK_RESET_MS : clockMs / 2;
       }
       case DEVICE_SWAP -> {
         generation++;
         counter = 1;
       }
-      case FUTURE_SEQUENCE -> hasContradiction = true;
-      case CLOCK_STEP -> {
-        long stepMs = random.nextLong(-3_600_000, 3_600_000) >> random.nextInt(10);
-        clockErrorMs += stepMs;
-        wasClockSetBack |= stepMs < 0;
-      }
-      case OMITTED_SEQUENCE, FUTURE_TIMESTAMP -> {}
+      case FUTURE_SEQUENCE, OMITTED_SEQUENCE -> hasKeyFault = true;
+      case CLOCK_STEP ->
+          clockErrorMs += random.nextLong(-3_600_000, 3_600_000) >> random.nextInt(10);
+      case FUTURE_TIMESTAMP -> {}
     }
   }
 }

@@ -2,7 +2,6 @@ package io.tieline.testkit.simulation.groundtruth;
 
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
-import io.tieline.api.ActorSchema;
 import io.tieline.engine.query.StoredReading;
 import io.tieline.engine.rule.Rule;
 import io.tieline.protocol.ingest.EventBuffer;
@@ -21,26 +20,11 @@ final class MeterTruth implements ReadingHistory {
   /** The tolerance on the silence timeout, for the granularity of owner time and for failovers. */
   private static final long SILENCE_TOLERANCE_NS = SECOND_NS;
 
-  /** A reading whose delay has risen by more than 6 s is not current. This adds a tolerance. */
-  static final long MAX_DELAY_RISE_NS = 7 * SECOND_NS;
-
   /** A reading that is acknowledged within this time of its measurement has no relevant delay. */
-  private static final long TIMELY_NS = SECOND_NS;
-
-  /** If a delay above this has become the usual one, its end is a change of the offset. */
-  private static final long LONG_DELAY_NS = 5 * SECOND_NS;
-
-  /** A new offset is steady after 10 s, which the next reading but one shows at the latest. */
-  private static final long SETTLING_NS = 14 * SECOND_NS;
-
-  /** The offset after a replay is steady after this time, between two readings. */
-  private static final long REPLAY_SETTLING_NS = 4 * SECOND_NS;
+  static final long TIMELY_NS = SECOND_NS;
 
   /** The limit of a timestamp that serves as a sequence, in either direction. */
   static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
-
-  /** An owner may forget whether it has saved a timestamp that is more steps old than this. */
-  static final int KEPT_STEP_COUNT = 16;
 
   private static final long MAX_CLOCK_LAG_NS = Rule.DEFAULT_MAX_CLOCK_LAG_MS * 1_000_000;
 
@@ -52,7 +36,6 @@ final class MeterTruth implements ReadingHistory {
   private final long silentAfterNs;
   private final Disruptions disruptions;
   private final List<Measurement> measurements = new ArrayList<>();
-  private final AllowedRejections rejections;
   private boolean isClassified;
 
   /** {@code hasRunningClock} is false for a coarse or stopped clock, which shows no delay. */
@@ -60,7 +43,6 @@ final class MeterTruth implements ReadingHistory {
       String id,
       String site,
       boolean hasRunningClock,
-      long intervalNs,
       long silentAfterNs,
       Disruptions disruptions) {
     this.id = id;
@@ -68,7 +50,6 @@ final class MeterTruth implements ReadingHistory {
     this.hasRunningClock = hasRunningClock;
     this.silentAfterNs = silentAfterNs;
     this.disruptions = disruptions;
-    rejections = new AllowedRejections(measurements, intervalNs);
   }
 
   @Override
@@ -95,7 +76,6 @@ final class MeterTruth implements ReadingHistory {
   @Override
   public void sendReading(int number, EventBuffer events, long tag, long nowNs) {
     Measurement reading = measurements.get(number - 1);
-    reading.attemptCount++;
     reading.sentNs = Math.min(reading.sentNs, nowNs);
     isClassified = false;
     long[] fields = reading.listFields().stream().mapToLong(Long::longValue).toArray();
@@ -135,27 +115,17 @@ final class MeterTruth implements ReadingHistory {
   public void recordResult(int number, EventResult result, long nowNs) {
     Measurement reading = measurements.get(number - 1);
     isClassified = false;
-    // A repeat may expire only if an earlier attempt saved it, so views must count it.
-    boolean isExpiredRepeat =
-        result == EventResult.EXPIRED
-            && reading.sequence == ActorSchema.NULL
-            && (reading.attemptCount > 1 || reading.gateway.retriesInternally())
-            && !reading.mayConflict
-            && measurements.size() - number > KEPT_STEP_COUNT
-            && !rejections.isInsideForgottenStep(reading);
-    if (result.isAcknowledged() || isExpiredRepeat) {
+    if (result.isAcknowledged()) {
       if (result == EventResult.SAVED && reading.isSaved && !reading.mayBeLost) {
         throw new Violation("SAVED_TWICE", id + " " + reading);
       }
       reading.isSaved |= result == EventResult.SAVED;
       reading.acknowledgedNs = Math.min(reading.acknowledgedNs, nowNs);
     } else if (!result.isRetryable()) {
-      if (!rejections.mayBeRejected(reading, result, nowNs)) {
+      if (!reading.mayBeRejectedAs(result)) {
         throw new Violation("REJECTED_READING", result + " for " + id + " " + reading);
       }
       reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
-      reading.rejectionCount++;
-      reading.isExpired |= result == EventResult.EXPIRED;
     }
   }
 
@@ -187,18 +157,14 @@ final class MeterTruth implements ReadingHistory {
     MeterBounds bounds = new MeterBounds();
     addFeedBounds(bounds, fromNs, toNs);
     bounds.isKnownZero = !bounds.mayBeUnreachable;
-    int index = measurements.size() - 1;
-    for (; index >= 0; index--) {
-      Measurement reading = measurements.get(index);
-      if (reading.mayBeSavedAt(toNs)) {
+    boolean mayBeEmpty = true;
+    for (Measurement reading : measurements.reversed()) {
+      if (reading.replacedNs >= fromNs && reading.mayBeSavedAt(toNs)) {
         addCandidate(bounds, reading, fromNs, toNs);
-        if (reading.mustShowAt(fromNs)) {
-          addReadingsBeforeReset(bounds, reading, toNs);
-          break;
-        }
       }
+      mayBeEmpty &= !reading.mustCountAt(fromNs);
     }
-    if (index < 0) {
+    if (mayBeEmpty) {
       bounds.minNumber = 0;
       bounds.minPowerW = Math.min(bounds.minPowerW, 0);
       bounds.maxPowerW = Math.max(bounds.maxPowerW, 0);
@@ -207,34 +173,6 @@ final class MeterTruth implements ReadingHistory {
     addSilenceBounds(bounds, fromNs, toNs);
     bounds.mayBeHeld |= bounds.mayBeSilent || bounds.mayBeUnreachable;
     return bounds;
-  }
-
-  /**
-   * A rollback can erase the sequences that contradict a reset counter. A withheld reading from
-   * before the reset then has the highest sequence, and may replace {@code shown} as a held value.
-   * Only one that is not sent as backfill looks like a current reading after a step of the clock.
-   */
-  private void addReadingsBeforeReset(MeterBounds bounds, Measurement shown, long toNs) {
-    if (!shown.mayConflict
-        || shown.sequence == ActorSchema.NULL
-        || measurements.stream().noneMatch(reading -> reading.mayBeLost)) {
-      return;
-    }
-    for (Measurement reading : measurements.subList(0, shown.number - 1)) {
-      if (reading.isWithheld
-          && reading.isSentAsCurrent
-          && reading.generation == shown.generation
-          && reading.sequence > shown.sequence
-          && reading.powerW != Measurement.NO_DATA_POWER_W
-          && reading.acknowledgedNs > shown.sentNs
-          && reading.mayBeSavedAt(toNs)) {
-        bounds.minNumber = Math.min(bounds.minNumber, reading.number);
-        bounds.minPowerW = Math.min(bounds.minPowerW, reading.powerW);
-        bounds.maxPowerW = Math.max(bounds.maxPowerW, reading.powerW);
-        bounds.mayBeHeld = true;
-        bounds.isKnownZero = false;
-      }
-    }
   }
 
   private void addCandidate(MeterBounds bounds, Measurement reading, long fromNs, long toNs) {
@@ -276,14 +214,14 @@ final class MeterTruth implements ReadingHistory {
         > MAX_CLOCK_LAG_NS + TIMELY_NS;
   }
 
-  /** Returns the earliest time of arrival minus the reading's timestamp. */
+  /** Returns the earliest time of arrival minus the time that the reading claims. */
   private static long computeMinLagNs(Measurement reading) {
-    return reading.sentNs - reading.measuredNs - reading.getClockErrorNs();
+    return reading.sentNs - reading.getClaimedTimeNs();
   }
 
   private static long computeMaxLagNs(Measurement reading, long nowNs) {
     long arrivalNs = reading.mayBeLost ? nowNs : Math.min(reading.acknowledgedNs, nowNs);
-    return arrivalNs - reading.measuredNs - reading.getClockErrorNs();
+    return arrivalNs - reading.getClaimedTimeNs();
   }
 
   /** The meter belongs to the gateway of its last current reading, or of any later reading. */
@@ -309,7 +247,7 @@ final class MeterTruth implements ReadingHistory {
             previous.mustBeLost(toNs) && reading.joinedNs < toNs - Gateway.LOSS_LIMIT_NS;
       }
       isSuccessorLost |= reading.mayBeLost;
-      if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
+      if (reading.mustCountAt(fromNs) && mustBeCurrent(reading, toNs)) {
         boolean isMember = !previous.mayBeRetiredSince(reading.sentNs);
         bounds.hasExpiredFeed = hasExpiredFeed && isMember;
         bounds.mustBeUnreachable = mustBeUnreachable && isMember;
@@ -323,7 +261,7 @@ final class MeterTruth implements ReadingHistory {
     for (Measurement reading : measurements.reversed()) {
       if (reading.mayBeSavedAt(toNs)) {
         bounds.mustBeSilent &= !mayPreventSilence(reading, fromNs) && !reading.isLastGasp;
-        if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
+        if (reading.mustCountAt(fromNs) && mustBeCurrent(reading, toNs)) {
           bounds.mayBeSilent =
               reading.measuredNs < toNs - silentAfterNs + SILENCE_TOLERANCE_NS
                   || reading.gateway.mayBeRetiredSince(reading.sentNs)
@@ -344,7 +282,7 @@ final class MeterTruth implements ReadingHistory {
             >= timeNs - silentAfterNs - SILENCE_TOLERANCE_NS;
   }
 
-  private static boolean mustBeCurrent(Measurement reading, long nowNs) {
+  static boolean mustBeCurrent(Measurement reading, long nowNs) {
     return reading.hasSteadyOffset
         && reading.currentUntilNs >= 0
         && !reading.isWithheld
@@ -382,106 +320,38 @@ final class MeterTruth implements ReadingHistory {
       }
       if (reading.measuredNs < timeNs
           && !reading.isWithheld
-          && !reading.mayConflict
+          && !reading.followsKeyFault
           && !reading.mayBeLost
           && reading.powerW != Measurement.NO_DATA_POWER_W
-          && !rejections.mayBeRejected(reading, EventResult.TIMESTAMP_IN_FUTURE, nowNs)) {
+          && !reading.mayBeRejectedAs(EventResult.TIMESTAMP_IN_FUTURE)) {
         number = reading.number;
       }
     }
     return number;
   }
 
-  /**
-   * Sets {@code currentUntilNs} and {@code hasSteadyOffset} of each reading from the delays so far.
-   */
   private void classifyReadings() {
-    if (isClassified) {
-      return;
+    if (!isClassified) {
+      isClassified = true;
+      measurements.forEach(new DelayClassifier(hasRunningClock, silentAfterNs)::classifyReading);
+      ReadingOrder.orderReadings(measurements);
+      findJoinTimes();
     }
-    isClassified = true;
-    Measurement previous = null;
-    // The highest delay that an owner may take for this meter's usual one; negative if unknown.
-    long usualDelayNs = -1;
-    long settledNs = -1;
+  }
+
+  /** A meter has joined a feed, at the latest, with its first reading that must be current. */
+  private void findJoinTimes() {
     Gateway gateway = null;
-    // A rollback can make the feed new again, so a lost reading does not count for later ones.
     long joinedNs = NEVER;
     for (Measurement reading : measurements) {
       // A retired feed is a new one when it writes again.
-      boolean isMember =
-          reading.gateway == gateway
-              && !reading.gateway.wasRetiredBetween(joinedNs, reading.sentNs);
-      joinedNs = isMember ? joinedNs : NEVER;
+      if (reading.gateway != gateway
+          || reading.gateway.wasRetiredBetween(joinedNs, reading.sentNs)) {
+        joinedNs = NEVER;
+      }
       gateway = reading.gateway;
-      reading.joinedNs =
-          Math.min(
-              joinedNs,
-              reading.isSentAsCurrent && !reading.isWithheld ? reading.acknowledgedNs : NEVER);
-      joinedNs = reading.mayBeLost ? joinedNs : reading.joinedNs;
-      reading.currentUntilNs = -1;
-      if (reading.followsClockStep) {
-        usualDelayNs = -1;
-        settledNs = NEVER;
-      }
-      if (!reading.isSentAsCurrent
-          || !reading.mayBeSavedAt(NEVER - 1)
-          || (reading.sequence == ActorSchema.NULL
-              && reading.getClockErrorNs() < -MAX_CLOCK_ERROR_NS)) {
-        continue;
-      }
-      long delayNs = reading.acknowledgedNs - reading.measuredNs;
-      boolean hidesDelay =
-          !hasRunningClock
-              || usualDelayNs < 0
-              || (previous != null && hasSimilarDelay(previous, reading));
-      long limitNs = hidesDelay ? NEVER : reading.measuredNs + usualDelayNs + MAX_DELAY_RISE_NS;
-      reading.currentUntilNs = reading.sentNs <= limitNs ? limitNs : -1;
-      if (reading.isWithheld) {
-        continue;
-      }
-      if (reading.isDurableBefore(limitNs)) {
-        usualDelayNs = Math.max(usualDelayNs, delayNs);
-      }
-      settledNs = Math.min(settledNs, reading.measuredNs + SETTLING_NS);
-      reading.hasSteadyOffset =
-          reading.measuredNs > settledNs
-              && (previous == null
-                  || Math.min(previous.acknowledgedNs, reading.measuredNs + TIMELY_NS)
-                          - previous.measuredNs
-                      <= TIMELY_NS);
-      reading.hasSteadyOffset &= !followsInitialReplay(reading);
-      boolean interruptsSettling =
-          reading.measuredNs <= settledNs && (delayNs > TIMELY_NS || reading.mayBeLost);
-      if ((interruptsSettling || (hidesDelay && delayNs > LONG_DELAY_NS))
-          && (reading.hasResult() || reading.mayBeLost)) {
-        settledNs = NEVER;
-      }
-      previous = reading;
+      joinedNs = Math.min(joinedNs, mustBeCurrent(reading, NEVER) ? reading.acknowledgedNs : NEVER);
+      reading.joinedNs = joinedNs;
     }
-  }
-
-  /**
-   * If a rollback has erased all readings, an owner first sees a replay. A wrong clock then does
-   * not show where that replay ends.
-   */
-  private boolean followsInitialReplay(Measurement reading) {
-    return measurements.getFirst().mayBeLost
-        && Math.abs(reading.getClockErrorNs()) > 2 * SECOND_NS
-        && measurements.stream()
-            .anyMatch(lost ->
-                lost.replayedNs <= reading.measuredNs
-                    && reading.measuredNs
-                        <= lost.replayedNs + REPLAY_SETTLING_NS + 2 * silentAfterNs / 3);
-  }
-
-  /** A constant delay cannot be distinguished from a clock that was set back. */
-  private static boolean hasSimilarDelay(Measurement previous, Measurement reading) {
-    long intervalNs = reading.measuredNs - previous.measuredNs;
-    return (reading.sentNs - reading.measuredNs > LONG_DELAY_NS
-            && Math.abs(reading.sentNs - previous.sentNs - intervalNs) < intervalNs * 2 / 3)
-        || (reading.acknowledgedNs != NEVER
-            && Math.abs(reading.acknowledgedNs - previous.acknowledgedNs - intervalNs)
-                < intervalNs * 2 / 3);
   }
 }

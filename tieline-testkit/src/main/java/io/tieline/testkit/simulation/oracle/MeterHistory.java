@@ -4,6 +4,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.engine.query.StoredReading;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -39,6 +40,11 @@ public final class MeterHistory implements ReadingHistory {
   private final long digitWeight;
   private final long firstSequence;
   private final int swapNumber;
+
+  /** Whether the clock is years behind and almost stopped, so the gateway sends measured_ms. */
+  private final boolean hasWrongClock;
+
+  private final long[] creationTimesNs = new long[RADIX];
   private final long[] arrivalTimesNs = new long[RADIX];
   private final long[] sendTimesNs = new long[RADIX];
   private final long[] acknowledgementTimesNs = new long[RADIX];
@@ -75,6 +81,7 @@ public final class MeterHistory implements ReadingHistory {
     sites.add(site);
     this.firstSequence = firstSequence;
     this.swapNumber = swapNumber;
+    hasWrongClock = digitIndex % 3 == 2;
     usesPower = digitIndex < DIGITS_PER_FIELD;
     digitWeight = Math.powExact((long) RADIX, digitIndex % DIGITS_PER_FIELD);
     Arrays.fill(arrivalTimesNs, NEVER);
@@ -132,8 +139,16 @@ public final class MeterHistory implements ReadingHistory {
   }
 
   /** Returns the number of a new reading, or 0 once the digit's range is used up. */
-  public int createReading() {
-    return createdCount == RADIX - 1 ? 0 : ++createdCount;
+  public int createReading(long nowNs) {
+    if (createdCount == RADIX - 1) {
+      return 0;
+    }
+    creationTimesNs[++createdCount] = nowNs;
+    return createdCount;
+  }
+
+  long getCreationTimeNs(int number) {
+    return creationTimesNs[number];
   }
 
   /** Declares that a reading is sent only as backfill, which no feed's proof covers. */
@@ -185,12 +200,13 @@ public final class MeterHistory implements ReadingHistory {
 
   private StoredReading createContent(int number, long savedUnixMs) {
     boolean swapped = number >= swapNumber;
+    long creationMs = SimulatedWorld.convertToWallClockMs(creationTimesNs[number]);
     return new StoredReading(
         savedUnixMs,
         swapped ? 1 : 0,
         swapped ? number - swapNumber : firstSequence + number,
-        BASE_TIMESTAMP_MS + number,
-        ActorSchema.NULL,
+        hasWrongClock ? BASE_TIMESTAMP_MS + number : creationMs,
+        hasWrongClock ? creationMs : ActorSchema.NULL,
         List.of(
             getPowerW(number),
             BASE_VOLTAGE_MV + number,

@@ -44,7 +44,7 @@ final class MeterSource {
   }
 
   private void reportReading() {
-    int number = stopped ? 0 : meter.createReading();
+    int number = stopped ? 0 : meter.createReading(world.getTimeNs());
     if (number == 0) {
       return;
     }

@@ -1,0 +1,108 @@
+package io.tieline.testkit.simulation.groundtruth;
+
+import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
+import static io.tieline.testkit.simulation.groundtruth.MeterTruth.MAX_CLOCK_ERROR_NS;
+import static io.tieline.testkit.simulation.groundtruth.MeterTruth.TIMELY_NS;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits one meter's readings in order, and derives from their true delays which an owner may, and
+ * which it must, take for current.
+ */
+final class DelayClassifier {
+  private static final long SECOND_NS = 1_000_000_000L;
+
+  /** A reading whose delay has risen by more than 6 s is not current. This adds a tolerance. */
+  private static final long MAX_DELAY_RISE_NS = 7 * SECOND_NS;
+
+  /** An earlier probation can take 12 s to end, the next takes 30 s, and a reading follows each. */
+  private static final long SETTLING_NS = 47 * SECOND_NS;
+
+  private final boolean hasRunningClock;
+
+  /** An offset that differs by less from the usual one, or from 0, needs no probation. */
+  private final long toleranceNs;
+
+  private @Nullable Measurement previous;
+  private boolean hasClockStepped;
+
+  /** The highest delay that an owner may take for this meter's usual one; negative if unknown. */
+  private long usualDelayNs = -1;
+
+  private long settledNs = -1;
+
+  DelayClassifier(boolean hasRunningClock, long silentAfterNs) {
+    this.hasRunningClock = hasRunningClock;
+    toleranceNs = silentAfterNs - TIMELY_NS;
+  }
+
+  /** Sets {@code currentUntilNs}, {@code hasSteadyOffset} and {@code hasUsualOffset}. */
+  void classifyReading(Measurement reading) {
+    reading.currentUntilNs = -1;
+    if (reading.followsClockStep) {
+      hasClockStepped = true;
+      usualDelayNs = -1;
+      settledNs = NEVER;
+    }
+    boolean seemsOld = reading.getClockErrorNs() < -MAX_CLOCK_ERROR_NS;
+    if (!reading.isSentAsCurrent
+        || !reading.mayBeSavedAt(NEVER - 1)
+        || (seemsOld && !reading.hasSequence() && !reading.hasMeasuredTime())) {
+      return;
+    }
+    boolean hidesDelay =
+        !hasRunningClock
+            || usualDelayNs < 0
+            || (previous != null && hasSimilarDelay(previous, reading));
+    long limitNs = hidesDelay ? NEVER : reading.measuredNs + usualDelayNs + MAX_DELAY_RISE_NS;
+    long currentUntilNs =
+        reading.hasMeasuredTime() ? reading.measuredNs + MAX_DELAY_RISE_NS : limitNs;
+    reading.currentUntilNs = reading.sentNs <= currentUntilNs ? currentUntilNs : -1;
+    if (!reading.isWithheld || previous == null) {
+      if (reading.isDurableBefore(limitNs)) {
+        usualDelayNs = Math.max(usualDelayNs, reading.acknowledgedNs - reading.measuredNs);
+      }
+      advanceSettling(reading, hidesDelay);
+      previous = reading;
+    }
+  }
+
+  private void advanceSettling(Measurement reading, boolean hidesDelay) {
+    if (mayNeedProbation(reading)) {
+      settledNs = NEVER;
+    }
+    settledNs = Math.min(settledNs, reading.measuredNs + SETTLING_NS);
+    boolean isSettled = reading.measuredNs > settledNs;
+    reading.hasUsualOffset = isSettled && hasRunningClock;
+    reading.hasSteadyOffset =
+        isSettled
+            || reading.hasMeasuredTime()
+            || (!hasClockStepped && Math.abs(reading.getClockErrorNs()) < toleranceNs);
+    long delayNs = reading.mayBeLost ? NEVER : reading.acknowledgedNs - reading.measuredNs;
+    boolean isDelayRelevant =
+        (hidesDelay && delayNs > toleranceNs) || (!reading.hasUsualOffset && delayNs > TIMELY_NS);
+    if (isDelayRelevant && (reading.hasResult() || reading.mayBeLost)) {
+      settledNs = NEVER;
+    }
+  }
+
+  /** An old first reading does. A gap restarts a probation, and ends a stopped clock's liveness. */
+  private boolean mayNeedProbation(Measurement reading) {
+    return previous == null
+        ? reading.getClockErrorNs() < TIMELY_NS - MAX_CLOCK_ERROR_NS
+        : (!hasRunningClock || reading.measuredNs <= settledNs)
+            && (reading.measuredNs - previous.measuredNs > toleranceNs
+                || reading.number > previous.number + 1);
+  }
+
+  /** A constant delay cannot be distinguished from a clock that was set back. */
+  private static boolean hasSimilarDelay(Measurement earlier, Measurement reading) {
+    long intervalNs = reading.measuredNs - earlier.measuredNs;
+    return (reading.sentNs - reading.measuredNs > 5 * SECOND_NS
+            && Math.abs(reading.sentNs - earlier.sentNs - intervalNs) < intervalNs * 2 / 3)
+        || (reading.acknowledgedNs != NEVER
+            && Math.abs(reading.acknowledgedNs - earlier.acknowledgedNs - intervalNs)
+                < intervalNs * 2 / 3);
+  }
+}
