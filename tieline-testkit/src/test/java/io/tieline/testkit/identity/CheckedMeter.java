@@ -143,6 +143,21 @@ final class CheckedMeter {
     while (answeredAttempts.size() > deliveries.size()) {
       unsentAttempts.addFirst(answeredAttempts.removeLast());
     }
+    expireLiveness();
+  }
+
+  void expireLiveness() {
+    states =
+        states.stream()
+            .map(state ->
+                new State(
+                    state.shown(),
+                    state.restartMs(),
+                    ReferenceDisplay.NEVER_MS,
+                    state.offsetMs(),
+                    state.isOffsetConfirmed(),
+                    state.probation()))
+            .toList();
   }
 
   void checkStoredReadings(ReadingPage page) {

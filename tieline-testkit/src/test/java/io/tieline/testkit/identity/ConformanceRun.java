@@ -55,6 +55,7 @@ final class ConformanceRun {
   private final Set<CheckedMeter> rolledBackMeters = new HashSet<>();
   private final Set<EventResult> results = EnumSet.noneOf(EventResult.class);
   private final int meterCount;
+  private long lossMs;
 
   /** Each of {@code behaviours} gets one meter with {@code measured_ms}, and one without. */
   ConformanceRun(long seed, List<Behaviour> behaviours) {
@@ -89,6 +90,12 @@ final class ConformanceRun {
   /** Accepts that each meter's next owner lacks its latest readings. */
   void recordSiteLoss() {
     rolledBackMeters.addAll(meters);
+    lossMs = getNowMs();
+  }
+
+  /** No process has measured the downtime, so every meter is held until its next reading. */
+  void recordSiteRestart() {
+    meters.forEach(CheckedMeter::expireLiveness);
   }
 
   /**
@@ -123,7 +130,7 @@ final class ConformanceRun {
     world.schedule(STEP_MS * NS_PER_MS, this::runStep);
     long nowMs = getNowMs();
     for (CheckedMeter meter : meters) {
-      if (meter.getNextArrivalMs() < nowMs - RESULT_TIMEOUT_MS) {
+      if (Math.max(meter.getNextArrivalMs(), lossMs) < nowMs - RESULT_TIMEOUT_MS) {
         throw new AssertionError(
             meter.id + " has no result for " + meter.createNextDelivery(nowMs));
       }

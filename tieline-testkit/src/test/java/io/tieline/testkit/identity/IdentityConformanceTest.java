@@ -67,6 +67,7 @@ final class IdentityConformanceTest {
     ConformanceRun run = runToRandomTime(1);
     run.cluster.listNodes(SITE).forEach(SimulatedNode::losePower);
     run.cluster.listNodes(SITE).forEach(SimulatedNode::start);
+    run.recordSiteRestart();
     run.finishTraces();
   }
 
