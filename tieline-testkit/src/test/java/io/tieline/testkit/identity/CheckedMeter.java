@@ -143,21 +143,11 @@ final class CheckedMeter {
     while (answeredAttempts.size() > deliveries.size()) {
       unsentAttempts.addFirst(answeredAttempts.removeLast());
     }
-    expireLiveness();
   }
 
-  void expireLiveness() {
-    states =
-        states.stream()
-            .map(state ->
-                new State(
-                    state.shown(),
-                    state.restartMs(),
-                    ReferenceDisplay.NEVER_MS,
-                    state.offsetMs(),
-                    state.isOffsetConfirmed(),
-                    state.probation()))
-            .toList();
+  /** Adds {@code elapsedMs} to every duration that is running. */
+  void skipTime(long elapsedMs) {
+    states = states.stream().map(state -> state.skipTime(elapsedMs)).toList();
   }
 
   void checkStoredReadings(ReadingPage page) {

@@ -28,6 +28,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,11 @@ final class ConformanceRun {
   private final Set<CheckedMeter> answeredMeters = new HashSet<>();
   private final Set<CheckedMeter> rolledBackMeters = new HashSet<>();
   private final Set<EventResult> results = EnumSet.noneOf(EventResult.class);
+  private final Set<CheckedMeter> restartedMeters = new HashSet<>();
+
+  /** The owner time minus the cluster time, when each meter was last checked. */
+  private final Map<CheckedMeter, Long> timeOffsetsMs = new HashMap<>();
+
   private final int meterCount;
   private long lossMs;
 
@@ -61,6 +67,9 @@ final class ConformanceRun {
   ConformanceRun(long seed, List<Behaviour> behaviours) {
     meterCount = 2 * behaviours.size();
     world = new SimulatedWorld(seed);
+    if (Boolean.getBoolean("tieline.log")) {
+      world.setLogSink(System.out::println);
+    }
     cluster =
         new SimulatedCluster(world, new GridApplication(), 64 << 10, ReplicationLimits.DEFAULT);
     cluster.addNodes(SITE, 3);
@@ -91,11 +100,12 @@ final class ConformanceRun {
   void recordSiteLoss() {
     rolledBackMeters.addAll(meters);
     lossMs = getNowMs();
+    recordSiteRestart();
   }
 
-  /** No process has measured the downtime, so every meter is held until its next reading. */
+  /** No process has measured the downtime, so owner time skips more than the real one. */
   void recordSiteRestart() {
-    meters.forEach(CheckedMeter::expireLiveness);
+    restartedMeters.addAll(meters);
   }
 
   /**
@@ -174,6 +184,11 @@ final class ConformanceRun {
     Observation observation = observeMeter(owner.partition(), meter.id);
     if (rolledBackMeters.remove(meter)) {
       meter.rollBack(observation.readingCount());
+    }
+    long offsetMs = owner.partition().getTimeMs() - getNowMs();
+    Long previousOffsetMs = timeOffsetsMs.put(meter, offsetMs);
+    if (restartedMeters.remove(meter) && previousOffsetMs != null) {
+      meter.skipTime(Math.max(0, offsetMs - previousOffsetMs));
     }
     meter.checkObservation(observation, getNowMs());
     answeredMeters.remove(meter);

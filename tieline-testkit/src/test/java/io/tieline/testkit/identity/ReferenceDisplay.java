@@ -34,6 +34,20 @@ final class ReferenceDisplay {
       Probation probation) {
     static final State INITIAL =
         new State(null, NEVER_MS, NEVER_MS, NEVER_MS, false, Probation.NONE);
+
+    State skipTime(long elapsedMs) {
+      return new State(
+          shown,
+          Math.max(NEVER_MS, restartMs - elapsedMs),
+          liveUntilMs - elapsedMs,
+          offsetMs,
+          isOffsetConfirmed,
+          new Probation(
+              probation.firstTimestampMs(),
+              probation.firstArrivalMs() - elapsedMs,
+              probation.lastArrivalMs() - elapsedMs,
+              probation.isAfterStep()));
+    }
   }
 
   private final State state;
@@ -67,8 +81,12 @@ final class ReferenceDisplay {
     offsetMs = nowMs - reading.timestampMs();
     usualOffsetMs = state.offsetMs();
     if (usualOffsetMs == NEVER_MS && !delivery.isBackfill()) {
-      // An old first reading needs probation.
-      usualOffsetMs = isAtMost(offsetMs, MAX_SKEW_MS) ? offsetMs : 0;
+      // An old first reading of a set clock needs probation.
+      usualOffsetMs =
+          isAtMost(offsetMs, MAX_SKEW_MS)
+                  || reading.timestampMs() < ReferenceHistory.MIN_SET_CLOCK_MS
+              ? offsetMs
+              : 0;
     }
     lagMs = offsetMs - (usualOffsetMs == NEVER_MS ? 0 : usualOffsetMs);
     mayPrecedeRestart = isAtMost(nowMs, state.restartMs() + MAX_SKEW_MS);

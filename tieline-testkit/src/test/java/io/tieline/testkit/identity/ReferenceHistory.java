@@ -41,7 +41,7 @@ final class ReferenceHistory {
   }
 
   /** A lower timestamp counts from the meter's boot. */
-  private static final long MIN_SET_CLOCK_MS = 900_000_000_000L;
+  static final long MIN_SET_CLOCK_MS = 900_000_000_000L;
 
   private final List<Delivery> log = new ArrayList<>();
   private final List<DeletedRange> deletedRanges = new ArrayList<>();

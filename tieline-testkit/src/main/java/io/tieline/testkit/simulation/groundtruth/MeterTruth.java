@@ -36,6 +36,7 @@ final class MeterTruth implements ReadingHistory {
   private final long silentAfterNs;
   private final Disruptions disruptions;
   private final List<Measurement> measurements = new ArrayList<>();
+  private final InstanceTruth instances;
   private boolean isClassified;
 
   /** {@code hasRunningClock} is false for a coarse or stopped clock, which shows no delay. */
@@ -50,6 +51,7 @@ final class MeterTruth implements ReadingHistory {
     this.hasRunningClock = hasRunningClock;
     this.silentAfterNs = silentAfterNs;
     this.disruptions = disruptions;
+    instances = new InstanceTruth(site, silentAfterNs, disruptions);
   }
 
   @Override
@@ -136,7 +138,10 @@ final class MeterTruth implements ReadingHistory {
     return measurements.subList(0, reading.number - 1).reversed().stream()
         .filter(earlier -> earlier.isSentAsCurrent && earlier.acknowledgedNs != NEVER)
         .limit(1)
-        .anyMatch(earlier -> earlier.gateway == gateway);
+        .anyMatch(earlier ->
+            earlier.gateway == gateway
+                && !instances.mayBeOrphaned(earlier)
+                && !instances.mayBeAdoptedByPeer(earlier, reading.measuredNs));
   }
 
   /** Records that the disks of the site return to their state of {@code imageNs}. */
@@ -166,6 +171,7 @@ final class MeterTruth implements ReadingHistory {
     }
     if (mayBeEmpty) {
       bounds.minNumber = 0;
+      bounds.hasStoppedWriter = false;
       bounds.minPowerW = Math.min(bounds.minPowerW, 0);
       bounds.maxPowerW = Math.max(bounds.maxPowerW, 0);
       bounds.isKnownZero = false;
@@ -182,8 +188,13 @@ final class MeterTruth implements ReadingHistory {
         Math.min(
             bounds.minPowerW, reading.powerW == Measurement.NO_DATA_POWER_W ? 0 : reading.powerW);
     bounds.maxPowerW = Math.max(bounds.maxPowerW, reading.powerW);
+    boolean hasStoppedWriter = instances.hasStoppedWriter(reading, toNs);
+    bounds.hasStoppedWriter &= hasStoppedWriter;
     bounds.mayBeLastGasp |=
-        reading.isLastGasp && reading.gateway.isFeed() && !bounds.mustBeUnreachable;
+        reading.isLastGasp
+            && !hasStoppedWriter
+            && reading.gateway.isFeed()
+            && !bounds.mustBeUnreachable;
     bounds.mayBeDelayed |= mayBeUnproven(reading, toNs);
     bounds.mustSeemDelayed &= mustBeUnproven(reading, toNs);
     boolean mustBeCurrent = mustBeCurrent(reading, toNs);
@@ -192,8 +203,11 @@ final class MeterTruth implements ReadingHistory {
         mustBeCurrent
             && reading.isLastGasp
             && reading.gateway.isFeed()
+            && !instances.mayBeOrphaned(reading)
+            && !instances.mayBeAdoptedByPeer(reading, toNs)
             && !reading.gateway.mayBeRetiredSince(reading.sentNs);
     if (!bounds.mustBeUnreachable
+        && !hasStoppedWriter
         && !reading.gateway.wasRetiredBetween(reading.acknowledgedNs, fromNs)
         && mayPreventSilence(reading, fromNs)) {
       bounds.mayBeLive |= reading.powerW != Measurement.NO_DATA_POWER_W;
@@ -245,6 +259,11 @@ final class MeterTruth implements ReadingHistory {
         hasExpiredFeed &= previous.hasExpiredProof(toNs);
         mustBeUnreachable &=
             previous.mustBeLost(toNs) && reading.joinedNs < toNs - Gateway.LOSS_LIMIT_NS;
+      }
+      bounds.mayBeUnreachable |= instances.mayHaveLostInstance(reading, fromNs, toNs);
+      if (instances.mayBeAdoptedByPeer(reading, toNs)) {
+        hasExpiredFeed = false;
+        mustBeUnreachable = false;
       }
       isSuccessorLost |= reading.mayBeLost;
       if (reading.mustCountAt(fromNs) && mustBeCurrent(reading, toNs)) {
@@ -315,6 +334,7 @@ final class MeterTruth implements ReadingHistory {
     for (Measurement reading : measurements.subList(shownNumber, measurements.size())) {
       if (reading.gateway != gateway
           || !gateway.isFeed()
+          || instances.mayBeAdoptedByPeer(measurements.get(shownNumber - 1), nowNs)
           || gateway.mayBeRetiredSince(measurements.get(shownNumber - 1).sentNs)) {
         return 0;
       }

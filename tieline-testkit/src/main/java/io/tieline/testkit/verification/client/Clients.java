@@ -213,6 +213,7 @@ public final class Clients implements AutoCloseable {
         return;
       }
     } while (!reader.isAtFirstPage());
+    new StoredReadingReader(recorder, nodes, pageTimeout).checkMeters(random);
   }
 
   private static void stopThreads(ExecutorService executor) {

@@ -4,7 +4,7 @@ import io.tieline.protocol.ingest.EventResult;
 
 /** What is wrong with a reading that the cluster must reject, and the documented results. */
 enum Defect {
-  /** An acknowledged sequence, with a timestamp above that of every saved reading. */
+  /** A copy of an acknowledged reading, with a slightly later timestamp. */
   SEQUENCE_CONFLICT(EventResult.SEQUENCE_CONFLICT, "sequence_conflict"),
   NEGATIVE_VOLTAGE(EventResult.INVALID_FIELD, "invalid_field"),
   UNKNOWN_METER(EventResult.UNKNOWN_SOURCE, "unknown_meter"),

@@ -67,7 +67,7 @@ final class HttpGateway extends Gateway {
   }
 
   private void removeFinished(List<Reading> readings) {
-    readings.removeIf(reading -> recorder.hasResult(reading.meter(), reading.sequence()));
+    readings.removeIf(reading -> recorder.isAcknowledged(reading.meter(), reading.sequence()));
   }
 
   private void postReadings(
@@ -105,11 +105,9 @@ final class HttpGateway extends Gateway {
     recorder.recordPost(new Post(node.name(), site, startMs, endMs, status, acknowledgedCount));
   }
 
-  private boolean acceptRejection(Reading reading, String reason) {
+  private static boolean isExpectedRejection(Reading reading, String reason) {
     Defect defect = reading.defect();
-    return defect == null
-        ? recorder.recordRejected(reading.meter(), reading.sequence(), reason)
-        : defect.httpReason.equals(reason);
+    return defect != null && defect.httpReason.equals(reason);
   }
 
   /** Returns the number of acknowledged readings; throws if the reply breaks docs/http-api.md. */
@@ -127,7 +125,7 @@ final class HttpGateway extends Gateway {
 
       if (error.path("result").asString().equals("retry")) {
         hasRetry = true;
-      } else if (!acceptRejection(readings.get(index), error.path("reason").asString())) {
+      } else if (!isExpectedRejection(readings.get(index), error.path("reason").asString())) {
         throw new IllegalStateException(readings.get(index) + " got " + error);
       }
       failed.set(index);

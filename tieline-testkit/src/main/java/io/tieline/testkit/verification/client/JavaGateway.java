@@ -8,7 +8,6 @@ import io.tieline.testkit.verification.history.Recorder;
 import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload.Meter;
 import java.util.List;
-import java.util.Locale;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -75,7 +74,13 @@ final class JavaGateway extends Gateway {
             | ((long) reading.meter().index() << METER_SHIFT)
             | reading.sequence();
     target.write(
-        sent.meterId(), sent.generation(), sent.sequence(), sent.timestampMs(), fields, tag);
+        sent.meterId(),
+        sent.generation(),
+        sent.sequence(),
+        sent.timestampMs(),
+        sent.measuredMs(),
+        fields,
+        tag);
   }
 
   private void onResult(long tag, EventResult result) {
@@ -95,7 +100,7 @@ final class JavaGateway extends Gateway {
       recorder.recordAcknowledged(meter, sequence);
     } else if (result.isRetryable()) {
       returnedReadings.add(new Reading(meter, sequence));
-    } else if (!recorder.recordRejected(meter, sequence, result.name().toLowerCase(Locale.ROOT))) {
+    } else {
       recorder.recordViolation(
           Check.WRONG_REPLY, name + ": " + meter.id() + " sequence " + sequence + " got " + result);
     }

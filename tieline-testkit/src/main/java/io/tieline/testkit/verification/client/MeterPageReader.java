@@ -107,10 +107,7 @@ final class MeterPageReader {
     Progress lowest = recorder.findAcknowledgedProgress(meter, proofMs);
     Progress highest = recorder.findSentProgress(meter);
     long readingCount = value.required("reading_count").asLong();
-    int sequence =
-        meter.isScripted()
-            ? value.path("energy_wh").asInt(0)
-            : (int) (value.path("power_w").asLong(0) / meter.computePowerW(1));
+    int sequence = ReadingFields.decodeSequence(meter, value);
     Map<String, Long> fields =
         ReadingFields.create(recorder, new Reading(meter, sequence)).createRowFields();
     fields.replace("sequence", ActorSchema.NULL, fields.get("timestamp_ms"));

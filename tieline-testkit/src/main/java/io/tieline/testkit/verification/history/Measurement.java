@@ -18,16 +18,10 @@ public record Measurement(
     Set<Flag> flags) {
   /** What is known about the reading and its delivery. */
   public enum Flag {
-    /** It follows a counter reset without a new generation, so it may be a conflict. */
-    AFTER_RESET,
-    /** Its clock was set back with the counter, so it need not be current if it is saved. */
-    CLOCK_SET_BACK,
     /** An attempt before its acknowledgement was not declared as backfill. */
     SENT_AS_CURRENT,
     /** An attempt before its acknowledgement was declared as backfill. */
-    SENT_AS_BACKFILL,
-    /** An attempt got {@code sequence_conflict}. */
-    REJECTED
+    SENT_AS_BACKFILL
   }
 
   public boolean hasFlag(Flag flag) {
