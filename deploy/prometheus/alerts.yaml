@@ -123,11 +123,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The standby of {{ $labels.owner_site }} is over a minute behind. A takeover would lose that much."
+      - alert: TielineDataLost
+        expr: max by (site) (tieline_reported_losses) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} has lost acknowledged writes. 'tieline cluster status' says how to restore them."
+      - alert: TielineHistoryDeposed
+        expr: sum by (site) (tieline_deposed_histories) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes of {{ $labels.site }} keep readings that the cluster may lack. Run 'tieline cluster salvage'."
       - alert: TielineDiskStalled
         expr: tieline_log_sync_delay_seconds > 1
         labels: {severity: critical}
         annotations:
           summary: "An fsync on {{ $labels.node }} has waited for more than 1 s."
+      - alert: TielineSegmentCorrupt
+        expr: increase(tieline_history_corrupt_segments_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} found a corrupt file of stored readings, and fetches it again. Check its disk."
+      - alert: TielineSegmentLost
+        expr: tieline_history_lost_segments > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "No node of {{ $labels.site }} has some stored readings. See 'tieline cluster status'."
       - alert: TielineDiskNearlyFull
         expr: disk_free_bytes{job="tieline"} / disk_total_bytes{job="tieline"} < 0.1
         for: 5m

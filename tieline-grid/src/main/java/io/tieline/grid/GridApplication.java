@@ -28,6 +28,12 @@ public final class GridApplication implements Application {
     return NAME;
   }
 
+  /** Each release applies the entries of earlier disk formats as those did. */
+  @Override
+  public boolean appliesEventsLike(String formerVersion) {
+    return true;
+  }
+
   @Override
   public List<ActorType> createTypes(Map<String, String> settings) {
     for (String name : settings.keySet()) {

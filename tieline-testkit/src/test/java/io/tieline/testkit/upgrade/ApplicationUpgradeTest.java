@@ -28,7 +28,6 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
@@ -56,6 +55,7 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
     cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
     restartNodes(cluster.listNodes(), DOUBLING);
 
+    acceptReplay();
     assertThat(waitForAmount("sensor/b", 60).getVersion()).isGreaterThan(version);
     waitForAmount("total/all", 60);
   }
@@ -112,6 +112,9 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
 
     restartNodes(cluster.listNodes(), DOUBLING);
 
+    if (!hasFormerCode) {
+      acceptReplay();
+    }
     assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(hasFormerCode ? 200 : 400);
   }
 
@@ -337,8 +340,17 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
     waitForAmount("sensor/b", 30);
     cluster.listNodes().forEach(SimulatedNode::clearApplicationArchive);
     restartNodes(cluster.listNodes(), DOUBLING);
-    long amount = client.readView("sensor/b").getField("amount");
-    KnownIssue.expectFailure("60", () -> assertThat(amount).isEqualTo(30));
+    world.runFor(30 * SECOND_NS);
+    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(30);
+    assertThat(client.getFreshness(client.readView("sensor/b")).status())
+        .isEqualTo(ViewStatus.STALE);
+
+    // A node that has run the former version once has its code.
+    List<SimulatedNode> restoredNodes = List.of(cluster.getNode("b-2"));
+    restartNodes(restoredNodes, ORIGINAL);
+    restartNodes(restoredNodes, DOUBLING);
+    saveAmount("b", 1);
+    waitForAmount("total/all", 32);
   }
 
   @ParameterizedTest

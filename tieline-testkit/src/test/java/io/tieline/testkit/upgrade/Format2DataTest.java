@@ -9,6 +9,8 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleStatus;
+import io.tieline.engine.salvage.SalvageOptions;
+import io.tieline.engine.salvage.SalvageReport;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.engine.standby.operation.SiteTakeover;
@@ -21,6 +23,7 @@ import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -58,6 +61,30 @@ final class Format2DataTest {
     if (Boolean.getBoolean("tieline.log")) {
       world.setLogSink(System.out::println);
     }
+  }
+
+  @Test
+  void salvagesTheReadingsThatABackupLacks() {
+    archive.startNodes(cluster, "a", "b", "c");
+    List<SimulatedNode> lostNodes = cluster.listNodes("a");
+    lostNodes.forEach(SimulatedNode::losePower);
+    lostNodes.forEach(SimulatedNode::markRemoved);
+    world.runFor(10 * SECOND_NS);
+    cluster.waitForResult(
+        new SiteTakeover(
+                cluster.createAdminClient("b"),
+                cluster.getNewestMap("b"),
+                "a",
+                Backup.open(archive))
+            .takeOverSite());
+
+    SalvageReport report =
+        new SimulatedSalvage(cluster, "b")
+            .salvageDirectory(archive.createDisk(world, "a-1"), SalvageOptions.DEFAULT);
+
+    assertThat(report.isComplete()).as("%s", report).isTrue();
+    assertThat(report.savedCount()).isEqualTo(5 * 16);
+    checkRows("rows");
   }
 
   @Test

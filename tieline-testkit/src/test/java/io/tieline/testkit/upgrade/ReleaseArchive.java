@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
@@ -58,6 +60,13 @@ final class ReleaseArchive implements Backup.Storage {
       node.getDisk().restoreImage(requireNonNull(images.get(info.name())));
       node.start();
     }
+  }
+
+  /** Returns a disk with the directory of {@code nodeName}, as that release left it. */
+  SimulatedDisk createDisk(SimulatedWorld world, String nodeName) {
+    SimulatedDisk disk = new SimulatedDisk(world);
+    disk.restoreImage(requireNonNull(images.get(nodeName)));
+    return disk;
   }
 
   @Override

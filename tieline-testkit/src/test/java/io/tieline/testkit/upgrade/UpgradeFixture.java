@@ -4,6 +4,7 @@ import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.partition.VoterVersions;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.ViewSnapshot;
@@ -71,6 +72,15 @@ abstract class UpgradeFixture {
     nodes.forEach(node -> node.setApplication(application));
     nodes.forEach(SimulatedNode::start);
     world.runFor(4 * SECOND_NS);
+  }
+
+  /** Checks that the partition of site b waits for an operator, and ends the wait. */
+  void acceptReplay() {
+    assertThat(getGroup(collectStatus()).owner()).isNull();
+    assertThat(getGroup(collectStatus()).problems())
+        .anyMatch(problem -> problem.contains("cluster accept-replay"));
+    cluster.waitForResult(
+        VoterVersions.acceptReplay(cluster.createAdminClient("a"), cluster.getNewestMap("b")));
   }
 
   void transferOwnership(SimulatedNode target) {

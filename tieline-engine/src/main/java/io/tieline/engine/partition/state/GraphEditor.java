@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +117,7 @@ final class GraphEditor {
 
   private void editSources(ActorGraph edited, Map<ActorAddress, ActorState> imports, long version) {
     SourceTable sources = graph.getSources();
+    ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
     for (ActorAddress actor : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
       if (graph.getViews().findOwnedView(actor) < 0) {
         SourceEditor.removeSource(edited, graph.findHandle(actor));
@@ -136,7 +138,8 @@ final class GraphEditor {
         if (handle >= 0) {
           sources.setView(handle, view);
         } else {
-          SourceEditor.addSource(edited, address, view, imports.get(address), version);
+          SourceEditor.addSource(
+              edited, address, view, imports.get(address), version, stamps.applyAsLong(address));
         }
       }
     }
