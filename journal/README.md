@@ -213,7 +213,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [known-83](bugs/known-83-resume-without-history.md): A resume without a history took an equal version for the same row
 - [known-86](bugs/known-86-unreachable-site-pauses-source.md): One unreachable site paused a whole source
 - [known-87](bugs/known-87-restored-rules.md): A trial restore sent commands to the real webhooks
-- [known-88](bugs/known-88-upgrade-changes-earlier-events.md): An upgrade changed the effect of acknowledged events (known-88, partly fixed)
+- [known-88](bugs/known-88-upgrade-changes-earlier-events.md): An upgrade changed the effect of acknowledged events (known-88)
 - [lead](bugs/lead-closed-writer-of-shared-feed.md): A writer confirmed the events that another writer of its feed had dropped
 - [ledger-1](bugs/ledger-1-csv-title-corrupts-first-row.md): Below a title, a CSV file's first row was read from later input
 - [libraries-1](bugs/libraries-1-client-on-unready-node.md): A WebSocket client stayed on a node that answers no reads

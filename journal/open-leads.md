@@ -8,7 +8,6 @@ The testers, all models, saw these once or read them in the code. None has a scr
 | audit | One run | A takeover lost 19 s after a forced recovery of the standby site, on saturated cores |
 | audit | One run | `data_lost` was reported after two takeovers during a move, although the final counts were exact |
 | recheck | One run | Emptying a force-recovered node, as the status advises with a warning, leaves no loss report |
-| platform | Code | A reported loss has no metric or alert. |
 | brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |
 | ledger | One run | A valid quoted line break in an extra CSV column is rejected in some column orders, and counts as two readings, so each later `index` in `errors` is one too high |
 | ledger | One run | The error for ids that look alike names no line. The TCP connection of a WebSocket that never reads was still open 10 s after its Close frame |

@@ -25,8 +25,17 @@ class SalvageTest(ClusterTest):
         output = self.check_command("cluster", "salvage", *arguments, "--json", "--url", self.url)
         return json.loads(output.splitlines()[-1])
 
-    def retry_command(self, *arguments: str) -> None:
-        self.wait_until(lambda: run_command("cluster", *arguments, "--url", self.url).returncode, 0, 60)
+    def attest_falsely(self, node_names: list[str], *arguments: str) -> None:
+        """Commands reach every node directly, so the nodes `node_names` pause while this one runs."""
+        pids = [self.get_node(name)["pid"] for name in node_names]
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            command = ("cluster", *arguments, "--confirm", "--url", self.url)
+            self.wait_until(lambda: run_command(*command).returncode, 0, 40)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
 
     def read_status(self) -> str:
         return self.check_command("cluster", "status", "--url", self.url)
@@ -50,11 +59,12 @@ class SalvageTest(ClusterTest):
         self.wait_until(lambda: "no copy" in self.read_status(), False, 30)
         self.block_paths(["a"], ["b"])
         self.save_readings(range(11, 31), former_url)
-        self.retry_command("take-over-site", "a", "--confirm")
+        self.attest_falsely(["a-1"], "take-over-site", "a")
         self.save_readings(range(31, 41), former_url)
         self.save_readings(range(41, 51), self.url)
         directory = self.get_node("a-1")["data_directory"]
-        self.assertIn("in use", run_command("cluster", "salvage", "--data-directory", directory, "--url", self.url).stderr)
+        refusal = run_command("cluster", "salvage", "--data-directory", directory, "--url", self.url)
+        self.assertIn("in use", refusal.stderr)
         self.run_local("heal")
         self.wait_until(lambda: self.is_running("a-1"), False, 30)
 
@@ -70,15 +80,7 @@ class SalvageTest(ClusterTest):
         self.save_readings(range(1, 11), self.url)
         self.block_paths(["a-1"], ["a-2", "a-3"])
         self.save_readings(range(11, 31), majority_url)
-        # The command reaches every node directly, so only a pause hides the majority from it.
-        pids = [self.get_node(name)["pid"] for name in ("a-2", "a-3")]
-        try:
-            for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
-            self.retry_command("force-recover", "--site", "a", "--confirm")
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
+        self.attest_falsely(["a-2", "a-3"], "force-recover", "--site", "a")
         self.save_readings(range(31, 41), majority_url)
         self.save_readings(range(41, 51), self.url)
         self.run_local("heal")

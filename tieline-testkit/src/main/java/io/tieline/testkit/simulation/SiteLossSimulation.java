@@ -21,6 +21,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.fault.FaultKind;
 import io.tieline.testkit.simulation.fault.TwoSidedChange;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.SalvageChecker;
 import io.tieline.testkit.simulation.oracle.ViewHistory;
 import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.GridModel;
@@ -59,6 +60,7 @@ final class SiteLossSimulation implements SeedRun {
   private long faultEndNs;
   private boolean isRecovering;
   private boolean isRestored;
+  private @Nullable SalvageChecker salvageChecker;
 
   SiteLossSimulation(SimulatedWorld world, Scenario scenario) {
     this.world = world;
@@ -129,6 +131,10 @@ final class SiteLossSimulation implements SeedRun {
 
   private void takeOverSite(@Nullable Backup backup) {
     List<SimulatedNode> formerNodes = cluster.listNodes(site);
+    // In a third of the scenarios, the operator salvages the site's disks.
+    if (scenario.inSiteDelayUs() % 3 == 0) {
+      salvageChecker = new SalvageChecker(cluster, workload.getGrid().listMeters(), formerNodes);
+    }
     repairLoss(destroyAndTakeOverSite(backup));
     if (random.nextBoolean()) {
       restartFormerNodes(formerNodes);
@@ -216,6 +222,10 @@ final class SiteLossSimulation implements SeedRun {
     world.writeLog("fault", "the copy is complete through " + completeNs / 1_000_000 + " ms");
     workload.getGrid().listMeters().forEach(meter -> meter.limitLoss(completeNs));
     world.runFor(random.nextLong(3 * SECOND_NS));
+    if (salvageChecker != null) {
+      world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
+      salvageChecker.salvageAndCheck(operatorSite);
+    }
     workload.replayReadings(completeNs - random.nextLong(2 * SECOND_NS));
     world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
     GridModel grid = workload.getGrid();
