@@ -15,7 +15,6 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.runtime.wire.WireWriter;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
@@ -151,7 +150,7 @@ final class EpochStartTest {
     assertThat(topology.getFreshness("c", "meter/M12").reason()).isEqualTo(StaleReason.FEED_BEHIND);
   }
 
-  /** The transit feed of a moved meter has no estimate. */
+  /** M12 stays in the transit feed, because its feed has stopped. */
   @Test
   void aStoppedFeedHasAnAgeAfterATakeover() {
     GridDraft.SITES.forEach(site -> topology.getGateway(site).kill());
@@ -162,7 +161,7 @@ final class EpochStartTest {
     fixture.world.runFor(10_000 * MS);
     assertThat(topology.getFreshness("c", "meter/M0").feedAgeMs()).isGreaterThan(17_000);
     long movedAgeMs = topology.getFreshness("c", "meter/M12").feedAgeMs();
-    KnownIssue.expectFailure("-1L", () -> assertThat(movedAgeMs).isGreaterThan(17_000));
+    assertThat(movedAgeMs).isGreaterThan(17_000);
   }
 
   @ParameterizedTest

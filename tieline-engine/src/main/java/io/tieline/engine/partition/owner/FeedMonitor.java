@@ -327,7 +327,8 @@ final class FeedMonitor {
             ? Proof.NO_TIME
             : Math.max(proof.firstSeenNs, referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT));
     boolean joinPending = proof.checkJoin(feed, log.getNowNs());
-    // A new or transit feed has no estimate, so that readers retain no earlier feed time for it.
+    // A new or transit feed has no estimate until it is lost, so that readers retain no earlier
+    // feed time for it.
     long unconfirmedEstimateMs =
         proof.firstSeenNs == Proof.NO_TIME && !joinPending ? inheritedProofWallClockMs : 0;
     long estimateMs = feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs;
@@ -336,9 +337,11 @@ final class FeedMonitor {
             feed.isLost() && !unpublishedLosses.contains(feed.getKey()) ? Long.MAX_VALUE : limitNs,
             proof.provenNs,
             true,
-            feed.isTransitFeed() ? 0 : estimateMs,
+            feed.isTransitFeed() && !feed.isLost() ? 0 : estimateMs,
             StaleReason.FEED_BEHIND);
-    return joinPending ? result.withRetention(Retention.OWNER_TIME) : result;
+    return joinPending || (feed.isTransitFeed() && !result.hasFeedTime())
+        ? result.withRetention(Retention.OWNER_TIME)
+        : result;
   }
 
   long getRestoredNs(int feedId) {
@@ -402,7 +405,7 @@ final class FeedMonitor {
             output,
             feed.getKey(),
             lost ? FeedStatus.LOST : FeedStatus.RESTORED,
-            lost ? estimateWallClockMs(proof) : 0);
+            lost ? estimateWallClockMs(feed, proof) : 0);
       }
     }
     instances.writeAdoptions(output);
@@ -462,9 +465,13 @@ final class FeedMonitor {
     return log.getStaleAfterNs() / 100 * percent;
   }
 
-  private long estimateWallClockMs(FeedProof proof) {
+  private long estimateWallClockMs(Feed feed, FeedProof proof) {
     if (proof.confirmedNs != Proof.NO_TIME) {
       return log.convertToWallClockMs(proof.confirmedNs);
+    }
+    if (feed.isTransitFeed()) {
+      // The imported sources may have had any proof.
+      return 0;
     }
     return proof.firstSeenNs == Proof.NO_TIME
         ? inheritedProofWallClockMs

@@ -154,16 +154,11 @@ final class ActorState {
     sources.clocks.importRecord(handle, clockRecord);
     sources.getHistory().importSource(handle, history);
     sources.getAdditions().setStamp(handle, additionStamp);
-    Feed feed = graph.getFeeds().findFeed(feedName);
     // The feed finds this partition when the site's map announces the change.
-    if (feed == null && !feedName.isEmpty()) {
-      feed = graph.getFeeds().findOrAddFeed(feedName);
-      if (feed != null) {
-        feed.setStatus(feedLost, feedProofWallClockMs);
-      } else {
-        feed = graph.getFeeds().findOrAddEvictedFeeds(feedProofWallClockMs);
-      }
-    }
+    Feed feed =
+        feedName.isEmpty()
+            ? null
+            : graph.getFeeds().importFeed(feedName, feedLost, feedProofWallClockMs);
     graph.statuses.setStatus(
         handle, SourceStatuses.createActiveStatus(feed) | SourceTable.FROZEN | flags);
     long missedShiftMs = sources.clocks.totalShiftMs - stagedShiftMs;

@@ -212,6 +212,21 @@ public final class FeedTable {
     return feed;
   }
 
+  /** Returns the feed for an imported source. A lost one keeps the oldest proof of its sources. */
+  Feed importFeed(String key, boolean lost, long proofWallClockMs) {
+    boolean isNew = !feedsByKey.containsKey(key);
+    Feed feed = findOrAddFeed(key);
+    if (feed == null) {
+      return findOrAddEvictedFeeds(proofWallClockMs);
+    }
+    if (isNew) {
+      feed.setStatus(lost, proofWallClockMs);
+    } else if (lost && feed.lost) {
+      feed.proofWallClockMs = Math.min(feed.proofWallClockMs, proofWallClockMs);
+    }
+    return feed;
+  }
+
   /** Returns {@link #EVICTED_FEEDS}. If it is new, it has the proof {@code proofWallClockMs}. */
   Feed findOrAddEvictedFeeds(long proofWallClockMs) {
     Feed feed = feedsByKey.get(EVICTED_FEEDS);

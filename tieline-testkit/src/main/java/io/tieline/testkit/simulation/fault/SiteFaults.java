@@ -2,6 +2,8 @@ package io.tieline.testkit.simulation.fault;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import java.util.ArrayList;
@@ -12,6 +14,9 @@ import java.util.Set;
 
 /** Faults of a site whose effects only a workload that knows the values at the meters can check. */
 public final class SiteFaults {
+  /** Exceeds the leader timeout. */
+  private static final long DEPOSITION_DELAY_NS = 400_000_000;
+
   private static final long POLL_INTERVAL_NS = 100_000_000;
 
   private final FaultContext context;
@@ -27,6 +32,49 @@ public final class SiteFaults {
     context.selectFault(FaultKind.CLOCK_STEP, node.getSite(), 0);
     context.beginFault(node + " by " + errorMs + " ms", () -> {});
     node.addStartListener(() -> node.getLoop().stepWallClock(errorMs));
+  }
+
+  /**
+   * Cuts a partition's owner from one peer, and then from the others, which elect that peer at
+   * once. Clients still reach the former owner.
+   */
+  public void deposeOwner(String site, long durationNs) {
+    List<PartitionInfo> partitions =
+        context.cluster.getNewestMap(site).getSites().stream()
+            .filter(siteMap -> siteMap.name().equals(site))
+            .findFirst()
+            .orElseThrow()
+            .partitions();
+    SimulatedNode owner =
+        partitions.isEmpty()
+            ? null
+            : context.cluster.findOwner(context.pickElement(partitions).id());
+    if (owner == null) {
+      return;
+    }
+    context.selectFault(FaultKind.NODE_ISOLATION, site, durationNs);
+    context.exemptSite(site);
+    context.exemptCrossSiteLinks();
+    long delayNs = 0;
+    for (SimulatedNode peer : context.cluster.listNodes(site)) {
+      if (peer != owner) {
+        scheduleCut(Set.of(owner.getName(), peer.getName()), delayNs, durationNs);
+        delayNs = Math.min(durationNs, DEPOSITION_DELAY_NS);
+      }
+    }
+  }
+
+  private void scheduleCut(Set<String> pair, long startDelayNs, long endDelayNs) {
+    context.world.schedule(
+        startDelayNs,
+        () -> {
+          SimulatedNetwork.Rule rule =
+              context
+                  .cluster
+                  .getNetwork()
+                  .block(SimulatedNetwork.selectPaths(pair, pair).and((from, to) -> from != to));
+          context.world.schedule(endDelayNs - startDelayNs, rule::remove);
+        });
   }
 
   /** Cuts all nodes of {@code site} but one off. */

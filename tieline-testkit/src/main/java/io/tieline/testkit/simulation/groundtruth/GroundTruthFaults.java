@@ -25,6 +25,7 @@ public final class GroundTruthFaults {
     IDENTITY_FAULT,
     WRONG_NODE_CLOCK,
     QUORUM_LOSS,
+    DEPOSED_OWNER,
     SITE_ROLLBACK,
     VIEW_MOVE
   }
@@ -171,6 +172,7 @@ public final class GroundTruthFaults {
         }
       }
       case QUORUM_LOSS -> siteFaults.isolateNodes(site, clusterDurationNs);
+      case DEPOSED_OWNER -> siteFaults.deposeOwner(site, clusterDurationNs);
       case SITE_ROLLBACK -> {
         long imageNs = world.getTimeNs();
         siteFaults.rollBackSite(

@@ -200,6 +200,13 @@ final class ViewTruth {
           "a meter is behind a lagging or lost feed",
           meter -> meter.hasExpiredFeed);
     }
+    if (read.exceedsTenPercent(meter -> meter.hasStoppedWriter)) {
+      reportViolation(
+          "FRESH_WITHOUT_WRITER",
+          read,
+          "over 10% of its values come from feed instances that have ended",
+          meter -> meter.hasStoppedWriter);
+    }
     if (read.exceedsTenPercent(meter -> meter.mustBeSilent)) {
       reportViolation(
           "FRESH_WITH_OLD_VALUES",
