@@ -4,7 +4,7 @@
 
 **Cause.** The meter had moved after its feed stopped, so it stayed in the transit feed, which has no estimate at a new owner. Meters that did not move have one.
 
-**Not fixed.** No change was tried. A transit feed's logged time is that of its first imported meter, and later ones can have older proofs, so using it could understate the age.
-Null says that the age is unknown, as [Feeds](../../docs/feeds.md#how-it-works) describes.
+**Fix.** A transit feed's logged time was that of its first imported meter, and later ones can have older proofs. A lost transit feed now keeps the oldest,
+and uses it as its estimate. If its owner did not know the imported proofs, it logs no time, and the age stays null.
 
-**Test.** `EpochStartTest.aStoppedFeedHasAnAgeAfterATakeover`, an expected failure.
+**Test.** `EpochStartTest.aStoppedFeedHasAnAgeAfterATakeover`.
