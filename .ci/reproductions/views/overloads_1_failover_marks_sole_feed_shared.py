@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""FRESH-3: after a failover, the dark meter of the only gateway named NAME stays behind the lost feed NAME~shared.
+"""FRESH-3: after a failover, the dark meter of a restarted gateway stays behind a lost feed.
 
-Two gateways are renamed, and one restarts as NAME, which it now has alone. M2 then sends it a last gasp, and all views are fresh.
+Two gateways share a name, and one restarts. M2 then sends it a last gasp, and all views are fresh.
 The owner, to which that gateway posts, pauses for 3 s. --restart restarts the site instead. --control restarts the other gateway under a name of its own.
 """
 import signal
@@ -27,7 +27,7 @@ def run_test(is_control):
             return [cluster.get_view(view, follower)["status"] for view in ("transformer/T0", "transformer/T1", "transformer/T2", "region/R1")]
 
         gateways = [start_gateway(index, "gateway") for index in range(2)]
-        wait_until(lambda: ["~" in name for name in get_feed_states()] == [True, True], 30, "both gateways are renamed")
+        wait_until(lambda: [feed["instance_count"] for feed in cluster.get_json("/v1/feeds", follower)["feeds"]] == [2], 30, "the feed has two instances")
         gateways[0].stopped = True
         restarted = start_gateway(0, "gateway")
         if is_control:

@@ -7,6 +7,7 @@ import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.HandleChecksum;
 import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.ingest.IngestTarget.Callback;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.nio.ByteBuffer;

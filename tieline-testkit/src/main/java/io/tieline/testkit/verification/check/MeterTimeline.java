@@ -28,6 +28,9 @@ final class MeterTimeline {
   /** Below the documented 3 s within which a reading is current again. */
   private static final int PROMPT_DELAY_MS = 2_000;
 
+  /** The documented 30 s, the 12 s until an earlier probation ends, and a tolerance. */
+  private static final int MAX_PROBATION_MS = 45_000;
+
   private final Meter meter;
   private final List<Measurement> measurements;
   private final List<Fault> feedFaults;
@@ -68,9 +71,7 @@ final class MeterTimeline {
 
   /** Sequence 0 stands for the row before the first reading. */
   private boolean mayBeShown(int sequence) {
-    return sequence == 0
-        || acknowledgedMs[sequence] != History.NEVER
-        || (sentMs[sequence] != History.NEVER && !getMeasurement(sequence).hasFlag(Flag.REJECTED));
+    return sequence == 0 || sentMs[sequence] != History.NEVER;
   }
 
   /** A stopped clock hides a delay. */
@@ -82,10 +83,22 @@ final class MeterTimeline {
             || sentMs[sequence] - measuredMs[sequence] <= MAX_CURRENT_DELAY_MS);
   }
 
+  /** After an interruption, a stopped clock needs a probation. */
   private boolean mustBeCurrent(int sequence) {
+    boolean hasStoppedClock = meter.device() == DeviceKind.COUNTER_WITH_STOPPED_CLOCK;
+    for (int later = sequence;
+        hasStoppedClock && later > 1 && measuredMs[sequence] - measuredMs[later] < MAX_PROBATION_MS;
+        later--) {
+      if (!isPrompt(later - 1) || measuredMs[later] - measuredMs[later - 1] > PROMPT_DELAY_MS) {
+        return false;
+      }
+    }
+    return isPrompt(sequence);
+  }
+
+  private boolean isPrompt(int sequence) {
     return mayBeCurrent(sequence)
         && !getMeasurement(sequence).hasFlag(Flag.SENT_AS_BACKFILL)
-        && !getMeasurement(sequence).hasFlag(Flag.CLOCK_SET_BACK)
         && acknowledgedMs[sequence] - measuredMs[sequence] <= PROMPT_DELAY_MS;
   }
 

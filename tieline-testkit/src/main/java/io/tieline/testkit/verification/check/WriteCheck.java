@@ -3,8 +3,6 @@ package io.tieline.testkit.verification.check;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;
 import io.tieline.testkit.verification.history.History.Post;
-import io.tieline.testkit.verification.history.Measurement;
-import io.tieline.testkit.verification.history.Measurement.Flag;
 import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload.Meter;
 import java.util.ArrayList;
@@ -37,13 +35,11 @@ final class WriteCheck {
   void checkMeter(Meter meter) {
     List<Fault> faults = new ArrayList<>(model.listAffectingFaults(Set.of(meter.site())));
     faults.addAll(model.listGatewayFaults(List.of(meter)));
-    List<Measurement> measurements = history.measurements().get(meter.index());
     int[] sentMs = history.sentMs().get(meter.index());
     int[] acknowledgedMs = history.acknowledgedMs().get(meter.index());
     Map<Integer, Integer> withdrawnMs = history.withdrawnMs().getOrDefault(meter.index(), Map.of());
     for (int sequence = 1; sequence < sentMs.length; sequence++) {
-      if (sentMs[sequence] == History.NEVER
-          || (measurements != null && measurements.get(sequence - 1).hasFlag(Flag.REJECTED))) {
+      if (sentMs[sequence] == History.NEVER) {
         continue;
       }
       readingCount++;

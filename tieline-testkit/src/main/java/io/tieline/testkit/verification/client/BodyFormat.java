@@ -18,7 +18,8 @@ enum BodyFormat {
   }
 
   String formatBody(List<ReadingFields> readings) {
-    String header = "meter_id,generation,sequence,timestamp_ms,power_w,voltage_mv,energy_wh\n";
+    String header =
+        "meter_id,generation,sequence,timestamp_ms,power_w,voltage_mv,energy_wh,measured_ms\n";
     StringJoiner body =
         this == JSON
             ? new StringJoiner(",", "[", "]")
@@ -30,7 +31,7 @@ enum BodyFormat {
   private static String formatRow(ReadingFields reading) {
     StringBuilder row = new StringBuilder("\"").append(reading.meterId().replace("\"", "\"\""));
     row.append("\",").append(reading.generation());
-    for (long value : reading.createRowFields().values()) {
+    for (long value : reading.createSentFields().values()) {
       row.append(',').append(value == ActorSchema.NULL ? "" : value);
     }
     return row.toString();
@@ -43,7 +44,7 @@ enum BodyFormat {
       object.append(",\"generation\":").append(reading.generation());
     }
     reading
-        .createRowFields()
+        .createSentFields()
         .forEach((name, value) -> {
           if (value != ActorSchema.NULL) {
             object.append(",\"").append(name).append("\":").append(value);

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 
 /** The meters of one gateway in a {@link ScenarioRegion}. Thread-safe. */
@@ -23,6 +22,9 @@ final class ScriptedMeters {
   private static final int MAX_JITTER_MS = 40;
   private static final long RESET_CLOCK_UNIX_MS = 946_684_800_000L;
   private static final long HIGH_COUNTER = 60_000;
+
+  /** A reset takes longer than the second within which {@code measured_ms} gives no order. */
+  private static final int BOOT_MS = 1_000;
 
   /** What the meters report. A reset applies to those of {@link DeviceKind#COUNTER}. */
   enum Mode {
@@ -79,6 +81,7 @@ final class ScriptedMeters {
       device.mode = mode;
       if (device.isReset()) {
         device.counter = 0;
+        device.lastDueMs = recorder.readClockMs() + BOOT_MS;
       }
     }
   }
@@ -129,10 +132,6 @@ final class ScriptedMeters {
     boolean hasResetClock = device.isReset() && device.mode == Mode.COUNTER_AND_CLOCK_RESET;
     boolean isLastGasp = device.mode == Mode.LAST_GASP;
     device.counter++;
-    Set<Flag> flags = device.isReset() ? EnumSet.of(Flag.AFTER_RESET) : EnumSet.noneOf(Flag.class);
-    if (hasResetClock) {
-      flags.add(Flag.CLOCK_SET_BACK);
-    }
     return new Measurement(
         nowMs,
         device.generation,
@@ -141,6 +140,6 @@ final class ScriptedMeters {
             + kind.computeClockMs(device.lastDueMs - random.nextInt(MAX_JITTER_MS)),
         isLastGasp ? 0 : device.powerW,
         isLastGasp ? 0 : Workload.NORMAL_VOLTAGE_MV,
-        flags);
+        EnumSet.noneOf(Flag.class));
   }
 }

@@ -1,6 +1,5 @@
 package io.tieline.testkit.verification.history;
 
-import io.tieline.api.ActorSchema;
 import io.tieline.grid.topology.Topology;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.History.Command;
@@ -26,10 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Collects a {@link History} of a bounded duration. Thread-safe. */
 public final class Recorder {
   private static final int MAX_VIOLATION_COUNT = 10_000;
-  private static final int KEPT_TIMESTAMP_COUNT = 17;
-
-  /** The generations before the current one that an owner remembers. */
-  private static final int KEPT_GENERATION_COUNT = 4;
 
   /** A number of one meter's readings, and their highest sequence. */
   public record Progress(int readingCount, int sequence) {}
@@ -122,43 +117,10 @@ public final class Recorder {
 
   public synchronized void recordAcknowledged(Meter meter, int sequence) {
     if (!isAcknowledged(meter, sequence)) {
-      pendingCount -= hasResult(meter, sequence) ? 0 : 1;
+      pendingCount--;
       lastAcknowledgedMs = readClockMs();
       acknowledgedMs.get(meter.index())[sequence] = lastAcknowledgedMs;
     }
-  }
-
-  /**
-   * Records the rejection of a valid reading, and returns whether docs/event-identity.md allows
-   * {@code reason}. Only a repeat may expire, so the views must then count it.
-   */
-  public synchronized boolean recordRejected(Meter meter, int sequence, String reason) {
-    Measurement measurement = findMeasurement(meter, sequence);
-    if (measurement == null) {
-      return false;
-    }
-    if (reason.equals("sequence_conflict") && measurement.hasFlag(Flag.AFTER_RESET)) {
-      pendingCount -= hasResult(meter, sequence) ? 0 : 1;
-      measurement.flags().add(Flag.REJECTED);
-      return true;
-    }
-    if (reason.equals("expired")
-        && measurement.deviceSequence() == ActorSchema.NULL
-        && findSentProgress(meter).sequence() >= sequence + KEPT_TIMESTAMP_COUNT) {
-      recordAcknowledged(meter, sequence);
-      return true;
-    }
-    return reason.equals("expired")
-        && isAcknowledged(meter, sequence)
-        && Objects.requireNonNull(measurements.get(meter.index())).getLast().generation()
-            > measurement.generation() + KEPT_GENERATION_COUNT;
-  }
-
-  /** Returns whether the reading needs no further attempt. */
-  public synchronized boolean hasResult(Meter meter, int sequence) {
-    Measurement measurement = findMeasurement(meter, sequence);
-    return isAcknowledged(meter, sequence)
-        || (measurement != null && measurement.hasFlag(Flag.REJECTED));
   }
 
   /** Returns whether the reading is acknowledged, and no rollback in progress will lose it. */
@@ -187,7 +149,7 @@ public final class Recorder {
               .computeIfAbsent(meter.index(), index -> new HashMap<>())
               .putIfAbsent(sequence, times[sequence]);
           times[sequence] = History.NEVER;
-          pendingCount += hasResult(meter, sequence) ? 0 : 1;
+          pendingCount++;
           lostSequences.computeIfAbsent(meter, key -> new ArrayList<>()).add(sequence);
         }
       }
@@ -195,7 +157,7 @@ public final class Recorder {
     return lostSequences;
   }
 
-  private boolean isAcknowledged(Meter meter, int sequence) {
+  public synchronized boolean isAcknowledged(Meter meter, int sequence) {
     return acknowledgedMs.get(meter.index())[sequence] != History.NEVER;
   }
 

@@ -30,8 +30,9 @@ public record ScenarioRegion(int index, WatchedView view, List<List<Meter>> grou
 
   /** How a scripted meter identifies its readings. */
   public enum DeviceKind {
+    /** It can be reset, and its gateway sends {@code measured_ms}. */
     COUNTER(0),
-    COUNTER_WITH_WRONG_CLOCK(3_600_000),
+    COUNTER_WITH_WRONG_CLOCK(-3_600_000),
     COUNTER_WITH_STOPPED_CLOCK(0),
     TIMESTAMP(0),
     /** Its readings are never current, because its clock is over 60 s slow. */

@@ -108,7 +108,7 @@ public final class Workload {
     /** Returns the reading's timestamp, relative to the start of the run. */
     public long computeClockMs(int sequence) {
       return (long) sequence * getTicksPerReading() * TICK_MS
-          - (irregular ? 1L << (index % 37) : 0);
+          + (irregular ? 1L << (index % 37) : 0);
     }
 
     public int getTicksPerReading() {
