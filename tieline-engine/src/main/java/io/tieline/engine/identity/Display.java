@@ -260,8 +260,7 @@ public final class Display {
     }
     boolean corrected = timely && ((higher && live) || delayMs < 0);
     boolean setForward = delayMs < 0 && hasFlag(CONFIRMED_OFFSET);
-    return corrected
-        || (isInOrder() && (setForward || isStoppedStep()));
+    return corrected || (isInOrder() && (setForward || isStoppedStep()));
   }
 
   private boolean isStoppedStep() {

@@ -11,7 +11,7 @@ final class LegacyEventEntries {
 
   /** Returns the batch of an entry whose type has been read; null for any other entry. */
   static @Nullable ByteBuffer findBatch(EntryType type, WireReader input) {
-    if (type != EntryType.EVENTS_V1 && type != EntryType.EVENTS_V2) {
+    if (type != EntryType.EVENTS_V1 && type != EntryType.EVENTS_V2 && type != EntryType.EVENTS_V3) {
       return null;
     }
     // The owner time, the wall clock and the feed.

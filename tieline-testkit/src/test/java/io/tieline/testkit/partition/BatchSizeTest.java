@@ -1,6 +1,5 @@
 package io.tieline.testkit.partition;
 
-import java.util.HashMap;
 import static io.tieline.api.Aggregation.DERIVED;
 import static io.tieline.api.Aggregation.MINIMUM;
 import static io.tieline.api.Aggregation.SUM;
@@ -27,6 +26,7 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -75,13 +75,16 @@ class BatchSizeTest {
   private static List<Reading> orderLookupsLast(List<Reading> readings, int batchSize) {
     Map<String, Long> maxSequences = new HashMap<>();
     List<Reading> ordered = new ArrayList<>();
-    for (List<Reading> batch : readings.stream().gather(Gatherers.windowFixed(batchSize)).toList()) {
+    for (List<Reading> batch :
+        readings.stream().gather(Gatherers.windowFixed(batchSize)).toList()) {
       List<Reading> lookups = new ArrayList<>();
       for (Reading reading : batch) {
         long level = reading.fields().getFirst();
         boolean higher = reading.sequence() > maxSequences.getOrDefault(reading.id(), -1L);
         (higher ? ordered : lookups).add(reading);
-        if (higher && (level >= 0 || level == ActorSchema.NULL) && level >> 36 != reading.sequence()) {
+        if (higher
+            && (level >= 0 || level == ActorSchema.NULL)
+            && level >> 36 != reading.sequence()) {
           maxSequences.put(reading.id(), reading.sequence());
         }
       }

@@ -171,19 +171,24 @@ class HeldSourceTest {
     long endMs = cluster.loop.getWallClockMs();
     cluster.save("gateway", List.of(new Reading("A", 1, 1, endMs, List.of(0L, 0L, NULL))));
     runFeed("gateway", 7_000);
-    long darkCount = requireNonNull(cluster.read("transformer/small").value().get("dark_meter_count"));
+    long darkCount =
+        requireNonNull(cluster.read("transformer/small").value().get("dark_meter_count"));
     ActorGraph graph = requireNonNull(partition.getHost().findOwner(0)).getGraph();
 
     for (int sequence = 1; sequence <= 17; sequence++) {
       long timestampMs = endMs - 90_000 + 2_000L * sequence;
       List<EventResult> results =
-          cluster.save("gateway", List.of(new Reading("A", 0, sequence, timestampMs, List.of(5L, NULL, NULL))));
+          cluster.save(
+              "gateway",
+              List.of(new Reading("A", 0, sequence, timestampMs, List.of(5L, NULL, NULL))));
       if (sequence <= 15) {
         assertThat(results).containsExactly(EventResult.SAVED_NOT_SHOWN);
-        assertThat(graph.getSources().getAmbiguousEventMs(graph.findHandle(0, "A"))).isEqualTo(graph.getTimeMs());
+        assertThat(graph.getSources().getAmbiguousEventMs(graph.findHandle(0, "A")))
+            .isEqualTo(graph.getTimeMs());
       }
       runFeed("gateway", 2_000);
-      assertThat(cluster.read("transformer/small").value()).containsEntry("dark_meter_count", darkCount - 1);
+      assertThat(cluster.read("transformer/small").value())
+          .containsEntry("dark_meter_count", darkCount - 1);
     }
     assertThat(cluster.read("meter/A").value()).containsEntry("power_w", 5L);
   }

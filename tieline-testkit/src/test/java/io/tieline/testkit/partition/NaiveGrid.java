@@ -21,6 +21,7 @@ final class NaiveGrid {
     long powerW;
     long voltageMv = NULL;
     long energyWh;
+    long activityMs = Long.MIN_VALUE / 2;
     long reportedMs = Long.MIN_VALUE / 2;
     String feed = "";
     boolean rejectedAfterLastGasp;
@@ -61,13 +62,14 @@ final class NaiveGrid {
     if (saved != null) {
       meter.rejectedAfterLastGasp |=
           !saved.equals(reading) && meter.voltageMv == 0 && meter.powerW == 0;
-      return saved.equals(reading) ? EventResult.DUPLICATE : EventResult.SEQUENCE_CONFLICT;
+      return saved.equals(reading) ? EventResult.DUPLICATE : EventResult.INVALID_FIELD;
     }
-    if (reading.sequence() > meter.sequence) {
+    boolean shown = reading.sequence() > meter.sequence;
+    if (shown) {
       ViewDefinition transformer = Objects.requireNonNull(transformersByMeter.get(reading.id()));
       boolean wasOverloaded = isOverloaded(transformer);
       meter.sequence = reading.sequence();
-      meter.reportedMs = nowMs;
+      meter.activityMs = nowMs;
       meter.feed = feed;
       meter.rejectedAfterLastGasp = false;
       meter.powerW = reading.fields().get(0);
@@ -77,11 +79,17 @@ final class NaiveGrid {
     meter.voltageMv = meter.findNewestValue(1, NULL);
     meter.voltageMv = meter.voltageMv == 0 && !meter.hasCurrentVoltage() ? NULL : meter.voltageMv;
     meter.energyWh = meter.findNewestValue(2, 0);
-    return EventResult.SAVED;
+    if (shown || meter.voltageMv != 0 || meter.powerW != 0) {
+      meter.reportedMs = nowMs;
+    }
+    return shown ? EventResult.SAVED : EventResult.SAVED_NOT_SHOWN;
   }
 
   Map<String, Long> computeValue(
-      String address, Predicate<Meter> silent, Predicate<Meter> feedLost) {
+      String address,
+      Predicate<Meter> silent,
+      Predicate<Meter> notReporting,
+      Predicate<Meter> feedLost) {
     ViewDefinition view = Objects.requireNonNull(views.get(address));
     List<Meter> all = listMeters(view);
     Predicate<Meter> held = silent.or(feedLost).or(meter -> meter.rejectedAfterLastGasp);
@@ -103,7 +111,9 @@ final class NaiveGrid {
             .toList();
     Predicate<Meter> lastGasp = meter -> meter.voltageMv == 0 && meter.powerW == 0;
     Predicate<Meter> dark =
-        silent.and(feedLost.negate()).or(lastGasp.and(silent.or(feedLost).or(held.negate())));
+        notReporting
+            .and(feedLost.negate())
+            .or(lastGasp.and(notReporting.or(feedLost).or(held.negate())));
     Map<String, Long> value = new HashMap<>();
     value.put("meter_count", (long) all.size());
     value.put("reading_count", sum(all, meter -> meter.readingsBySequence.size()));
@@ -119,7 +129,8 @@ final class NaiveGrid {
           "confirmed_dark_meter_count",
           all.stream().filter(dark.and(meter -> meter.voltageMv == 0)).count());
       value.put(
-          "possibly_dark_meter_count", all.stream().filter(silent.and(dark.negate())).count());
+          "possibly_dark_meter_count",
+          all.stream().filter(notReporting.and(dark.negate())).count());
     }
     value.put("min_voltage_mv", voltages.isEmpty() ? NULL : voltages.getFirst());
     value.put("max_voltage_mv", voltages.isEmpty() ? NULL : voltages.getLast());

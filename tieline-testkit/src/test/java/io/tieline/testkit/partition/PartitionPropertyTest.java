@@ -109,14 +109,12 @@ class PartitionPropertyTest {
       for (ViewDefinition view : views) {
         for (int batch = view.sourceIds().isEmpty() ? 0 : random.nextInt(4); batch > 0; batch--) {
           String feed = FEEDS.get(random.nextInt(FEEDS.size()));
-          List<Reading> readings =
-              IntStream.range(0, random.nextInt(1, 5))
-                  .mapToObj(index -> createReading(view, round))
-                  .toList();
-          List<EventResult> expected =
-              readings.stream()
-                  .map(reading -> grid.save(reading, feed, cluster.loop.getWallClockMs()))
-                  .toList();
+          List<Reading> readings = new ArrayList<>();
+          List<EventResult> expected = new ArrayList<>();
+          for (int count = random.nextInt(1, 5); count > 0; count--) {
+            readings.add(createReading(view, round));
+            expected.add(grid.save(readings.getLast(), feed, cluster.loop.getWallClockMs()));
+          }
           assertThat(cluster.save(feed, readings)).isEqualTo(expected);
         }
       }
@@ -128,11 +126,21 @@ class PartitionPropertyTest {
       long energyWh = random.nextBoolean() ? NULL : random.nextInt(1_000);
       String meterId = transformer.sourceIds().get(random.nextInt(transformer.sourceIds().size()));
       Reading saved = grid.getMeter(meterId).readingsBySequence.get(sequence);
-      if (saved != null && random.nextBoolean()) {
-        return saved;
+      if (saved != null) {
+        // Without a power, a reading is invalid.
+        return random.nextBoolean()
+            ? saved
+            : new Reading(meterId, 0, sequence, sequence, List.of(NULL, voltageMv, energyWh));
       }
+      long measuredMs =
+          sequence > grid.getMeter(meterId).sequence ? cluster.loop.getWallClockMs() : NULL;
       return new Reading(
-          meterId, 0, sequence, sequence, List.of(random.nextLong(-80, 100), voltageMv, energyWh));
+          meterId,
+          0,
+          sequence,
+          sequence,
+          measuredMs,
+          List.of(random.nextLong(-80, 100), voltageMv, energyWh));
     }
 
     private void injectFault(ScriptedPartition partition) {
@@ -173,6 +181,7 @@ class PartitionPropertyTest {
         Map<String, Long> expected =
             grid.computeValue(
                 address,
+                meter -> nowMs - meter.activityMs > 6_000,
                 meter -> nowMs - meter.reportedMs > 6_000,
                 meter -> lostFeeds.contains(meter.feed));
         ViewStatus expectedStatus = ViewStatus.FRESH;

@@ -31,7 +31,8 @@ class ReadingTest {
 
   @Test
   void lateReadingCountsAndReplacesNothing() {
-    assertThat(cluster.save(createReading("M1", 100, 5_000), createReading("M1", 90, 9_000))).containsExactly(SAVED, EventResult.SAVED_NOT_SHOWN);
+    assertThat(cluster.save(createReading("M1", 100, 5_000), createReading("M1", 90, 9_000)))
+        .containsExactly(SAVED, EventResult.SAVED_NOT_SHOWN);
     assertThat(cluster.read("meter/M1").value())
         .containsEntry("power_w", 5_000L)
         .containsEntry("sequence", 100L);
@@ -63,9 +64,11 @@ class ReadingTest {
   void badReadingsDoNotBlockTheOthers() {
     assertThat(
             cluster.save(
-cluster.createCurrentReading("M1", 1, 10), createReading("unknown", 1, 10),
+                cluster.createCurrentReading("M1", 1, 10),
+                createReading("unknown", 1, 10),
                 createReading("M2", 1, Long.MAX_VALUE),
-                new Reading("M1", 0, 1, cluster.loop.getWallClockMs() + 1, List.of(10L, 230_000L, NULL)),
+                new Reading(
+                    "M1", 0, 1, cluster.loop.getWallClockMs() + 1, List.of(10L, 230_000L, NULL)),
                 createReading("M2", 1, 7)))
         .containsExactly(SAVED, EventResult.DEPARTED, INVALID_FIELD, SEQUENCE_CONFLICT, SAVED);
     assertThat(cluster.read("transformer/T").value())

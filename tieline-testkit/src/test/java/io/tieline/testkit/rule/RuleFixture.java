@@ -1,10 +1,10 @@
 package io.tieline.testkit.rule;
 
-import io.tieline.engine.identity.Timestamps;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
+import io.tieline.engine.identity.Timestamps;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Delivery;
