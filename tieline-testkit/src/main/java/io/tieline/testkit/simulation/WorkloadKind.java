@@ -19,7 +19,9 @@ public enum WorkloadKind {
   /** The history workload with faults that wait for a state of the protocol. */
   TRIGGERED_FAULTS,
   /** The ground-truth workload with rollbacks that undo view moves and feed retirements. */
-  ROLLED_BACK_COMMANDS;
+  ROLLED_BACK_COMMANDS,
+  /** A rule that de-energizes its own meters, with faults of its webhook and edits of the rule. */
+  CLOSED_LOOP;
 
   /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
   public SeedResult runSeed(long seed, Consumer<String> log) {
@@ -32,7 +34,7 @@ public enum WorkloadKind {
       }
     });
     Scenario scenario = Scenario.pick(world.getRandom());
-    if (this == GROUND_TRUTH || this == ROLLED_BACK_COMMANDS) {
+    if (this == GROUND_TRUTH || this == ROLLED_BACK_COMMANDS || this == CLOSED_LOOP) {
       scenario = scenario.adaptToGroundTruth(world.getRandom());
     } else if (this == SITE_LOSS) {
       scenario = scenario.adaptToSiteLoss(world.getRandom());
@@ -49,6 +51,7 @@ public enum WorkloadKind {
             case HISTORY -> new Simulation(world, scenario);
             case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario, false);
             case ROLLED_BACK_COMMANDS -> new GroundTruthSimulation(world, scenario, true);
+            case CLOSED_LOOP -> new ClosedLoopSimulation(world, scenario);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };

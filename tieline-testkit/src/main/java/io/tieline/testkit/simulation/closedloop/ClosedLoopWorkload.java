@@ -1,0 +1,224 @@
+package io.tieline.testkit.simulation.closedloop;
+
+import io.tieline.api.Graph;
+import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.Delivery;
+import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.closedloop.Breaker.Behavior;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.Violation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Runs a {@link SwitchedGrid}, its {@link Breaker} and a {@link RuleOperator}, and checks them. */
+public final class ClosedLoopWorkload {
+  private static final long NS_PER_MS = 1_000_000;
+  private static final long POLL_INTERVAL_NS = 200 * NS_PER_MS;
+
+  /** Covers a reading's request, the age of a copy and that of a scan. */
+  private static final long MAX_DELAY_NS = 4_000 * NS_PER_MS;
+
+  /**
+   * Covers the clocks' drift, and the uncertainty of the owner time after each failover or move.
+   */
+  private static final long TIMER_TOLERANCE_NS = 1_000 * NS_PER_MS;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final Disruptions disruptions;
+  private final long silentAfterNs;
+  private final SwitchedGrid grid;
+  private final Breaker breaker;
+  private final RuleOperator operator;
+  private final Map<String, Decision> commandsById = new HashMap<>();
+  private long lastShedNs;
+  private int lastRestoreNumber;
+  private long checkCount;
+  private boolean settling;
+
+  /** {@code initializer} initializes {@code cluster} with a graph. */
+  public ClosedLoopWorkload(
+      SimulatedCluster cluster,
+      Map<String, String> settings,
+      Consumer<Graph> initializer,
+      Disruptions disruptions,
+      long silentAfterMs) {
+    this.cluster = cluster;
+    this.disruptions = disruptions;
+    world = cluster.getWorld();
+    random = world.getRandom().split();
+    silentAfterNs = silentAfterMs * NS_PER_MS;
+    grid = new SwitchedGrid(world, cluster.listSites(), settings);
+    breaker = new Breaker(world);
+    initializer.accept(grid.buildGraph());
+    cluster.addNodeStartListener(node ->
+        node.getNode()
+            .getPartitionHost()
+            .setWebhookSender((rule, command, callback) -> {
+              if (commandsById.putIfAbsent(command.id(), command) == null) {
+                checkCommand(command);
+              }
+              breaker.handleAttempt(node.getLoop(), command, callback);
+            }));
+    grid.startGateways(cluster, breaker::isOpen);
+    operator = new RuleOperator(cluster, grid);
+    cluster.waitForResult(operator.applyRule(true));
+    operator.scheduleOperation();
+    changeDemand();
+    changeConditions();
+    pollStates();
+  }
+
+  public int getFaultCount() {
+    return operator.operationCount;
+  }
+
+  public long getOperationCount() {
+    return checkCount + commandsById.size();
+  }
+
+  private void changeDemand() {
+    if (!settling) {
+      grid.setHighDemand(random.nextInt(3) > 0);
+      world.schedule(random.nextLong(3_000, 30_000) * NS_PER_MS, this::changeDemand);
+    }
+  }
+
+  private void changeConditions() {
+    if (!settling) {
+      grid.hasDelayedLoad = random.nextInt(3) == 0;
+      breaker.behavior =
+          random.nextBoolean()
+              ? Behavior.ANSWERS
+              : Behavior.values()[random.nextInt(Behavior.values().length)];
+      world.writeLog(
+          "workload", "webhook=" + breaker.behavior + " hasDelayedLoad=" + grid.hasDelayedLoad);
+      world.schedule(random.nextLong(500, 8_000) * NS_PER_MS, this::changeConditions);
+    }
+  }
+
+  private void checkCommand(Decision command) {
+    world.writeLog("webhook", command.toString());
+    long decidedNs = SimulatedWorld.convertToTrueTimeNs(command.decidedUnixMs());
+    boolean sheds = command.action() == Action.SHED;
+    switch (command.justification().cause()) {
+      case CONDITION -> {
+        if (!grid.hadDemandSince(sheds, decidedNs - silentAfterNs - MAX_DELAY_NS)) {
+          throw new Violation(
+              sheds ? "UNPROVEN_COMMAND" : "OWN_RESTORE", "the demand does not justify " + command);
+        }
+      }
+      case RESTORE_AFTER -> {
+        // The owner time jumps ahead when all voters restart.
+        boolean early =
+            decidedNs - lastShedNs < operator.restoreAfterMs * NS_PER_MS - TIMER_TOLERANCE_NS
+                && cluster.listSites().stream()
+                    .noneMatch(site -> disruptions.mayHaveLostOwnerTime(site, lastShedNs));
+        if (early || command.evidence().status() == ViewStatus.STALE) {
+          throw new Violation(
+              "OWN_RESTORE",
+              "restore_after_ms=" + operator.restoreAfterMs + " does not justify " + command);
+        }
+      }
+      case OPERATOR -> {
+        int number = Integer.parseInt(command.justification().reason());
+        if (number <= lastRestoreNumber || number > operator.restoreCount) {
+          throw new Violation(
+              "COMMAND_ORDER", "no new request of the operator justifies " + command);
+        }
+        lastRestoreNumber = number;
+      }
+    }
+    lastShedNs = sheds ? decidedNs : lastShedNs;
+  }
+
+  private void pollStates() {
+    waitForStates(operator.createAdministration().listRules(), world.getTimeNs());
+  }
+
+  /** A future would swallow a violation, so the check runs in a task of its own. */
+  private void waitForStates(CompletableFuture<RuleList> reply, long startNs) {
+    world.schedule(
+        POLL_INTERVAL_NS,
+        () -> {
+          if (reply.isDone()) {
+            checkStates(reply.join(), startNs);
+            pollStates();
+          } else {
+            waitForStates(reply, startNs);
+          }
+        });
+  }
+
+  private void checkStates(RuleList list, long startNs) {
+    checkCount++;
+    // An owner answers for a moment after its successor has been elected.
+    if (breaker.isOpenSince(startNs - TIMER_TOLERANCE_NS)
+        && list.unreachableSites().isEmpty()
+        && Stream.concat(list.rules().stream(), list.removedRules().stream())
+            .allMatch(status -> status.command().state() == Action.RESTORE)) {
+      throw new Violation("FALSE_RESTORED", "the breaker is open, but the rules are " + list);
+    }
+  }
+
+  /**
+   * Ends the operator's and the webhook's faults. The breaker must then close at low demand, and
+   * open at high demand.
+   */
+  public void checkProgress() {
+    settling = true;
+    grid.hasDelayedLoad = false;
+    grid.setHighDemand(false);
+    breaker.behavior = random.nextBoolean() ? Behavior.ANSWERS : Behavior.ANSWERS_LATE;
+    cluster.waitForResult(operator.stopOperations());
+    cluster.waitForResult(operator.applyRule(true));
+    long timeoutNs =
+        Disruptions.RECOVERY_NS + silentAfterNs + MAX_DELAY_NS + operator.holdMs * NS_PER_MS;
+    waitForBreaker(false, timeoutNs + operator.restoreAfterMs * NS_PER_MS);
+    grid.setHighDemand(true);
+    waitForBreaker(true, timeoutNs);
+    cluster
+        .waitForResult(operator.createAdministration().readAudit(1_000))
+        .decisions()
+        .forEach(this::checkDelivery);
+  }
+
+  /** Waits until the breaker is in the position {@code open}, and the rule knows it. */
+  private void waitForBreaker(boolean open, long timeoutNs) {
+    long deadlineNs = world.getTimeNs() + timeoutNs;
+    while (true) {
+      RuleList list = cluster.waitForResult(operator.createAdministration().listRules());
+      if (breaker.isOpen() == open
+          && list.rules().stream()
+              .anyMatch(status ->
+                  status.command().state() == (open ? Action.SHED : Action.RESTORE)
+                      && status.command().unconfirmedAction() == Action.NONE)) {
+        return;
+      }
+      if (world.getTimeNs() > deadlineNs) {
+        throw new Violation(
+            "MISSING_COMMAND",
+            "expected a confirmed " + (open ? "shed" : "restore") + ", got " + list);
+      }
+      world.runFor(POLL_INTERVAL_NS);
+    }
+  }
+
+  private void checkDelivery(Decision decision) {
+    checkCount++;
+    if (decision.delivery() != Delivery.NOT_CONFIRMED
+        && breaker.hasReceived(decision) != (decision.delivery() == Delivery.CONFIRMED)) {
+      throw new Violation(
+          "WRONG_DELIVERY", "hasReceived=" + breaker.hasReceived(decision) + " for " + decision);
+    }
+  }
+}

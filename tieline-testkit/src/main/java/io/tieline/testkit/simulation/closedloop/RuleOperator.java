@@ -1,0 +1,149 @@
+package io.tieline.testkit.simulation.closedloop;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.engine.rule.RestoreRequest;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.RuleRestorer;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Edits the one rule, restores it and moves its meters, one command at a time. Each may fail. */
+final class RuleOperator {
+  private enum Operation {
+    ARM,
+    RENAME,
+    DISARM,
+    REMOVE,
+    RESTORE,
+    MOVE
+  }
+
+  private static final long MAX_GAP_NS = 8_000_000_000L;
+  private static final long EXPIRY_MS = 3_000;
+  private static final long[] HOLDS_MS = {0, 0, 500, 2_000};
+
+  final long holdMs;
+  final long restoreAfterMs;
+  int operationCount;
+
+  /** The highest number that a restore has had as its reason. */
+  int restoreCount;
+
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final SwitchedGrid grid;
+  private final AdminClient admin;
+  private final boolean watchesRegion;
+  private final int maxHeldPercent;
+  private final ClusterMap map;
+  private int nameIndex;
+  private boolean armed = true;
+  private boolean stopped;
+  private CompletableFuture<?> running = CompletableFuture.completedFuture(true);
+
+  RuleOperator(SimulatedCluster cluster, SwitchedGrid grid) {
+    this.grid = grid;
+    world = cluster.getWorld();
+    random = world.getRandom().split();
+    admin = cluster.createAdminClient(cluster.listSites().getFirst());
+    map = cluster.getNewestMap(cluster.listSites().getFirst());
+    holdMs = HOLDS_MS[random.nextInt(HOLDS_MS.length)];
+    restoreAfterMs = random.nextLong(4_000, 12_000);
+    watchesRegion = random.nextBoolean();
+    maxHeldPercent = random.nextBoolean() ? Rule.DEFAULT_MAX_HELD_PERCENT : 100;
+  }
+
+  RuleAdministration createAdministration() {
+    return new RuleAdministration(admin, map);
+  }
+
+  /** Each call also changes the rule's threshold slightly. */
+  CompletableFuture<?> applyRule(boolean arms) {
+    armed = arms;
+    int scale = watchesRegion ? SwitchedGrid.TRANSFORMER_COUNT : 1;
+    Rule rule =
+        new Rule(
+            "rule-" + nameIndex,
+            ActorAddress.parse(watchesRegion ? "region/R1" : "transformer/T0"),
+            "power_w",
+            scale * SwitchedGrid.SHED_ABOVE_W + random.nextInt(100),
+            scale * SwitchedGrid.RESTORE_BELOW_W,
+            holdMs,
+            arms,
+            arms ? "http://breaker" : "",
+            EXPIRY_MS,
+            maxHeldPercent,
+            Rule.DEFAULT_MAX_CLOCK_LAG_MS,
+            "",
+            false,
+            restoreAfterMs);
+    return createAdministration().replaceRules(List.of(rule));
+  }
+
+  void scheduleOperation() {
+    world.schedule(random.nextLong(armed ? MAX_GAP_NS : MAX_GAP_NS / 4), this::runOperation);
+  }
+
+  /** Returns the command that is still running. */
+  CompletableFuture<?> stopOperations() {
+    stopped = true;
+    return running;
+  }
+
+  private void runOperation() {
+    if (stopped) {
+      return;
+    }
+    Operation operation =
+        !armed && random.nextBoolean()
+            ? Operation.ARM
+            : Operation.values()[random.nextInt(Operation.values().length)];
+    operationCount++;
+    world.writeLog("operator", "starts " + operation);
+    running =
+        startOperation(operation)
+            .handle((result, failure) -> {
+              world.writeLog(
+                  "operator", operation + (failure == null ? " succeeded" : " failed: " + failure));
+              scheduleOperation();
+              return true;
+            });
+  }
+
+  private CompletableFuture<?> startOperation(Operation operation) {
+    return switch (operation) {
+      case ARM -> applyRule(true);
+      case DISARM -> applyRule(false);
+      case RENAME -> {
+        nameIndex++;
+        yield applyRule(true);
+      }
+      case REMOVE -> {
+        armed = false;
+        yield createAdministration().replaceRules(List.of());
+      }
+      case RESTORE ->
+          new RuleRestorer(admin, map)
+              .restoreRule(
+                  new RestoreRequest(
+                      "rule-" + nameIndex, null, "", Integer.toString(++restoreCount), true));
+      case MOVE -> {
+        grid.moveTransformer();
+        Graph graph = grid.buildGraph();
+        TopologyEditor editor = new TopologyEditor(admin, map);
+        yield editor
+            .readTopology()
+            .thenCompose(topology -> editor.applyPlan(TopologyPlanner.planChange(topology, graph)));
+      }
+    };
+  }
+}
