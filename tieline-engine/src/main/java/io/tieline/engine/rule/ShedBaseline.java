@@ -4,9 +4,9 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +102,11 @@ final class ShedBaseline {
   /** Returns the baseline of two sheds without a restore between them. */
   ShedBaseline mergeWith(ShedBaseline other) {
     Builder builder = new Builder();
-    List.of(this, other).forEach(builder::addBaseline);
+    builder.samplingWeight = Math.max(samplingWeight, other.samplingWeight);
+    LongStream.concat(Arrays.stream(hashes), Arrays.stream(other.hashes))
+        .distinct()
+        .forEach(
+            hash -> builder.addSource(hash, Math.max(findWeight(hash), other.findWeight(hash))));
     return builder.build();
   }
 

@@ -7,9 +7,11 @@ import io.tieline.api.Graph;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Delivery;
+import io.tieline.engine.rule.RestoreRequest;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleRestorer;
 import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlanner;
@@ -55,6 +57,8 @@ final class RuleFixture {
   long clockTickMs = 1;
   int removedMeter = -1;
   String webhookFailure = "";
+  Delivery failedDelivery = Delivery.REJECTED;
+  long answerDelayMs = 5;
   long retryAfterMs;
   long expiryMs = 5_000;
 
@@ -67,6 +71,7 @@ final class RuleFixture {
     /** Only every reading with a sequence that is a multiple of this has a voltage. */
     int voltageStride = 1;
 
+    int endMeter;
     long periodMs = 200;
     long sequence;
     long timestampAgeMs;
@@ -80,7 +85,6 @@ final class RuleFixture {
 
     private final SimulatedClient client;
     private final int firstMeter;
-    private final int endMeter;
     private final String feed;
 
     private @Nullable FeedToken token;
@@ -160,10 +164,10 @@ final class RuleFixture {
               node.getLoop()
                   .createTimer(() ->
                       callback.completeAttempt(
-                          webhookFailure.isEmpty() ? Delivery.CONFIRMED : Delivery.REJECTED,
+                          webhookFailure.isEmpty() ? Delivery.CONFIRMED : failedDelivery,
                           webhookFailure,
                           retryAfterMs))
-                  .scheduleBy(node.getLoop().getNowNs() + 5 * MS);
+                  .scheduleBy(node.getLoop().getNowNs() + answerDelayMs * MS);
             }));
   }
 
@@ -242,6 +246,14 @@ final class RuleFixture {
             acceptUnproven,
             restoreAfterMs);
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
+  }
+
+  Decision restoreRule(String name, boolean sendsCommand) {
+    return cluster.waitForResult(
+        new RuleRestorer(cluster.createAdminClient("a"), cluster.getNewestMap("a"))
+            .restoreRule(
+                new RestoreRequest(
+                    name, null, "dispatcher", "the cable is repaired", sendsCommand)));
   }
 
   RuleList listRules() {

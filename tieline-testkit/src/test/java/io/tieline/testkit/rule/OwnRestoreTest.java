@@ -1,0 +1,218 @@
+package io.tieline.testkit.rule;
+
+import static io.tieline.testkit.rule.RuleFixture.REGION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.Decision.Cause;
+import io.tieline.engine.rule.Decision.Justification;
+import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.rule.RuleFixture.Gateway;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shed never justifies its own restore, and its load has a way back. */
+final class OwnRestoreTest {
+  private final RuleFixture fixture = new RuleFixture();
+
+  private void sendLastGasps(Gateway gateway) {
+    gateway.voltageMv = 0;
+    gateway.powerW = 0;
+    fixture.runFor(200);
+    gateway.heartbeatsOnly = true;
+  }
+
+  private Gateway shedRegion() {
+    Gateway gateway = fixture.startGateway(0, 40, 200, "feed");
+    fixture.applyPowerRule(REGION, 1_000);
+    fixture.waitForCommand();
+    return gateway;
+  }
+
+  private void assertAwaitingRestore(boolean expected) {
+    assertThat(fixture.listActions()).containsOnly(Action.SHED);
+    assertThat(fixture.getStatus().command().awaitingRestore()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 50", "12, 50", "12, 100", "0, 50"})
+  void darkMetersAreRestoredOnlyAfterTheTimeout(int lastGaspCount, int maxHeldPercent) {
+    fixture.restoreAfterMs = 20_000;
+    fixture.maxHeldPercent = maxHeldPercent;
+    Gateway gateway = shedRegion();
+    gateway.endMeter = lastGaspCount;
+    sendLastGasps(gateway);
+    fixture.runFor(10_000);
+    assertAwaitingRestore(true);
+    long dueUnixMs = fixture.getStatus().command().restoreDueUnixMs();
+    assertThat(fixture.waitForCommand()).isBetween(9_500L, 18_500L);
+    Decision restore = fixture.commands.getLast();
+    assertThat(restore.justification().cause()).isEqualTo(Cause.RESTORE_AFTER);
+    assertThat(restore.decidedUnixMs()).isBetween(dueUnixMs - 10, dueUnixMs + 1_200);
+  }
+
+  /** The sum with the former 500 W is first 850 W, and then 780 W. */
+  @ParameterizedTest
+  @CsvSource({
+    "region/R1, none",
+    "region/R1, failover",
+    "region/R1, restart",
+    "region/R1, move",
+    "transformer/T3, move"
+  })
+  void aMeterAtZeroCountsWithItsPowerAtTheShed(String view, String fault) {
+    if (view.equals(REGION)) {
+      fixture.startGateway(0, 30, 0, "");
+    }
+    Gateway others = fixture.startGateway(30, 37, 100, "");
+    Gateway vacant = fixture.startGateway(37, 38, 5_000, "");
+    Gateway switched = fixture.startGateway(38, 40, 250, "");
+    vacant.powerW = 0;
+    fixture.applyPowerRule(view, 0);
+    fixture.runFor(1_000);
+    switched.powerW = 0;
+    others.powerW = 50;
+    fixture.runFor(1_000);
+    injectFault(fault);
+    fixture.runFor(10_000);
+    assertAwaitingRestore(true);
+    assertThat(fixture.getStatus().reason()).isEqualTo(Reason.DEPENDS_ON_SHED);
+
+    others.powerW = 40;
+    assertThat(fixture.waitForCommand()).isLessThan(2_000);
+    assertThat(fixture.commands.getLast().justification())
+        .isEqualTo(Justification.createForCondition(800, 780));
+  }
+
+  private void injectFault(String fault) {
+    switch (fault) {
+      case "failover" -> {
+        fixture.findOwner(REGION).kill();
+        fixture.findOwner("transformer/T3").kill();
+      }
+      case "restart" -> {
+        fixture.cluster.listNodes().forEach(SimulatedNode::kill);
+        fixture.cluster.listNodes().forEach(SimulatedNode::start);
+      }
+      case "move" -> {
+        fixture.sites[3] = "a";
+        fixture.cluster.waitForResult(fixture.startTopologyChange());
+      }
+      default -> {}
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"failover", "move"})
+  void theTimeoutContinuesAtANewOwner(String fault) {
+    fixture.restoreAfterMs = 20_000;
+    Gateway gateway = fixture.startGateway(0, 40, 200, "");
+    fixture.applyPowerRule("transformer/T3", 1_000);
+    fixture.waitForCommand();
+    gateway.powerW = 0;
+    fixture.runFor(10_000);
+    injectFault(fault);
+    fixture.waitForCommand();
+    assertThat(fixture.attemptTimesMs.getLast() - fixture.attemptTimesMs.getFirst())
+        .isBetween(20_000L, 24_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "region/R1, overloaded_transformer_count, 2, 1, 200, 230000",
+    "region/R1, min_voltage_mv, 207000, 215000, 200, 190000",
+    "region/R1, power_w, -1000, -800, -200, 230000",
+    "meter/M39, power_w, 100, 80, 200, 230000"
+  })
+  void noFieldIsRestoredByItsOwnShed(
+      String view,
+      String field,
+      long threshold,
+      long restoreThreshold,
+      long powerW,
+      long voltageMv) {
+    fixture.ratingVa = 1_000;
+    fixture.cluster.waitForResult(fixture.startTopologyChange());
+    fixture.startGateway(0, 10, 10, "");
+    Gateway switched = fixture.startGateway(10, 40, powerW, "feed");
+    switched.voltageMv = voltageMv;
+    fixture.applyRule(view, field, threshold, restoreThreshold, 1_000);
+    fixture.waitForCommand();
+    sendLastGasps(switched);
+    fixture.runFor(15_000);
+    assertAwaitingRestore(true);
+
+    switched.powerW = 10;
+    switched.voltageMv = 230_000;
+    switched.heartbeatsOnly = false;
+    assertThat(fixture.waitForCommand()).isLessThan(3_500);
+  }
+
+  @Test
+  void theTimeoutRestoresNothingDuringAnOverload() {
+    fixture.restoreAfterMs = 3_000;
+    Gateway others = fixture.startGateway(0, 30, 100, "");
+    Gateway switched = fixture.startGateway(30, 40, 100, "");
+    fixture.applyPowerRule(REGION, 1_000);
+    fixture.waitForCommand();
+    switched.powerW = 0;
+    fixture.runFor(10_000);
+    assertAwaitingRestore(false);
+    others.powerW = 30;
+    assertThat(fixture.waitForCommand()).isBetween(3_000L, 5_500L);
+  }
+
+  @Test
+  void theTimeoutRestoresNothingWhileTheViewIsStale() {
+    fixture.restoreAfterMs = 5_000;
+    Gateway gateway = shedRegion();
+    sendLastGasps(gateway);
+    gateway.running = false;
+    fixture.runFor(20_000);
+    assertAwaitingRestore(true);
+    gateway.running = true;
+    assertThat(fixture.waitForCommand()).isLessThan(2_500);
+  }
+
+  @Test
+  void anOperatorRestoresAStaleViewOnce() {
+    sendLastGasps(shedRegion());
+    fixture.cluster.getNetwork().isolate("b");
+    fixture.runFor(3_000);
+    Decision decision = fixture.restoreRule("rule", true);
+    fixture.runFor(500);
+    assertThat(fixture.commands.getLast().id()).isEqualTo(decision.id());
+    assertThat(decision.evidence().status()).isEqualTo(ViewStatus.STALE);
+    assertThat(decision.justification())
+        .extracting(Justification::cause, Justification::operator, Justification::reason)
+        .containsExactly(Cause.OPERATOR, "dispatcher", "the cable is repaired");
+    assertThatThrownBy(() -> fixture.restoreRule("rule", true))
+        .hasMessageContaining("is restored already");
+    assertThatThrownBy(() -> fixture.restoreRule("other", true))
+        .hasMessageContaining("[b] did not answer");
+    assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
+  }
+
+  /** The receiver executes both sheds, but the first expires unconfirmed. */
+  @Test
+  void aRepeatedShedKeepsThePowerOfTheFirst() {
+    fixture.webhookFailure = "status 500";
+    Gateway others = fixture.startGateway(0, 30, 100, "");
+    Gateway switched = fixture.startGateway(30, 40, 100, "");
+    fixture.applyPowerRule(REGION, 1_000);
+    fixture.waitForCommand();
+    switched.powerW = 0;
+    fixture.runFor(5_500);
+    fixture.webhookFailure = "";
+    fixture.waitForCommand();
+    others.powerW = 1;
+    fixture.runFor(5_000);
+    assertAwaitingRestore(true);
+  }
+}

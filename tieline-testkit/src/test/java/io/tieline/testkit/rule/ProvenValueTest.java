@@ -1,0 +1,113 @@
+package io.tieline.testkit.rule;
+
+import static io.tieline.testkit.rule.RuleFixture.REGION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.Decision.Justification;
+import io.tieline.engine.rule.RuleStatus.Phase;
+import io.tieline.testkit.rule.RuleFixture.Gateway;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command needs a proven value, which each partition computes from one of its versions. */
+final class ProvenValueTest {
+  private static final long DELAY_MS = 600_000;
+
+  private final RuleFixture fixture = new RuleFixture();
+
+  /** The proven load is 950 W. The unproven one changes between each scan and the rule's rows. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "39, false", "0, true", "39, true"})
+  void anUnprovenValueThatChangesDuringAScanCausesNoCommand(
+      int meter, boolean alternatesWithBackfill) {
+    Gateway current = fixture.startGateway(1, 39, 25, "");
+    Gateway delayed = fixture.startGateway(meter, meter + 1, 10, "", true, DELAY_MS);
+    fixture.applyPowerRule(REGION, 0);
+    fixture
+        .cluster
+        .getNetwork()
+        .addRule(
+            SimulatedNetwork.selectBoundary(List.of("b")),
+            _ -> PathConditions.withDelay(40 * RuleFixture.MS));
+    Random random = new Random(1);
+    for (int round = 0; round < 600; round++) {
+      delayed.backfill = alternatesWithBackfill && random.nextBoolean();
+      delayed.stopAfterReading(30_000 - 300L * (round % 100));
+      fixture.runFor(random.nextLong(5, 60));
+    }
+    assertThat(fixture.commands).isEmpty();
+
+    current.powerW = 27;
+    assertThat(fixture.waitForCommand()).isLessThan(1_000);
+    assertThat(fixture.commands.getFirst().justification())
+        .isEqualTo(Justification.createForCondition(1_000, 38 * 27));
+  }
+
+  /** With {@code sign} -1, the rule limits an export. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, -1})
+  void anUnprovenValueCountsWhereItOpposesACommand(long sign) {
+    Gateway current = fixture.startGateway(0, 39, sign * 30, "");
+    Gateway delayed = fixture.startGateway(39, 40, sign * -500, "", true, DELAY_MS);
+    fixture.applyRule(REGION, "power_w", sign * 1_000, sign * 800, 0);
+    fixture.runFor(3_000);
+    assertThat(fixture.commands).isEmpty();
+    current.powerW = sign * 40;
+    fixture.waitForCommand();
+
+    delayed.powerW = sign * 500;
+    fixture.runFor(1_000);
+    current.powerW = sign * 10;
+    fixture.runFor(3_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+    current.powerW = sign * 25;
+    fixture.runFor(1_000);
+    delayed.powerW = sign * -500;
+    fixture.runFor(3_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+
+    current.powerW = sign * 10;
+    assertThat(fixture.waitForCommand()).isLessThan(1_000);
+  }
+
+  @Test
+  void anUnprovenSagPreventsARestoreAndCausesNoShed() {
+    Gateway current = fixture.startGateway(0, 39, 10, "");
+    Gateway delayed = fixture.startGateway(39, 40, 10, "", true, DELAY_MS);
+    delayed.voltageMv = 190_000;
+    fixture.applyRule(REGION, "min_voltage_mv", 207_000, 215_000, 1_000);
+    fixture.runFor(4_000);
+    assertThat(fixture.commands).isEmpty();
+    current.voltageMv = 200_000;
+    fixture.waitForCommand();
+    assertThat(fixture.commands.getFirst().evidence().value()).isEqualTo(190_000);
+    assertThat(fixture.commands.getFirst().justification().provenValue()).isEqualTo(200_000);
+
+    current.voltageMv = 230_000;
+    fixture.runFor(4_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+    delayed.voltageMv = 220_000;
+    assertThat(fixture.waitForCommand()).isBetween(1_000L, 2_500L);
+  }
+
+  @Test
+  void anIdleRuleCountsItsUnprovenSources() {
+    fixture.startGateway(0, 37, 10, "");
+    Gateway delayed = fixture.startGateway(37, 40, 10, "", true, DELAY_MS);
+    fixture.applyPowerRule(REGION, 1_000);
+    fixture.runFor(500);
+    assertThat(fixture.getStatus().unprovenSourceCount()).isEqualTo(3);
+    assertThat(fixture.getStatus().phase()).isEqualTo(Phase.IDLE);
+    assertThat(fixture.listStatusProblems()).isEmpty();
+    delayed.timestampAgeMs = 0;
+    fixture.runFor(3_000);
+    assertThat(fixture.getStatus().unprovenSourceCount()).isZero();
+  }
+}
