@@ -223,10 +223,36 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [rules, unreachable_sites]
+                required: [rules, removed_rules, unreachable_sites]
                 properties:
                   rules: {type: array, items: {type: object}}
+                  removed_rules: {type: array, items: {type: object}, description: "Removed rules whose load may still be shed."}
                   unreachable_sites: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/restore:
+    post:
+      operationId: restoreRule
+      summary: Send the restore of a rule that has shed, whatever its view shows. Needs the role admin.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason]
+              additionalProperties: false
+              properties:
+                reason: {type: string, minLength: 1, maxLength: 500}
+                view: {type: string, description: "Needed if the rule has shed on several views."}
+                send_command: {type: boolean, default: true, description: "False only records that the load was restored by other means."}
+      responses:
+        "200":
+          description: The committed decision, which docs/rules.md describes. Its command may still be pending.
+          content:
+            application/json:
+              schema: {type: object}
         default: {$ref: "#/components/responses/Problem"}
   /v1/decisions:
     get:

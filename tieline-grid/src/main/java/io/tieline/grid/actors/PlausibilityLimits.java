@@ -9,7 +9,8 @@ import java.util.stream.LongStream;
 /**
  * Tells measurements from the values that devices send when they have none: the ends of a
  * register's range, or all nines, times a gateway's decimal scale. A real value can equal such a
- * code, so a code is rejected only where it is also far from what the meter can measure.
+ * code, so a code is rejected only where it is also far from what the meter can measure. So is an export
+ * whose register was read as unsigned.
  *
  * @param maxRatingFactor the multiple of the transformer's rating that no meter's power can reach;
  *     0 accepts every value
@@ -32,6 +33,13 @@ record PlausibilityLimits(long maxRatingFactor) {
   /** An energy register passes through the lower codes in ordinary use. */
   private static final long MIN_ENERGY_CODE_WH = 999_999_999;
 
+  /** An unsigned export is rejected above this multiple of both the rating and the previous power. */
+  private static final long SIGN_LOSS_FACTOR = 4;
+
+  /** An export is recognized up to a register's range divided by this. */
+  private static final long EXPORT_RANGE_DIVISOR = 128;
+
+  private static final int[] REGISTER_BIT_COUNTS = {16, 24, 32};
   private static final long[] CODES = createCodes();
 
   /** Returns whether the values are low enough to need no further check. Absent ones are. */
@@ -41,10 +49,13 @@ record PlausibilityLimits(long maxRatingFactor) {
         && energyWh < MIN_ENERGY_CODE_WH;
   }
 
-  boolean acceptsPower(long powerW, long ratingVa) {
+  boolean acceptsPower(long powerW, long previousW, long ratingVa) {
     long magnitudeW = Math.abs(powerW);
     if (maxRatingFactor == 0 || magnitudeW < MIN_POWER_CODE_W) {
       return true;
+    }
+    if (powerW / SIGN_LOSS_FACTOR > Math.max(ratingVa, previousW == NULL ? 0 : Math.abs(previousW)) && isUnsignedExport(powerW)) {
+      return false;
     }
     if (ratingVa <= 0) {
       return magnitudeW <= MIN_IMPOSSIBLE_POWER_W || !isCode(magnitudeW);
@@ -70,13 +81,31 @@ record PlausibilityLimits(long maxRatingFactor) {
         && isCode(value);
   }
 
+  /**
+   * Returns whether {@code powerW} is a small negative number in two's complement, or with a sign
+   * bit, read as unsigned and scaled by up to 1,000 either way.
+   */
+  private static boolean isUnsignedExport(long powerW) {
+    for (int bitCount : REGISTER_BIT_COUNTS) {
+      for (long unitMw = 1; unitMw <= 1_000_000; unitMw *= 10) {
+        long rangeW = Math.ceilDiv(unitMw << bitCount, 1_000);
+        long maxExportW = rangeW / EXPORT_RANGE_DIVISOR;
+        if ((powerW >= rangeW - maxExportW && powerW <= rangeW)
+            || (powerW >= rangeW / 2 && powerW <= (rangeW + maxExportW) / 2)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private static boolean isCode(long magnitude) {
     return Arrays.binarySearch(CODES, magnitude) >= 0;
   }
 
   private static long[] createCodes() {
     LongStream registerEnds =
-        IntStream.of(16, 24, 32)
+        IntStream.of(REGISTER_BIT_COUNTS)
             .mapToLong(bitCount -> 1L << (bitCount - 1))
             .flatMap(half -> LongStream.of(half - 2, half - 1, half, 2 * half - 2, 2 * half - 1));
     // Four nines are left out: 9,999 V is an ordinary voltage.

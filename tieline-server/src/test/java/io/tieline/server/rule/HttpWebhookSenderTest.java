@@ -1,5 +1,8 @@
 package io.tieline.server.rule;
 
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import io.tieline.engine.rule.WebhookSender;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +94,25 @@ class HttpWebhookSenderTest {
         assertThat(result.get(10, TimeUnit.SECONDS)).contains("Exception").doesNotContain("secret");
       }
     }
+  }
+
+  @Test
+  void aRefusedConnectionIsNotDeliveredAndAClosedOneIsNotConfirmed() throws Exception {
+    HttpWebhookSender sender = new HttpWebhookSender(Runnable::run);
+    BlockingQueue<String> results = new LinkedBlockingQueue<>();
+    WebhookSender.Callback callback = (delivery, failure, delayMs) -> results.add(delivery + " " + failure);
+    Rule rule;
+    try (ServerSocket webhook = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      webhook.setSoTimeout(10_000);
+      rule = createRule(webhook);
+      sender.send(rule, COMMAND, callback);
+      try (Socket socket = webhook.accept()) {
+        assertThat(new String(socket.getInputStream().readNBytes(17), UTF_8)).isEqualTo("POST /?key=secret");
+      }
+    }
+    assertThat(results.poll(10, TimeUnit.SECONDS)).startsWith("NOT_CONFIRMED").doesNotContain("secret");
+    sender.send(rule, COMMAND, callback);
+    assertThat(results.poll(10, TimeUnit.SECONDS)).startsWith("NOT_DELIVERED").doesNotContain("secret");
   }
 
   private static Rule createRule(ServerSocket webhook) {
