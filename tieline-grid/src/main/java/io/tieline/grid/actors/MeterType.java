@@ -92,7 +92,8 @@ final class MeterType implements SourceType {
     long voltageMv = event.get(EVENT_VOLTAGE_MV);
     long energyWh = event.get(EVENT_ENERGY_WH);
     return PlausibilityLimits.isOrdinary(powerW, voltageMv, energyWh)
-        || (limits.acceptsPower(powerW, row.get(POWER_W), viewParameters.get(TransformerType.RATING_VA))
+        || (limits.acceptsPower(
+                powerW, row.get(POWER_W), viewParameters.get(TransformerType.RATING_VA))
             && limits.acceptsVoltage(voltageMv, row.get(VOLTAGE_MV))
             && limits.acceptsEnergy(energyWh, row.get(ENERGY_WH)));
   }

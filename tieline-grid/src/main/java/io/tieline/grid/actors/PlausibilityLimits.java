@@ -9,8 +9,8 @@ import java.util.stream.LongStream;
 /**
  * Tells measurements from the values that devices send when they have none: the ends of a
  * register's range, or all nines, times a gateway's decimal scale. A real value can equal such a
- * code, so a code is rejected only where it is also far from what the meter can measure. So is an export
- * whose register was read as unsigned.
+ * code, so a code is rejected only where it is also far from what the meter can measure. So is an
+ * export whose register was read as unsigned.
  *
  * @param maxRatingFactor the multiple of the transformer's rating that no meter's power can reach;
  *     0 accepts every value
@@ -33,7 +33,9 @@ record PlausibilityLimits(long maxRatingFactor) {
   /** An energy register passes through the lower codes in ordinary use. */
   private static final long MIN_ENERGY_CODE_WH = 999_999_999;
 
-  /** An unsigned export is rejected above this multiple of both the rating and the previous power. */
+  /**
+   * An unsigned export is rejected above this multiple of both the rating and the previous power.
+   */
   private static final long SIGN_LOSS_FACTOR = 4;
 
   /** An export is recognized up to a register's range divided by this. */
@@ -54,7 +56,8 @@ record PlausibilityLimits(long maxRatingFactor) {
     if (maxRatingFactor == 0 || magnitudeW < MIN_POWER_CODE_W) {
       return true;
     }
-    if (powerW / SIGN_LOSS_FACTOR > Math.max(ratingVa, previousW == NULL ? 0 : Math.abs(previousW)) && isUnsignedExport(powerW)) {
+    if (powerW / SIGN_LOSS_FACTOR > Math.max(ratingVa, previousW == NULL ? 0 : Math.abs(previousW))
+        && isUnsignedExport(powerW)) {
       return false;
     }
     if (ratingVa <= 0) {

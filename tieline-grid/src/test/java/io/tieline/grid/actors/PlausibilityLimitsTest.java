@@ -36,7 +36,17 @@ final class PlausibilityLimitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"65036", "4000000", "4250000", "4300000", "16000000", "65000000", "450000000", "5000000000", "-4294966796"})
+  @CsvSource({
+    "65036",
+    "4000000",
+    "4250000",
+    "4300000",
+    "16000000",
+    "65000000",
+    "450000000",
+    "5000000000",
+    "-4294966796"
+  })
   void anotherLargePowerIsAcceptedWithoutARating(long powerW) {
     assertThat(limits.acceptsPower(powerW, 200, 0)).isTrue();
   }

@@ -1,8 +1,5 @@
 package io.tieline.server.rule;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import io.tieline.engine.rule.WebhookSender;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +8,15 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.WebhookSender;
 import io.tieline.protocol.link.ViewStatus;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,19 +100,25 @@ class HttpWebhookSenderTest {
   void aRefusedConnectionIsNotDeliveredAndAClosedOneIsNotConfirmed() throws Exception {
     HttpWebhookSender sender = new HttpWebhookSender(Runnable::run);
     BlockingQueue<String> results = new LinkedBlockingQueue<>();
-    WebhookSender.Callback callback = (delivery, failure, delayMs) -> results.add(delivery + " " + failure);
+    WebhookSender.Callback callback =
+        (delivery, failure, delayMs) -> results.add(delivery + " " + failure);
     Rule rule;
     try (ServerSocket webhook = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       webhook.setSoTimeout(10_000);
       rule = createRule(webhook);
       sender.send(rule, COMMAND, callback);
       try (Socket socket = webhook.accept()) {
-        assertThat(new String(socket.getInputStream().readNBytes(17), UTF_8)).isEqualTo("POST /?key=secret");
+        assertThat(new String(socket.getInputStream().readNBytes(17), UTF_8))
+            .isEqualTo("POST /?key=secret");
       }
     }
-    assertThat(results.poll(10, TimeUnit.SECONDS)).startsWith("NOT_CONFIRMED").doesNotContain("secret");
+    assertThat(results.poll(10, TimeUnit.SECONDS))
+        .startsWith("NOT_CONFIRMED")
+        .doesNotContain("secret");
     sender.send(rule, COMMAND, callback);
-    assertThat(results.poll(10, TimeUnit.SECONDS)).startsWith("NOT_DELIVERED").doesNotContain("secret");
+    assertThat(results.poll(10, TimeUnit.SECONDS))
+        .startsWith("NOT_DELIVERED")
+        .doesNotContain("secret");
   }
 
   private static Rule createRule(ServerSocket webhook) {
