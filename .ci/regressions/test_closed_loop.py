@@ -3,7 +3,6 @@
 import http.server
 import json
 import threading
-import time
 from typing import Any
 
 from cluster import REGION, ClusterTest, run_command, send_request
