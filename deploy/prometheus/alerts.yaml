@@ -50,6 +50,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Rules in {{ $labels.site }} cannot act. 'tieline rules list' says why."
+      - alert: TielineRuleAwaitsRestore
+        expr: sum by (site) (tieline_rules_awaiting_restore) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Load in {{ $labels.site }} stays shed. See 'tieline rules list', and 'tieline rules restore'."
       - alert: TielineCommandExpired
         expr: time() - max by (site) (tieline_command_last_expiry_timestamp_seconds) < 600
         labels: {severity: critical}

@@ -136,6 +136,18 @@ tests:
             exp_annotations:
               summary: "The standby of a is over a minute behind. A takeover would lose that much."
       - {eval_time: 10m, alertname: TielineStandbyBehind, exp_alerts: []}
+  - name: a shed alerts while it awaits its restore
+    interval: 15s
+    input_series:
+      - {series: 'tieline_rules_awaiting_restore{site="a", node="a-1"}', values: 0 1 0}
+    alert_rule_test:
+      - eval_time: 15s
+        alertname: TielineRuleAwaitsRestore
+        exp_alerts:
+          - exp_labels: {severity: critical, site: a}
+            exp_annotations:
+              summary: "Load in a stays shed. See 'tieline rules list', and 'tieline rules restore'."
+      - {eval_time: 30s, alertname: TielineRuleAwaitsRestore, exp_alerts: []}
   - name: a loss and a deposed history alert until they are acknowledged and salvaged
     interval: 15s
     input_series:

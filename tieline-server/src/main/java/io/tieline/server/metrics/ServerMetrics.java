@@ -285,6 +285,10 @@ public final class ServerMetrics {
         "phase",
         state -> state.owners().ruleCountsByPhase);
     addGauge(
+        "tieline.rules.awaiting.restore",
+        "Those rules whose shed only an operator or restore_after_ms will end",
+        state -> state.owners().awaitingRestoreCount);
+    addGauge(
         "tieline.command.last.expiry.timestamp.seconds",
         "When a command of those rules last expired undelivered; 0 if none did",
         state -> state.owners().lastCommandExpiryUnixMs / 1e3);
