@@ -20,8 +20,8 @@ final class Compactor {
   private static final long INTERVAL_NS = 1_000_000_000;
   private static final int FAN_IN = 8;
 
-  /** A standby has copied a sealed segment by this age, and can then repeat the merge by itself. */
-  private static final int MERGE_DELAY_MS = 15_000;
+  /** After this many seal intervals a standby has copied a segment, and can repeat its merge. */
+  private static final int MERGE_DELAY_INTERVALS = 2;
 
   private static final int MAX_EXPIRING_COUNT = 32;
   private static final long USUAL_SEGMENT_LIMIT_BYTES = 32 << 20;
@@ -144,7 +144,7 @@ final class Compactor {
             maxBytes,
             service.getRetentionMs() / SPANS_PER_RETENTION);
     long maxSavedMs =
-        replica.getMedianWallClockMs() - service.loop.varyConstant(MERGE_DELAY_MS, 0, 2_000);
+        replica.getMedianWallClockMs() - MERGE_DELAY_INTERVALS * Sealer.getIntervalMs(service.loop);
     List<Segment> inputs =
         policy.selectInputs(
             catalog, segment -> segment.maxSavedMs() <= maxSavedMs && files.hasFile(segment));

@@ -56,8 +56,12 @@ final class Sealer {
     this.publisher = publisher;
     loop = service.loop;
     timer = loop.createTimer(this::startSeal);
-    intervalNs = loop.varyConstant(INTERVAL_MS, 150, 1_500) * 1_000_000L;
+    intervalNs = getIntervalMs(loop) * 1_000_000;
     maxBytes = loop.varyConstant(MAX_BYTES, 1_000, 8_000);
+  }
+
+  static long getIntervalMs(EventLoop loop) {
+    return loop.varyConstant(INTERVAL_MS, 150, 1_500);
   }
 
   /** Call this after batches were applied. */

@@ -61,6 +61,7 @@ class ServerConfigurationTest {
         "http_address: 127.0.0.1:7400|is also the listen_address",
         "application: [a]|application: expected a single value",
         "application: other|node.yaml:4: application: unknown application",
+        "max_history_bytes: 1GiB|max_history_bytes: expected a number of bytes",
         "dial_addresses: {a: b:1}|dial_addresses.a: address must",
         "application: [|node.yaml: invalid YAML"
       })
