@@ -44,7 +44,9 @@ class HistoryTest {
   @Test
   void sealsOnceAndDeletesTheInputsOfMerges() {
     site.sendAndSeal(70 * SECOND);
-    site.world.runFor(15 * SECOND);
+    site.waitUntil(
+        "the inputs are deleted",
+        () -> site.listVoters().stream().allMatch(node -> readSegmentFiles(node).size() <= 3));
 
     List<Segment> segments = site.getCatalog().segments();
     assertThat(segments.getFirst().level()).isEqualTo(1);
