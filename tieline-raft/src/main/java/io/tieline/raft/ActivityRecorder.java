@@ -1,9 +1,8 @@
 package io.tieline.raft;
 
 /**
- * Keeps on disk what and when the group last committed under a leader, to within a second. That
- * shows whether a forced recovery of which the replica learns later would discard writes that came
- * after it.
+ * Keeps on disk what the group last committed under a leader, to within a second. After a restart,
+ * that shows whether another history lacks committed entries of this log.
  */
 final class ActivityRecorder {
   private static final long INTERVAL_NS = 1_000_000_000;
@@ -37,10 +36,7 @@ final class ActivityRecorder {
 
   void recordCommit() {
     recordedIndex = group.log.getCommitIndex();
-    group.saveMetadata(
-        group
-            .getMetadata()
-            .withCommit(group.log.getPosition(recordedIndex), group.getMedianWallClockMs()));
+    group.saveMetadata(group.getMetadata().withCommit(group.log.getPosition(recordedIndex)));
     group.context.store.sync(() -> {});
   }
 }

@@ -107,7 +107,10 @@ final class BallotBox {
   int getRestartQuorumSize() {
     int formerCount =
         group.log.getConfiguration().getNames(Configuration.MemberRole.FORMER_VOTER).size();
-    return formerCount == 0 || group.isNewlyRecovered()
+    return formerCount == 0
+            || group.isNewlyRecovered()
+            || (group.arbiter.findRegisteredHistory() != null
+                && group.getVoters().size() >= MembershipChange.MIN_ORDINARY_VOTER_COUNT)
         ? 0
         : JoinBarrier.getExtendedQuorumSize(
             Math.min(MAX_STABLE_VOTER_COUNT, group.getVoters().size() + formerCount));
@@ -115,7 +118,8 @@ final class BallotBox {
 
   /**
    * While all voters were down, an operator may have recovered the group on its former voters,
-   * which did not know that the voters are a quorum without them.
+   * which did not know that the voters are a quorum without them. A register would show that
+   * recovery.
    */
   private boolean excludesForcedRecovery(List<Ballot> voters) {
     return voters.stream().anyMatch(ballot -> ballot.barrierState() == JoinBarrier.State.JOINED)

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the entry that holds it; {@link LogPosition#START} for the initial voters
  */
-record Configuration(LogPosition position, List<Member> members, LogGaps gaps) {
+record Configuration(LogPosition position, List<Member> members, Lineage lineage) {
   /** The configuration of a replica that has not yet received one. */
   static final Configuration NONE = new Configuration(LogPosition.START, List.of());
 
@@ -36,8 +36,8 @@ record Configuration(LogPosition position, List<Member> members, LogGaps gaps) {
           MemberRole.FORMER_VOTER,
           MemberRole.LEARNER);
 
-  /** Added to the stored member count if gaps follow, which earlier formats lack. */
-  private static final int GAPS_FLAG = 1 << 13;
+  /** The stored member count has this added once if forks follow, and twice if a lineage does. */
+  private static final int COUNT_LIMIT = 1 << 13;
 
   record Member(String name, MemberRole role, long incarnation) {
     boolean isVoter() {
@@ -46,7 +46,7 @@ record Configuration(LogPosition position, List<Member> members, LogGaps gaps) {
   }
 
   Configuration(LogPosition position, List<Member> members) {
-    this(position, members, LogGaps.NONE);
+    this(position, members, Lineage.NONE);
   }
 
   static Configuration ofVoters(LogPosition position, List<String> voters) {
@@ -109,23 +109,29 @@ record Configuration(LogPosition position, List<Member> members, LogGaps gaps) {
 
   void write(WireWriter output) {
     position.write(output);
-    output.writeVarLong(GAPS_FLAG + members.size());
+    output.writeVarLong(2L * COUNT_LIMIT + members.size());
     for (Member member : members) {
       output
           .writeString(member.name())
           .writeByte(ROLES_BY_CODE.lastIndexOf(member.role()))
           .writeLong(member.incarnation());
     }
-    gaps.write(output);
+    lineage.write(output);
   }
 
   static Configuration read(WireReader input) {
     LogPosition position = LogPosition.read(input);
-    int flaggedCount = input.readIndex(2 * GAPS_FLAG);
+    int flaggedCount = input.readIndex(3 * COUNT_LIMIT);
     List<Member> members =
-        IntStream.range(0, flaggedCount % GAPS_FLAG).mapToObj(_ -> readMember(input)).toList();
+        IntStream.range(0, flaggedCount % COUNT_LIMIT).mapToObj(_ -> readMember(input)).toList();
     return new Configuration(
-        position, members, flaggedCount < GAPS_FLAG ? LogGaps.NONE : LogGaps.read(input));
+        position,
+        members,
+        switch (flaggedCount / COUNT_LIMIT) {
+          case 0 -> Lineage.NONE;
+          case 1 -> new Lineage(0, 0, Lineage.readForks(input));
+          default -> Lineage.read(input);
+        });
   }
 
   private static Member readMember(WireReader input) {

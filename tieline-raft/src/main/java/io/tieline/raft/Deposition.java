@@ -45,11 +45,17 @@ final class Deposition {
     }
   }
 
-  /** For a leader's or a committed log that has skipped {@code gaps} at its restarts. */
-  void setAsideIfSkipped(LogGaps gaps) {
+  /** For a leader's or a committed log that has {@code lineage}. */
+  void setAsideIfSkipped(Lineage lineage) {
     LogPosition command = findLastCommand();
-    gaps.findFork(command, log.getConfigurationAt(command.index()).gaps())
-        .ifPresent(fork -> setAsideUnlessContinued(fork, "a restart of the group without it"));
+    lineage
+        .findFork(command, log.getConfigurationAt(command.index()).lineage())
+        .ifPresent(fork ->
+            setAsideUnlessContinued(
+                fork,
+                lineage.recoveryNumber() > log.getConfiguration().lineage().recoveryNumber()
+                    ? "a forced recovery"
+                    : "a restart of the group without it"));
   }
 
   /** For a later {@link GroupEpoch}. */

@@ -20,12 +20,6 @@ public record Discontinuity(long historyId, long wallClockMs, boolean format2) {
 
   private static final long MAX_WALL_CLOCK_SECONDS = 1L << 32;
 
-  /** On average, a term lasts longer than this. */
-  private static final long MS_PER_TERM = 16;
-
-  private static final long MAX_TERM_LEAD = 60_000 / MS_PER_TERM;
-  private static final long RANDOM_TERM_JUMP_MASK = (1 << 16) - 1;
-
   public static Discontinuity create(RandomGenerator random, Replica replica) {
     return new Discontinuity(
         random.nextLong(1, Long.MAX_VALUE), replica.getMedianWallClockMs(), false);
@@ -56,19 +50,5 @@ public record Discontinuity(long historyId, long wallClockMs, boolean format2) {
   public static long getClockFloor(long wallClockMs) {
     return (Math.clamp(wallClockMs, 0, 1000 * MAX_WALL_CLOCK_SECONDS) << INDEXES_PER_SECOND_SHIFT)
         / 1000;
-  }
-
-  /**
-   * Returns the term that follows {@code term} if later terms may have been used and forgotten.
-   * With correct clocks it exceeds those, and with a clock that is behind it is unlikely to equal
-   * one.
-   */
-  long getTermAfter(long term) {
-    long clockTerm =
-        GroupEpoch.getFirstTerm(GroupEpoch.getEpoch(term))
-            + Math.clamp(wallClockMs, 0, 1000 * MAX_WALL_CLOCK_SECONDS) / MS_PER_TERM;
-    return term - clockTerm > MAX_TERM_LEAD
-        ? term + 1 + (historyId & RANDOM_TERM_JUMP_MASK)
-        : Math.max(term + 1, clockTerm);
   }
 }

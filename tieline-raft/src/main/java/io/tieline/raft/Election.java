@@ -63,6 +63,10 @@ final class Election {
   private long nextAttemptNs;
   private int failedTermCount;
   private int pendingVoteSyncCount;
+  private long approvedRegisterNumber;
+
+  /** The last entry when this replica last drew the first term of a history. */
+  private @Nullable LogPosition forkEntry;
 
   /** A later configuration than the log's, which a tombstone named. */
   private Configuration successor = Configuration.NONE;
@@ -83,6 +87,11 @@ final class Election {
   /** Returns the time since the replica started, led or heard a leader. */
   long getLeaderlessNs() {
     return group.isElected() ? 0 : context.clock.getTimeNs() - leaderContactNs;
+  }
+
+  /** Returns the number of the registered history that the last successful pre-vote respected. */
+  long getApprovedRegisterNumber() {
+    return approvedRegisterNumber;
   }
 
   void setSuccessor(Configuration configuration) {
@@ -199,7 +208,9 @@ final class Election {
   }
 
   void onVoteRequest(PeerChannel peer, Header header, VoteRequest request) {
-    boolean logIsCurrent = !group.log.getLastPosition().isAfter(request.lastEntry());
+    boolean logIsCurrent =
+        !group.log.getLastPosition().isAfter(request.lastEntry())
+            && !group.arbiter.refusesCandidate(header);
     if (request.preVote()) {
       answerPreVote(peer, header, request, logIsCurrent);
       return;
@@ -227,7 +238,7 @@ final class Election {
   private void grantVote(PeerChannel peer, Header header) {
     phase = Phase.IDLE;
     group.saveMetadata(group.getMetadata().withVote(header.term(), header.incarnation()));
-    Header responseHeader = group.createHeader(peer, header.round());
+    Header responseHeader = group.createHeader(peer, header.round(), true);
     syncVote(() -> peer.send(responseHeader, context.createVoteResponse(header, false, true)));
   }
 
@@ -323,8 +334,6 @@ final class Election {
         && (group.log.getLastIndex() > 0 || getRank(context.nodeName) == 0)
         && pendingVoteSyncCount == 0
         && context.epochPolicy.isEpochConfirmed(group.getGroupId())
-        && group.conflicts.listPeerNames(RecoveryConflicts.Kind.LATER_CANDIDATE).isEmpty()
-        && group.conflicts.listPeerNames(RecoveryConflicts.Kind.SUCCESSOR_CANDIDATE).isEmpty()
         && !group.snapshots.isInstalling()
         && !context.network.isSuspended()
         && !context.isDiskStalled();
@@ -353,22 +362,38 @@ final class Election {
 
   /**
    * Starts the vote after a successful pre-vote. Without a joined majority, every disk may be an
-   * old copy. A member that knows better then gets the time to say so, and the new term must not
-   * repeat a forgotten one.
+   * old copy. The vote then starts a history, whose terms must not repeat forgotten ones.
    */
   private void finishPreVote() {
-    boolean alone = group.log.getConfiguration().members().size() == 1;
-    if (ballots.hasJoinedMajority() || group.log.getLastIndex() == 0) {
-      startVote(group.getTerm() + 1);
-    } else if (context.clock.getTimeNs() >= firstContactDeadlineNs
-        || (!alone && ballots.hasBallotsOf(getElectors()))) {
-      // The image of a group's only member must not outrank the voters that were added since.
-      startVote(
-          alone
-              ? group.getTerm() + 1
-              : Discontinuity.create(context.loop.getRandom(), group)
-                  .getTermAfter(group.getTerm()));
+    HistoryArbiter arbiter = group.arbiter;
+    if (arbiter.forbidsLeading()
+        || !ballots.getBallots(arbiter.listRequiredVoters()).stream().allMatch(Ballot::granted)) {
+      return;
     }
+    long term = group.getTerm() + 1;
+    if (!ballots.hasJoinedMajority() || arbiter.lacksRegisteredHistory()) {
+      if (arbiter.forbidsNewHistory() || isFirstContactPending()) {
+        return;
+      }
+      if (!group.log.getLastPosition().equals(forkEntry)
+          || approvedRegisterNumber != arbiter.getRegisterNumber()) {
+        forkEntry = group.log.getLastPosition();
+        term = arbiter.drawFirstTerm(group.getTerm());
+      }
+    }
+    approvedRegisterNumber = arbiter.getRegisterNumber();
+    startVote(term);
+  }
+
+  /**
+   * Returns whether a running member with another history may not have reached this process yet.
+   * Without a standby, nothing else can reveal that history.
+   */
+  private boolean isFirstContactPending() {
+    return context.clock.getTimeNs() < firstContactDeadlineNs
+        && group.log.getLastIndex() > 0
+        && (group.log.getConfiguration().members().size() == 1
+            || !ballots.hasBallotsOf(getElectors()));
   }
 
   private void startVote(long term) {
@@ -389,7 +414,10 @@ final class Election {
   }
 
   private void requestVotes() {
-    for (String name : getElectors()) {
+    List<String> requiredVoters =
+        phase == Phase.PRE_VOTE ? group.arbiter.listRequiredVoters() : List.of();
+    for (String name :
+        Stream.concat(getElectors().stream(), requiredVoters.stream()).distinct().toList()) {
       if (!name.equals(context.nodeName)) {
         requestVote(context.network.getChannel(name));
       }
@@ -398,12 +426,7 @@ final class Election {
 
   private void requestVote(PeerChannel peer) {
     group.send(
-        peer,
-        new VoteRequest(
-            phase == Phase.PRE_VOTE,
-            group.log.getLastPosition(),
-            getUptimeS(),
-            group.log.getConfiguration().gaps()));
+        peer, new VoteRequest(phase == Phase.PRE_VOTE, group.log.getLastPosition(), getUptimeS()));
   }
 
   private long getUptimeS() {

@@ -126,9 +126,7 @@ final class Follower {
       announcedIndex = append.commitIndex();
       announcementNs = lastAppendNs;
     }
-    if (append.gaps() != null) {
-      group.deposition.setAsideIfSkipped(append.gaps());
-    }
+
     LogPosition previous = append.previous();
     if (group.snapshots.isInstalling()
         || group.snapshots.isLogFull()
@@ -155,7 +153,7 @@ final class Follower {
 
   void onSnapshotChunk(PeerChannel peer, Header header, Message.SnapshotChunk chunk) {
     recordLeader(peer, header);
-    group.deposition.setAsideIfSkipped(chunk.gaps());
+
     snapshotReceiver.onChunk(peer, header, chunk);
   }
 
@@ -193,9 +191,8 @@ final class Follower {
     if (leader != null
         && (matchIndex > acknowledgedIndex
             || (appendUnanswered && (matchIndex == verifiedIndex || answerOverdue)))) {
-      group.respond(
-          leader,
-          latestRound,
+      leader.send(
+          group.createHeader(leader, latestRound, false),
           new Message.AppendAccepted(leaderIncarnation, latestSendTimeNs, matchIndex));
       acknowledgedIndex = matchIndex;
       appendUnanswered = false;
@@ -207,6 +204,9 @@ final class Follower {
     group.election.onLeaderContact(peer);
     leader = peer;
     leaderIncarnation = header.incarnation();
+    if (header.lineage() != null) {
+      group.deposition.setAsideIfSkipped(header.lineage());
+    }
   }
 
   private void appendEntries(Append append) {

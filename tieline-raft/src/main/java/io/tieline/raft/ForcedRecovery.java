@@ -16,13 +16,8 @@ import org.jspecify.annotations.Nullable;
  * them. The index therefore jumps beyond any that the group can have reached, and so do the state
  * machine's versions.
  *
- * <p>Each recovery has an id: its Unix time in ms, and above that of the recovery which it
- * continues. Terms cannot order recoveries, because the replicas that were left out may still hold
- * elections. Replicas with different ids exchange no votes or entries, and the one with the lower
- * id is discarded once the other is in use. Until then, a replica votes for the recovery only if
- * the {@link RecoveryLineage} includes its log. Clocks can withhold that vote, but never grant it.
- * A group that has restarted since its recovery replaces no other recovery's log on a starting
- * node.
+ * <p>The recovery starts a history that ranks above all that the replica knows; see {@link
+ * HistoryArbiter}.
  */
 final class ForcedRecovery {
   /** An ordinary election ends well within this time. */
@@ -59,58 +54,6 @@ final class ForcedRecovery {
     }
   }
 
-  /**
-   * Returns whether the clocks say that {@code group} stopped before the sender's recovery. An id
-   * in the future shows no order, unless this node has been a member of that recovery.
-   */
-  static boolean hasStoppedBefore(RaftGroup group, Message.Header header) {
-    return (group.getBarrierState() != JoinBarrier.State.JOINED
-            || group.election.getLeaderlessNs() >= MIN_LEADERLESS_NS)
-        && !group.getMetadata().hasContinuedAfter(header)
-        && (hasRecipientParticipated(header)
-            || header.recoveryId() <= group.getMedianWallClockMs());
-  }
-
-  /**
-   * Returns whether this node has had a replica of the sender's recovery. A recovery clears all
-   * incarnations, and its leaders name only those of replicas with its id.
-   */
-  static boolean hasRecipientParticipated(Message.Header header) {
-    return header.recipientIncarnation() != Configuration.NO_INCARNATION;
-  }
-
-  /** Returns whether the sender's recovery lacks an entry that {@code group} knows as committed. */
-  static boolean omitsCommits(RaftGroup group, Message.Header header) {
-    return omitsEntries(group, header, group.getMetadata().committedEntry())
-        || omitsEntries(group, header, group.log.getPosition(group.log.getCommitIndex()));
-  }
-
-  /**
-   * Returns whether the sender's recovery lacks entries of {@code group} up to {@code position}.
-   * Configurations do not count, because a recovery replaces them anyway.
-   */
-  static boolean omitsEntries(RaftGroup group, Message.Header header, LogPosition position) {
-    GroupMetadata metadata = group.getMetadata();
-    return metadata.isOmittedFromRecovery(header, position)
-        && header
-            .lineage()
-            .findLastEntry(metadata.recoveryId())
-            .filter(group.log::hasOnlyConfigurationsAfter)
-            .isEmpty();
-  }
-
-  /**
-   * Returns whether {@code group} continues a recovery that the sender's does not know, and that
-   * may have been made later, while the sender's replicas were stopped.
-   */
-  static boolean mayFollowRecovery(RaftGroup group, Message.Header header) {
-    GroupMetadata metadata = group.getMetadata();
-    return header.lineage().restarted()
-        && metadata.lineage().hasRecovery()
-        && header.lineage().findLastEntry(metadata.recoveryId()).isEmpty()
-        && omitsCommits(group, header);
-  }
-
   private static void recoverGroup(RaftGroup group, ControlCallback reply) {
     HostContext context = group.context;
     GroupLog log = group.log;
@@ -128,7 +71,7 @@ final class ForcedRecovery {
             GroupEpoch.getFirstTerm(context.epochPolicy.getMinEpoch(group.getGroupId())));
     LogPosition position =
         new LogPosition(
-            discontinuity.getTermAfter(term),
+            group.arbiter.drawFirstTerm(term),
             Math.max(log.getLastIndex() + MIN_INDEX_JUMP, discontinuity.getClockFloor()));
     context
         .loop
@@ -164,13 +107,11 @@ final class ForcedRecovery {
                         name,
                         name.equals(context.nodeName) ? MemberRole.VOTER : MemberRole.FORMER_VOTER,
                         Configuration.NO_INCARNATION))
-                .toList());
-    GroupMetadata metadata = group.getMetadata();
+                .toList(),
+            group.arbiter.createRecoveryLineage(position.term()));
     group.snapshots.replaceLogAndMetadata(
         group.snapshots.createSnapshot(position, configuration),
-        metadata.withNextRecoveryId(
-            discontinuity.wallClockMs(),
-            metadata.lineage().withAncestor(metadata.recoveryId(), log.getLastPosition())),
+        group.getMetadata(),
         () -> {
           group.finishForcedRecovery(formerVoters);
           reply.onSuccess(new WireWriter(0));

@@ -3,6 +3,7 @@ package io.tieline.raft;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.Map;
 
 /**
  * What a replica keeps on disk besides its log.
@@ -11,21 +12,16 @@ import io.tieline.runtime.wire.WireWriter;
  *     candidate that lost its disk could win the same term twice
  * @param initial the voters that {@link ReplicationHost#createGroup} gave, or none
  * @param tombstone the committed configuration that last removed this node, or none
- * @param recoveryId see {@link ForcedRecovery}
  * @param lostCommits whether the node has discarded committed entries, and no leader has logged
  *     that
- * @param ledWallClockMs see {@link ActivityRecorder}
- * @param committedEntry the latest entry that was committed at that time
+ * @param committedEntry see {@link ActivityRecorder}
  */
 record GroupMetadata(
     long term,
     long votedIncarnation,
     Configuration initial,
     Configuration tombstone,
-    long recoveryId,
-    RecoveryLineage lineage,
     boolean lostCommits,
-    long ledWallClockMs,
     LogPosition committedEntry) {
   static final GroupMetadata EMPTY =
       new GroupMetadata(
@@ -33,129 +29,42 @@ record GroupMetadata(
           Configuration.NO_INCARNATION,
           Configuration.NONE,
           Configuration.NONE,
-          0,
-          RecoveryLineage.NONE,
           false,
-          0,
           LogPosition.START);
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   GroupMetadata withVote(long newTerm, long incarnation) {
-    return new GroupMetadata(
-        newTerm,
-        incarnation,
-        initial,
-        tombstone,
-        recoveryId,
-        lineage,
-        lostCommits,
-        ledWallClockMs,
-        committedEntry);
+    return new GroupMetadata(newTerm, incarnation, initial, tombstone, lostCommits, committedEntry);
   }
 
   GroupMetadata withInitial(Configuration configuration) {
     return new GroupMetadata(
-        term,
-        votedIncarnation,
-        configuration,
-        tombstone,
-        recoveryId,
-        lineage,
-        lostCommits,
-        ledWallClockMs,
-        committedEntry);
+        term, votedIncarnation, configuration, tombstone, lostCommits, committedEntry);
   }
 
   GroupMetadata withTombstone(Configuration configuration) {
     return new GroupMetadata(
-        term,
-        votedIncarnation,
-        Configuration.NONE,
-        configuration,
-        recoveryId,
-        lineage,
-        false,
-        ledWallClockMs,
-        committedEntry);
-  }
-
-  GroupMetadata withRecoveryId(long newRecoveryId, RecoveryLineage newLineage) {
-    return new GroupMetadata(
-        term,
-        votedIncarnation,
-        initial,
-        tombstone,
-        newRecoveryId,
-        newLineage,
-        lostCommits,
-        ledWallClockMs,
-        LogPosition.START);
-  }
-
-  GroupMetadata withRestartedLineage() {
-    return withRecoveryId(recoveryId, new RecoveryLineage(lineage.ancestors(), true))
-        .withCommit(committedEntry, ledWallClockMs);
-  }
-
-  GroupMetadata withCommit(LogPosition entry, long wallClockMs) {
-    return new GroupMetadata(
-        term,
-        votedIncarnation,
-        initial,
-        tombstone,
-        recoveryId,
-        lineage,
-        lostCommits,
-        wallClockMs,
-        entry);
-  }
-
-  /** Returns whether the clocks say that this log went on after the sender's recovery. */
-  boolean hasContinuedAfter(Message.Header header) {
-    return precedesRecovery(header) && ledWallClockMs > header.recoveryId();
-  }
-
-  /** Returns whether the sender's recovery lacks a part of this log up to {@code position}. */
-  boolean isOmittedFromRecovery(Message.Header header, LogPosition position) {
-    return precedesRecovery(header) && !header.lineage().includesLog(recoveryId, position);
-  }
-
-  private boolean precedesRecovery(Message.Header header) {
-    return GroupEpoch.getEpoch(header.term()) == GroupEpoch.getEpoch(term)
-        && header.recoveryId() > recoveryId;
-  }
-
-  /** The new id follows this log's last commit even if {@code wallClockMs} is behind. */
-  GroupMetadata withNextRecoveryId(long wallClockMs, RecoveryLineage newLineage) {
-    long earliestMs = ledWallClockMs + ForcedRecovery.MIN_LEADERLESS_NS / 1_000_000;
-    return withRecoveryId(Math.max(recoveryId + 1, Math.max(earliestMs, wallClockMs)), newLineage);
+        term, votedIncarnation, Configuration.NONE, configuration, false, committedEntry);
   }
 
   GroupMetadata withLostCommits(boolean lost) {
-    return new GroupMetadata(
-        term,
-        votedIncarnation,
-        initial,
-        tombstone,
-        recoveryId,
-        lineage,
-        lost,
-        ledWallClockMs,
-        committedEntry);
+    return new GroupMetadata(term, votedIncarnation, initial, tombstone, lost, committedEntry);
   }
 
-  /** Returns the metadata of an empty replica in the sender's recovery, if that is a later one. */
-  GroupMetadata followRecovery(Message.Header header) {
-    long epochDifference = GroupEpoch.getEpoch(header.term()) - GroupEpoch.getEpoch(term);
-    if (epochDifference == 0 && header.recoveryId() > recoveryId) {
-      // The terms and tombstones of two recoveries are not comparable.
-      return EMPTY
-          .withVote(header.term(), Configuration.NO_INCARNATION)
-          .withRecoveryId(header.recoveryId(), header.lineage())
-          .withLostCommits(lostCommits);
-    }
-    return epochDifference > 0 ? withRecoveryId(header.recoveryId(), header.lineage()) : this;
+  GroupMetadata withCommit(LogPosition entry) {
+    return new GroupMetadata(term, votedIncarnation, initial, tombstone, lostCommits, entry);
+  }
+
+  /** Returns the metadata of an empty replica in another history, which is in {@code newTerm}. */
+  GroupMetadata resetForHistory(long newTerm, boolean losesCommits) {
+    return new GroupMetadata(
+        newTerm,
+        Configuration.NO_INCARNATION,
+        Configuration.NONE,
+        Configuration.NONE,
+        lostCommits || losesCommits,
+        LogPosition.START);
   }
 
   /** Returns whether this node was removed by the configuration at {@code position} or later. */
@@ -168,8 +77,7 @@ record GroupMetadata(
         new WireWriter().writeByte(FORMAT_VERSION).writeVarLong(term).writeLong(votedIncarnation);
     initial.write(output);
     tombstone.write(output);
-    lineage.write(output.writeVarLong(recoveryId));
-    committedEntry.write(output.writeBoolean(lostCommits).writeVarLong(ledWallClockMs));
+    committedEntry.write(output.writeBoolean(lostCommits));
     return output.toByteArray();
   }
 
@@ -179,19 +87,37 @@ record GroupMetadata(
     }
     WireReader input = new WireReader(bytes);
     int version = input.readByte();
-    if (version != 1) {
+    if (version != 1 && version != 2) {
       requireVersion("group metadata", version, FORMAT_VERSION);
     }
+    long term = input.readVarLong();
+    long votedIncarnation = input.readLong();
+    Configuration initial = Configuration.read(input);
+    Configuration tombstone = Configuration.read(input);
+    if (version == 2) {
+      skipVersion2Recoveries(input);
+    }
+    boolean lostCommits = version > 1 && input.readBoolean();
+    if (version == 2) {
+      // The Unix time of the commit.
+      input.readVarLong();
+    }
     return new GroupMetadata(
-        input.readVarLong(),
-        input.readLong(),
-        Configuration.read(input),
-        Configuration.read(input),
-        version > 1 ? input.readVarLong() : 0,
-        version > 1 ? RecoveryLineage.read(input) : RecoveryLineage.NONE,
-        version > 1 && input.readBoolean(),
-        version > 1 ? input.readVarLong() : 0,
+        term,
+        votedIncarnation,
+        initial,
+        tombstone,
+        lostCommits,
         version > 1 ? LogPosition.read(input) : LogPosition.START);
+  }
+
+  private static void skipVersion2Recoveries(WireReader input) {
+    input.readVarLong();
+    if (!input
+        .readList(reader -> Map.entry(reader.readVarLong(), LogPosition.read(reader)))
+        .isEmpty()) {
+      input.readBoolean();
+    }
   }
 
   static void requireVersion(String format, int actual, int expected) {

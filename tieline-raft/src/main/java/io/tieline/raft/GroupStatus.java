@@ -10,7 +10,9 @@ import java.util.List;
  * @param leading see {@link Replica#isLeader}
  * @param joined see {@link Replica#hasJoined}
  * @param leaderName empty if unknown
- * @param recoveryId orders the creations and forced recoveries of one epoch
+ * @param recoveryNumber see {@link Lineage}
+ * @param outdated whether the log lacks the {@link RegisteredHistory}
+ * @param conflictingMembers those that run with another history
  * @param waitReason why the replica does not serve, for an operator; empty if it does
  */
 public record GroupStatus(
@@ -19,7 +21,9 @@ public record GroupStatus(
     boolean joined,
     String leaderName,
     long term,
-    long recoveryId,
+    long recoveryNumber,
+    boolean outdated,
+    List<String> conflictingMembers,
     List<String> voters,
     List<String> learners,
     long lastEntryTerm,
@@ -35,7 +39,9 @@ public record GroupStatus(
         .writeBoolean(joined)
         .writeString(leaderName)
         .writeVarLong(term)
-        .writeVarLong(recoveryId)
+        .writeVarLong(recoveryNumber)
+        .writeBoolean(outdated)
+        .writeList(conflictingMembers, WireWriter::writeString)
         .writeList(voters, WireWriter::writeString)
         .writeList(learners, WireWriter::writeString)
         .writeVarLong(lastEntryTerm)
@@ -53,6 +59,8 @@ public record GroupStatus(
         input.readString(),
         input.readVarLong(),
         input.readVarLong(),
+        input.readBoolean(),
+        input.readList(WireReader::readString),
         input.readList(WireReader::readString),
         input.readList(WireReader::readString),
         input.readVarLong(),

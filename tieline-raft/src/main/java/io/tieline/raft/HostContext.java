@@ -27,6 +27,7 @@ final class HostContext {
   final PeerNetwork network;
   final RoundPacer pacer;
   final NodeHealth health = new NodeHealth();
+  final HistoryRegister register = new HistoryRegister();
 
   final CheckpointWriter checkpoints;
   final ReplayScheduler replays;

@@ -35,7 +35,7 @@ final class Leader {
   private final RaftGroup group;
   private final HostContext context;
   private final GroupLog log;
-  private final LogGaps gaps;
+  private final Lineage lineage;
   private final long firstIndex;
   private final MemberProgress self;
   private final QuorumSelector selector;
@@ -60,13 +60,16 @@ final class Leader {
     context = group.context;
     log = group.log;
     LogPosition lastEntry = log.getLastPosition();
-    LogGaps earlierGaps = log.getConfiguration().gaps();
-    gaps =
-        electedByJoinedMajority && group.getTerm() - lastEntry.term() <= MAX_FAILOVER_TERM_COUNT
-            ? earlierGaps
-            : earlierGaps.withGap(lastEntry, group.getTerm());
+    boolean replacesHistory = group.arbiter.lacksRegisteredHistory();
+    boolean continuesHistory = electedByJoinedMajority && !replacesHistory;
+    Lineage earlierLineage = log.getConfiguration().lineage();
+    lineage =
+        continuesHistory && group.getTerm() - lastEntry.term() <= MAX_FAILOVER_TERM_COUNT
+            ? earlierLineage
+            : earlierLineage.withFork(
+                lastEntry, group.getTerm(), group.election.getApprovedRegisterNumber());
     boolean seeded = log.getLastPosition().term() == GroupEpoch.getFirstTerm(group.getEpoch());
-    if ((seeded || !electedByJoinedMajority) && log.getLastIndex() > 0) {
+    if ((seeded || !continuesHistory) && log.getLastIndex() > 0) {
       // It precedes the configuration, so no voter joins with a log that lacks it.
       ByteBuffer payload =
           Discontinuity.create(context.loop.getRandom(), group).write(new WireWriter()).toBuffer();
@@ -86,6 +89,9 @@ final class Leader {
       }
     }
     appendConfiguration(members);
+    if (replacesHistory && !group.arbiter.lacksRegisteredHistory()) {
+      appendLoss();
+    }
     // Until they answer, voters keep the state of their ballots for the purpose of check-quorum.
     for (Ballot ballot : ballots) {
       Replicator replicator = findReplicator(ballot.name());
@@ -167,7 +173,7 @@ final class Leader {
     replicators = newReplicators;
     LogPosition position = new LogPosition(group.getTerm(), log.getLastIndex() + 1);
     WireWriter payload = new WireWriter();
-    new Configuration(position, members, gaps).write(payload);
+    new Configuration(position, members, lineage).write(payload);
     log.append(
         new LogEntry(
             position.index(), position.term(), GroupLog.CONFIGURATION, payload.toBuffer()));
@@ -195,13 +201,17 @@ final class Leader {
       replicator.onResponse(header, response);
       if (header.lostCommits() && replicator.lossIncarnation != header.incarnation()) {
         replicator.lossIncarnation = header.incarnation();
-        ByteBuffer payload = new WireWriter().writeVarLong(group.getMedianWallClockMs()).toBuffer();
-        log.append(new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.LOSS, payload));
-        releaseEntries();
+        appendLoss();
       }
       membership.nameIncarnation(replicator);
       group.requestCycle();
     }
+  }
+
+  private void appendLoss() {
+    ByteBuffer payload = new WireWriter().writeVarLong(group.getMedianWallClockMs()).toBuffer();
+    log.append(new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.LOSS, payload));
+    releaseEntries();
   }
 
   void onPeerConnected(PeerChannel peer) {

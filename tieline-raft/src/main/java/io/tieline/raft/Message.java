@@ -9,7 +9,8 @@ sealed interface Message {
   /**
    * What every message states about its sender.
    *
-   * @param recoveryId see {@link ForcedRecovery}
+   * @param lineage null between a leader and a follower that have compared their logs
+   * @param committedEntry the last entry that the sender knows to be committed
    * @param lostCommits whether the sender has discarded committed entries, and no leader is known
    *     to have logged that
    * @param recipientIncarnation the one that the sender's latest configuration names, or none
@@ -19,14 +20,21 @@ sealed interface Message {
   record Header(
       int groupId,
       long term,
-      long recoveryId,
-      RecoveryLineage lineage,
+      @Nullable Lineage lineage,
+      LogPosition committedEntry,
       long incarnation,
       JoinBarrier.State barrierState,
       boolean lostCommits,
       long recipientIncarnation,
       LogPosition configuration,
-      long round) {}
+      long round) {
+    /** Applies {@link Lineage#conflictsWith} to the sender's log, if it has stated one. */
+    boolean conflictsWith(Lineage other, LogPosition otherCommittedEntry) {
+      return lineage != null
+          && configuration.index() > 0
+          && lineage.conflictsWith(committedEntry, other, otherCommittedEntry);
+    }
+  }
 
   /** A message that only the incarnation which sent the request may use. */
   sealed interface Response extends Message {
@@ -38,8 +46,7 @@ sealed interface Message {
    *
    * @param uptimeS for how many whole seconds the sender's process has run
    */
-  record VoteRequest(boolean preVote, LogPosition lastEntry, long uptimeS, LogGaps gaps)
-      implements Message {}
+  record VoteRequest(boolean preVote, LogPosition lastEntry, long uptimeS) implements Message {}
 
   /** {@code assignedReplicas} are the group's replicas in the sender's map; a refusal has none. */
   record VoteResponse(
@@ -52,7 +59,6 @@ sealed interface Message {
    * @param sendTimeNs the leader's clock; its echo confirms the leadership at that time
    * @param attempt changes when the leader rewinds, so that it can ignore older rejections
    * @param replicatedIndex every member has the log up to this index, so none needs to retain it
-   * @param gaps those of the leader's log; null once the member has an entry of this term
    */
   record Append(
       long sendTimeNs,
@@ -60,7 +66,6 @@ sealed interface Message {
       LogPosition previous,
       long commitIndex,
       long replicatedIndex,
-      @Nullable LogGaps gaps,
       List<LogEntry> entries)
       implements Message {}
 
@@ -81,8 +86,7 @@ sealed interface Message {
       int totalBytes,
       int offset,
       byte[] bytes,
-      long commandAgeNs,
-      LogGaps gaps)
+      long commandAgeNs)
       implements Message {}
 
   record SnapshotProgress(long requesterIncarnation, long attempt, int receivedBytes)
@@ -117,6 +121,8 @@ sealed interface Message {
   /** The requester's configuration was replaced by {@code committed}. */
   record Superseded(long requesterIncarnation, Configuration committed) implements Response {}
 
-  /** Refuses the vote for a forced recovery that lacks entries of the sender's log. */
-  record EntriesOmitted(long requesterIncarnation) implements Response {}
+  /**
+   * The logs conflict; see {@link HistoryArbiter}. {@code led}: the sender's history has a leader.
+   */
+  record HistoryConflict(long requesterIncarnation, boolean led) implements Response {}
 }

@@ -3,8 +3,8 @@ package io.tieline.raft;
 import io.tieline.raft.Message.Append;
 import io.tieline.raft.Message.AppendAccepted;
 import io.tieline.raft.Message.AppendRejected;
-import io.tieline.raft.Message.EntriesOmitted;
 import io.tieline.raft.Message.Header;
+import io.tieline.raft.Message.HistoryConflict;
 import io.tieline.raft.Message.MembershipQuery;
 import io.tieline.raft.Message.Resignation;
 import io.tieline.raft.Message.SnapshotChunk;
@@ -37,7 +37,7 @@ final class MessageCodec {
   private static final int PROBE_RESPONSE = 12;
   private static final int PREPARE_TAKEOVER = 13;
   private static final int TAKEOVER_READY = 14;
-  private static final int ENTRIES_OMITTED = 15;
+  private static final int HISTORY_CONFLICT = 15;
   private static final JoinBarrier.State[] BARRIER_STATES = JoinBarrier.State.values();
 
   private MessageCodec() {}
@@ -46,8 +46,11 @@ final class MessageCodec {
     output
         .writeVarLong(header.groupId())
         .writeVarLong(header.term())
-        .writeVarLong(header.recoveryId());
-    header.lineage().write(output);
+        .writeBoolean(header.lineage() != null);
+    if (header.lineage() != null) {
+      header.lineage().write(output);
+    }
+    header.committedEntry().write(output);
     output
         .writeLong(header.incarnation())
         .writeByte(header.barrierState().ordinal())
@@ -58,7 +61,7 @@ final class MessageCodec {
     switch (message) {
       case VoteRequest request -> {
         request.lastEntry().write(output.writeByte(VOTE_REQUEST).writeBoolean(request.preVote()));
-        request.gaps().write(output.writeVarLong(request.uptimeS()));
+        output.writeVarLong(request.uptimeS());
       }
       case VoteResponse response ->
           startResponse(output, VOTE_RESPONSE, response)
@@ -78,7 +81,6 @@ final class MessageCodec {
         chunk.position().write(output.writeByte(SNAPSHOT_CHUNK).writeVarLong(chunk.attempt()));
         output.writeVarLong(chunk.totalBytes()).writeVarLong(chunk.offset());
         output.writeBytes(chunk.bytes()).writeSignedVarLong(chunk.commandAgeNs());
-        chunk.gaps().write(output);
       }
       case SnapshotProgress response ->
           startResponse(output, SNAPSHOT_PROGRESS, response)
@@ -100,7 +102,8 @@ final class MessageCodec {
       case Message.TakeoverReady response -> startResponse(output, TAKEOVER_READY, response);
       case Resignation _ -> output.writeByte(RESIGNATION);
       case MembershipQuery _ -> output.writeByte(MEMBERSHIP_QUERY);
-      case EntriesOmitted response -> startResponse(output, ENTRIES_OMITTED, response);
+      case HistoryConflict response ->
+          startResponse(output, HISTORY_CONFLICT, response).writeBoolean(response.led());
       case Superseded response ->
           response.committed().write(startResponse(output, SUPERSEDED, response));
     }
@@ -110,8 +113,8 @@ final class MessageCodec {
     return new Header(
         input.readVarInt(),
         input.readVarLong(),
-        input.readVarLong(),
-        RecoveryLineage.read(input),
+        input.readBoolean() ? Lineage.read(input) : null,
+        LogPosition.read(input),
         input.readLong(),
         input.readEnum(BARRIER_STATES),
         input.readBoolean(),
@@ -125,11 +128,7 @@ final class MessageCodec {
     int type = input.readByte();
     return switch (type) {
       case VOTE_REQUEST ->
-          new VoteRequest(
-              input.readBoolean(),
-              LogPosition.read(input),
-              input.readVarInt(),
-              LogGaps.read(input));
+          new VoteRequest(input.readBoolean(), LogPosition.read(input), input.readVarInt());
       case VOTE_RESPONSE ->
           new VoteResponse(
               input.readLong(),
@@ -154,7 +153,7 @@ final class MessageCodec {
       case TAKEOVER_READY -> new Message.TakeoverReady(input.readLong());
       case RESIGNATION -> new Resignation();
       case MEMBERSHIP_QUERY -> new MembershipQuery();
-      case ENTRIES_OMITTED -> new EntriesOmitted(input.readLong());
+      case HISTORY_CONFLICT -> new HistoryConflict(input.readLong(), input.readBoolean());
       case SUPERSEDED -> new Superseded(input.readLong(), Configuration.read(input));
       default -> throw new MalformedDataException("unknown replication message type " + type);
     };
@@ -169,17 +168,13 @@ final class MessageCodec {
     output
         .writeVarLong(append.commitIndex())
         .writeVarLong(append.replicatedIndex())
-        .writeBoolean(append.gaps() != null);
-    if (append.gaps() != null) {
-      append.gaps().write(output);
-    }
-    output.writeList(
-        append.entries(),
-        (writer, entry) ->
-            writer
-                .writeVarLong(entry.term())
-                .writeByte(entry.kind())
-                .writeVarLong(entry.getPayload().limit()));
+        .writeList(
+            append.entries(),
+            (writer, entry) ->
+                writer
+                    .writeVarLong(entry.term())
+                    .writeByte(entry.kind())
+                    .writeVarLong(entry.getPayload().limit()));
   }
 
   private static Append readAppend(WireReader input, WireReader payloads) {
@@ -188,7 +183,6 @@ final class MessageCodec {
     LogPosition previous = LogPosition.read(input);
     long commitIndex = input.readVarLong();
     long replicatedIndex = input.readVarLong();
-    LogGaps gaps = input.readBoolean() ? LogGaps.read(input) : null;
     int entryCount = input.readCount();
     List<LogEntry> entries = new ArrayList<>();
     for (int number = 1; number <= entryCount; number++) {
@@ -199,7 +193,7 @@ final class MessageCodec {
               input.readIndex(GroupLog.KIND_COUNT),
               payloads.readBuffer(input.readVarInt())));
     }
-    return new Append(sendTimeNs, attempt, previous, commitIndex, replicatedIndex, gaps, entries);
+    return new Append(sendTimeNs, attempt, previous, commitIndex, replicatedIndex, entries);
   }
 
   private static SnapshotChunk readSnapshotChunk(WireReader input) {
@@ -210,8 +204,7 @@ final class MessageCodec {
             input.readVarInt(),
             input.readVarInt(),
             input.readBytes(),
-            input.readSignedVarLong(),
-            LogGaps.read(input));
+            input.readSignedVarLong());
     if (chunk.bytes().length > chunk.totalBytes() - chunk.offset()) {
       throw new MalformedDataException(
           "snapshot chunk at offset "

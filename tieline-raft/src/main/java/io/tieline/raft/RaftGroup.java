@@ -37,7 +37,7 @@ final class RaftGroup implements Replica {
   final Election election;
   final Follower follower;
   final LatencyMonitor latency;
-  final RecoveryConflicts conflicts;
+  final HistoryArbiter arbiter;
   final Deposition deposition;
   final TakeoverPreparation takeover = new TakeoverPreparation(this);
   final QuorumRound round = new QuorumRound();
@@ -85,7 +85,7 @@ final class RaftGroup implements Replica {
     follower = new Follower(this);
     deposition = new Deposition(this);
     latency = new LatencyMonitor(this);
-    conflicts = new RecoveryConflicts(context.clock);
+    arbiter = new HistoryArbiter(this);
     lastMessageNs = context.clock.getTimeNs();
   }
 
@@ -199,6 +199,8 @@ final class RaftGroup implements Replica {
     if (getEpoch() < context.epochPolicy.getMinEpoch(groupId)) {
       stepDown("the group continues in a later epoch");
       election.onNewTerm();
+    } else if (leader != null && (arbiter.lacksRegisteredHistory() || arbiter.forbidsLeading())) {
+      leader.resign("the group has another history");
     } else if (leader != null) {
       leader.onTick();
     } else {
@@ -265,7 +267,7 @@ final class RaftGroup implements Replica {
       joinIndex = log.getCommitIndex();
       if (metadata.lostCommits()) {
         onLossLogged();
-      } else if (log.getConfigurationAt(joinIndex).gaps().containsPosition(committedEntryAtStart)) {
+      } else if (log.getConfigurationAt(joinIndex).lineage().skipsPosition(committedEntryAtStart)) {
         saveMetadata(metadata.withLostCommits(true));
       }
       activity.recordCommit();
@@ -296,20 +298,7 @@ final class RaftGroup implements Replica {
     context.store.saveMetadata(groupId, metadata.encode());
   }
 
-  /** See {@link RecoveryLineage#restarted}. */
-  void recordGroupRestart() {
-    if (metadata.lineage().hasRecovery() && !metadata.lineage().restarted()) {
-      saveMetadata(metadata.withRestartedLineage());
-    }
-  }
-
   void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
-    if (log.getLastIndex() == 0) {
-      // A catalog that was set back may create a group whose former replicas return later.
-      saveMetadata(metadata.withNextRecoveryId(getMedianWallClockMs(), RecoveryLineage.NONE));
-    } else if (!electedByJoinedMajority && !isNewlyRecovered()) {
-      recordGroupRestart();
-    }
     previousLeaderContactNs = follower.getLeaderContactNs();
     applier.onElected();
     leader = new Leader(this, ballots, electedByJoinedMajority);
@@ -389,12 +378,12 @@ final class RaftGroup implements Replica {
         : null;
   }
 
-  Header createHeader(PeerChannel peer, long roundNumber) {
+  Header createHeader(PeerChannel peer, long roundNumber, boolean includesLineage) {
     return new Header(
         groupId,
         getTerm(),
-        metadata.recoveryId(),
-        metadata.lineage(),
+        includesLineage ? log.getConfiguration().lineage() : null,
+        includesLineage ? arbiter.getCommittedEntry() : LogPosition.START,
         incarnation,
         barrierState,
         metadata.lostCommits(),
@@ -404,11 +393,11 @@ final class RaftGroup implements Replica {
   }
 
   void send(PeerChannel peer, Message request) {
-    peer.send(createHeader(peer, round.getNumber()), request);
+    peer.send(createHeader(peer, round.getNumber(), true), request);
   }
 
   void respond(PeerChannel peer, long requestRound, Message.Response response) {
-    peer.send(createHeader(peer, requestRound), response);
+    peer.send(createHeader(peer, requestRound, true), response);
   }
 
   void logInfo(String message) {
@@ -447,7 +436,9 @@ final class RaftGroup implements Replica {
         hasJoined(),
         getLeaderName(),
         getTerm(),
-        metadata.recoveryId(),
+        log.getConfiguration().lineage().recoveryNumber(),
+        arbiter.lacksRegisteredHistory(),
+        arbiter.listConflictingMembers(),
         getVoters(),
         listLearners(),
         log.getLastPosition().term(),

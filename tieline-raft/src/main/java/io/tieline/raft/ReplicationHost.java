@@ -2,7 +2,6 @@ package io.tieline.raft;
 
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Message.Header;
-import io.tieline.raft.RecoveryConflicts.Kind;
 import io.tieline.raft.storage.DeposedHistories;
 import io.tieline.raft.storage.LogStore;
 import io.tieline.raft.storage.RecoveredGroup;
@@ -14,8 +13,10 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +110,7 @@ public final class ReplicationHost {
         metadata =
             metadata
                 .withVote(GroupEpoch.getFirstTerm(epoch), Configuration.NO_INCARNATION)
-                .withRecoveryId(0, RecoveryLineage.NONE);
+                .withCommit(LogPosition.START);
       }
       context.store.saveMetadata(groupId, metadata.withInitial(initial).encode());
       context.store.sync(() -> {});
@@ -211,6 +212,34 @@ public final class ReplicationHost {
 
   public DeposedHistories getDeposedHistories() {
     return context.store.getDeposedHistories();
+  }
+
+  /** Returns this process's copy of the register, which the caller keeps current. */
+  public HistoryRegister getRegisterCopy() {
+    return context.register;
+  }
+
+  /** Returns the claim of each group that this node leads. */
+  public List<RegisteredHistory> listClaims() {
+    return groups.stream()
+        .filter(RaftGroup::isLeader)
+        .map(group -> group.arbiter.createClaim())
+        .toList();
+  }
+
+  /** Returns whether a replica of a group that {@code groupFilter} accepts has no leader. */
+  public boolean hasLeaderlessReplica(IntPredicate groupFilter) {
+    return groups.stream()
+        .anyMatch(group -> groupFilter.test(group.getGroupId()) && group.getLeaderName().isEmpty());
+  }
+
+  /** Returns whether the register is known to have the history of this node's replica. */
+  public boolean isHistoryRegistered(int groupId) {
+    RaftGroup group = groupsById.get(groupId);
+    RegisteredHistory registered = context.register.findEntry(groupId);
+    return group != null
+        && registered != null
+        && registered.configuration().lineage().equals(group.log.getConfiguration().lineage());
   }
 
   public @Nullable Replica findReplica(int groupId) {
@@ -356,12 +385,19 @@ public final class ReplicationHost {
         }
         return;
       }
-      GroupMetadata stored = findMetadata(header.groupId(), group);
-      GroupMetadata metadata = stored.followRecovery(header);
-      if (metadata.recoveryId() != header.recoveryId()
-          || (stored.isOmittedFromRecovery(header, stored.committedEntry())
-              && !(message instanceof Message.Append))) {
-        return;
+      GroupMetadata metadata = findMetadata(header.groupId(), group);
+      Configuration tombstone = metadata.tombstone();
+      if (group == null
+          && !tombstone.isEmpty()
+          && GroupEpoch.getEpoch(tombstone.position().term()) == epoch
+          && header.conflictsWith(tombstone.lineage(), tombstone.position())) {
+        // The configurations of conflicting histories have no order.
+        if (!(message instanceof Message.Append)
+            && Objects.requireNonNull(header.lineage()).recoveryNumber()
+                <= tombstone.lineage().recoveryNumber()) {
+          return;
+        }
+        metadata = metadata.resetForHistory(header.term(), false);
       }
       Configuration superseding =
           group == null ? null : group.findExcludingConfiguration(peer.getName(), header);
@@ -389,105 +425,24 @@ public final class ReplicationHost {
     }
 
     /**
-     * Returns whether the message may be handled. First discards the replica if the sender's
-     * history has replaced its own.
+     * Returns whether the message may be handled. First deposes the replica if the sender's history
+     * replaces its own.
      */
     private boolean admitHistory(
         RaftGroup group, PeerChannel peer, Header header, Message message) {
-      boolean joined = group.getBarrierState() == JoinBarrier.State.JOINED;
-      long recoveryId = group.getMetadata().recoveryId();
-      if (header.recoveryId() == recoveryId) {
-        if (header.lineage().restarted()) {
-          group.recordGroupRestart();
-        }
-        if (group.follower.isContradictedBy(header, message)) {
-          discardHistory(group, peer, header, true);
-        } else if (message instanceof Message.VoteRequest request
-            && request.preVote()
-            && request.gaps().containsPosition(group.getMetadata().committedEntry())) {
-          // Only clocks order the two histories, so this replica counts as an empty one.
-          group.conflicts.recordConflict(peer, Kind.ROLLED_BACK_CANDIDATE);
-          sendWithoutReplica(
-              peer,
-              header,
-              context.createVoteResponse(header, true, group.getLeaderName().isEmpty()));
-          return false;
-        }
-        return true;
+      HistoryArbiter.Verdict verdict = group.arbiter.judgeMessage(peer, header, message);
+      if (verdict != HistoryArbiter.Verdict.YIELD) {
+        return verdict == HistoryArbiter.Verdict.ACCEPT;
       }
-      if (group.log.getLastIndex() == 0 && !group.log.getConfiguration().isEmpty()) {
-        // The first leader of a new group chooses its id.
-        group.saveMetadata(
-            group.getMetadata().withRecoveryId(header.recoveryId(), header.lineage()));
-        return true;
-      }
-      if (header.recoveryId() < recoveryId) {
-        if (joined && !(message instanceof Message.Response)) {
-          sendRefusal(group, peer, header);
-        } else if (message instanceof Message.Append) {
-          group.conflicts.recordConflict(peer, Kind.UNAWARE_LEADER);
-        } else if ((message instanceof Message.VoteResponse
-                || message instanceof Message.EntriesOmitted)
-            && !joined
-            && !group.isNewlyRecovered()) {
-          group.conflicts.recordConflict(peer, classifyRefusal(group, peer, message));
-        }
+      if (message instanceof Message.VoteRequest request && request.preVote()) {
+        sendWithoutReplica(peer, header, context.createVoteResponse(header, true, true));
         return false;
       }
-      if (header.barrierState() != JoinBarrier.State.JOINED
-          && !(message instanceof Message.Append)) {
-        // A sender that neither leads nor has joined may be the disk of an abandoned recovery.
-        if (!(message instanceof Message.VoteRequest request)
-            || !admitCandidate(group, peer, header, request)) {
-          return false;
-        }
-      } else if (!joined && ForcedRecovery.mayFollowRecovery(group, header)) {
-        group.conflicts.recordConflict(peer, Kind.UNAWARE_LEADER);
-        return false;
-      }
-      discardHistory(group, peer, header, ForcedRecovery.omitsCommits(group, header));
+      discardHistory(group, peer, header);
       return true;
     }
 
-    /**
-     * Returns whether {@code request} of a recovery with a higher id ends the replica; otherwise
-     * answers it.
-     */
-    private boolean admitCandidate(
-        RaftGroup group, PeerChannel peer, Header header, Message.VoteRequest request) {
-      boolean stoppedBefore = ForcedRecovery.hasStoppedBefore(group, header);
-      if (ForcedRecovery.omitsEntries(group, header, group.log.getLastPosition())) {
-        Kind kindByClocks = stoppedBefore ? Kind.LATER_CANDIDATE : Kind.ABANDONED_CANDIDATE;
-        group.conflicts.recordConflict(
-            peer,
-            ForcedRecovery.hasRecipientParticipated(header)
-                ? Kind.SUCCESSOR_CANDIDATE
-                : kindByClocks);
-        group.respond(peer, QuorumRound.NONE, new Message.EntriesOmitted(header.incarnation()));
-      } else if (!stoppedBefore) {
-        sendRefusal(group, peer, header);
-      } else if (request.preVote()) {
-        sendWithoutReplica(peer, header, context.createVoteResponse(header, true, true));
-      } else {
-        return true;
-      }
-      return false;
-    }
-
-    private void sendRefusal(RaftGroup group, PeerChannel peer, Header request) {
-      group.respond(peer, QuorumRound.NONE, context.createVoteResponse(request, true, false));
-    }
-
-    private static Kind classifyRefusal(RaftGroup group, PeerChannel peer, Message refusal) {
-      if (group.log.getConfiguration().getIncarnation(peer.getName())
-          != Configuration.NO_INCARNATION) {
-        return Kind.OUTDATED_VOTER;
-      }
-      return refusal instanceof Message.EntriesOmitted ? Kind.REFUSING_VOTER : Kind.DEFERRING_VOTER;
-    }
-
-    private void discardHistory(
-        RaftGroup group, PeerChannel peer, Header header, boolean lostCommits) {
+    private void discardHistory(RaftGroup group, PeerChannel peer, Header header) {
       context
           .loop
           .getLog()
@@ -499,13 +454,17 @@ public final class ReplicationHost {
                   + ", because "
                   + peer.getName()
                   + " continues the group after a rollback or forced recovery");
-      long recoveryId = group.getMetadata().recoveryId();
-      group.deposition.setAsideUnlessContinued(
-          header.lineage().findLastEntry(recoveryId).orElse(LogPosition.START),
-          header.recoveryId() == recoveryId ? "a rollback" : "a forced recovery");
-      GroupMetadata metadata =
-          group.getMetadata().withInitial(Configuration.NONE).followRecovery(header);
-      removeGroup(group, metadata.withLostCommits(lostCommits || metadata.lostCommits()));
+      Lineage lineage = header.lineage();
+      LogPosition committedEntry = group.arbiter.getCommittedEntry();
+      boolean losesCommits = true;
+      if (lineage != null
+          && header.conflictsWith(group.log.getConfiguration().lineage(), committedEntry)) {
+        group.deposition.setAsideIfSkipped(lineage);
+        losesCommits = group.arbiter.omitsEntries(lineage, committedEntry);
+      } else {
+        group.deposition.setAsideUnlessContinued(LogPosition.START, "a rollback");
+      }
+      removeGroup(group, group.getMetadata().resetForHistory(header.term(), losesCommits));
     }
 
     private void handleResponse(
@@ -519,7 +478,7 @@ public final class ReplicationHost {
         group.election.setSuccessor(committed);
       } else {
         group.logInfo("replica removed; the voters are now " + committed.getVoters());
-        group.deposition.setAsideIfSkipped(committed.gaps());
+        group.deposition.setAsideIfSkipped(committed.lineage());
         removeGroup(group, group.getMetadata().withTombstone(committed));
       }
     }
@@ -541,8 +500,8 @@ public final class ReplicationHost {
           new Header(
               request.groupId(),
               request.term(),
-              request.recoveryId(),
-              request.lineage(),
+              null,
+              LogPosition.START,
               Configuration.NO_INCARNATION,
               JoinBarrier.State.EMPTY,
               false,

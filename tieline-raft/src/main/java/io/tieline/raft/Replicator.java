@@ -201,15 +201,15 @@ final class Replicator extends MemberProgress {
   private void sendAppend(List<LogEntry> entries, long replicatedIndex) {
     lastSendNs = context.loop.getNowNs();
     heartbeatDue = false;
-    group.send(
-        peer,
+    peer.send(
+        group.createHeader(
+            peer, group.round.getNumber(), log.findTerm(matchIndex) != group.getTerm()),
         new Message.Append(
             lastSendNs,
             attempt,
             log.getPosition(sentIndex),
             log.getCommitIndex(),
             replicatedIndex,
-            log.findTerm(matchIndex) == group.getTerm() ? null : log.getConfiguration().gaps(),
             entries));
     sentIndex += entries.size();
   }

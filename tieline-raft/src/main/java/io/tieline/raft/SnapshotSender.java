@@ -81,13 +81,7 @@ final class SnapshotSender {
       group.send(
           peer,
           new Message.SnapshotChunk(
-              attempt,
-              position,
-              snapshot.length(),
-              sentBytes,
-              bytes,
-              commandAgeNs,
-              group.log.getConfiguration().gaps()));
+              attempt, position, snapshot.length(), sentBytes, bytes, commandAgeNs));
       sentBytes = endOffset;
     }
   }

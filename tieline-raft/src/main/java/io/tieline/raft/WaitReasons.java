@@ -1,9 +1,7 @@
 package io.tieline.raft;
 
-import io.tieline.raft.RecoveryConflicts.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Tells an operator why a replica does not serve. */
 final class WaitReasons {
@@ -25,9 +23,6 @@ final class WaitReasons {
     }
     if (group.context.network.isSuspended()) {
       return "takes no part in the group, because the cluster knows this node at another address";
-    }
-    if (!group.conflicts.listPeerNames(Kind.UNAWARE_LEADER).isEmpty()) {
-      return "this replica continues a forced recovery that the group's leader does not know; empty this node's data directory, which loses the writes that only it acknowledged, or stop the other members and run 'tieline cluster force-recover'";
     }
     String leaderName = group.getLeaderName();
     if (leaderName.isEmpty()) {
@@ -54,57 +49,21 @@ final class WaitReasons {
   }
 
   private static String describeConflict(RaftGroup group) {
-    List<String> outdatedNames =
-        group.conflicts.listPeerNames(Kind.SUCCESSOR_CANDIDATE).isEmpty()
-            ? group.conflicts.listPeerNames(Kind.OUTDATED_VOTER)
-            : List.of(group.context.nodeName);
-    if (!outdatedNames.isEmpty()) {
-      return outdatedNames
-          + " had joined a forced recovery, but restarted with data from before it; to continue the recovery, "
-          + describeReset(outdatedNames);
+    String choice = "'tieline cluster force-recover --from-node " + group.context.nodeName + "'";
+    List<String> conflictingNames = group.arbiter.listConflictingMembers();
+    if (group.arbiter.lacksRegisteredHistory()) {
+      return "this replica lacks the history that the standby has registered for "
+          + group.arbiter.listRequiredVoters()
+          + "; start or reconnect those nodes, or continue without their writes by "
+          + choice;
     }
-    List<String> recoveredNames =
-        Stream.of(Kind.LATER_CANDIDATE, Kind.ABANDONED_CANDIDATE)
-            .flatMap(kind -> group.conflicts.listPeerNames(kind).stream())
-            .toList();
-    if (!recoveredNames.isEmpty()) {
-      return "the forced recovery on "
-          + recoveredNames
-          + " lacks entries of this replica"
-          + describeChoice(recoveredNames);
-    }
-    List<String> rolledBackNames = group.conflicts.listPeerNames(Kind.ROLLED_BACK_CANDIDATE);
-    if (!rolledBackNames.isEmpty()) {
-      return "since a rollback, the history on "
-          + rolledBackNames
-          + " lacks entries of this replica"
-          + describeChoice(rolledBackNames);
-    }
-    List<String> refusingNames = group.conflicts.listPeerNames(Kind.REFUSING_VOTER);
-    if (!refusingNames.isEmpty()) {
-      return refusingNames
-          + " refuse this replica's forced recovery, which may lack their entries"
-          + describeChoice(
-              group.getVoters().stream().filter(name -> !refusingNames.contains(name)).toList());
-    }
-    List<String> deferringNames = group.conflicts.listPeerNames(Kind.DEFERRING_VOTER);
-    return deferringNames.isEmpty()
+    return conflictingNames.isEmpty()
         ? ""
-        : deferringNames
-            + " refuse this replica's forced recovery, although it has all their entries; check their clocks, or "
-            + describeReset(deferringNames);
-  }
-
-  private static String describeChoice(List<String> nodeNames) {
-    return "; to keep them, "
-        + describeReset(nodeNames)
-        + "; or run 'tieline cluster force-recover' to keep those writes instead";
-  }
-
-  private static String describeReset(List<String> nodeNames) {
-    return "stop "
-        + String.join(" and ", nodeNames)
-        + " and empty each one's data directory, which loses the writes that were acknowledged only there";
+        : "since a rollback or forced recovery, "
+            + conflictingNames
+            + " have another history than this replica; choose this one by "
+            + choice
+            + ", or name one of them instead. The other history is kept for 'tieline cluster salvage'";
   }
 
   private static String describeElection(RaftGroup group) {

@@ -494,6 +494,16 @@ components:
         node: {$ref: "#/components/schemas/Node"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         sites: {type: array, items: {type: string}}
+        confirmation_waits:
+          type: array
+          description: The sites on this node that have restarted, and serve nothing until they are confirmed.
+          items:
+            type: object
+            required: [site, awaited_sites, command]
+            properties:
+              site: {type: string}
+              awaited_sites: {type: array, items: {type: string}, description: The sites whose answers would end the wait.}
+              command: {type: string, description: What ends the wait without them.}
         application: {type: string}
         stale_after_ms: {type: integer}
         silent_after_ms: {type: integer}

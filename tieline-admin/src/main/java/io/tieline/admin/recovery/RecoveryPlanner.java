@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
 public final class RecoveryPlanner {
   private static final Comparator<Source> BY_LOG =
       Comparator.<Source>comparingLong(replica -> GroupEpoch.getEpoch(replica.status().term()))
-          .thenComparingLong(replica -> replica.status().recoveryId())
+          .thenComparing(replica -> !replica.status().outdated())
+          .thenComparingLong(replica -> replica.status().recoveryNumber())
           .thenComparingLong(replica -> replica.status().lastEntryTerm())
           .thenComparingLong(replica -> replica.status().lastIndex());
 
@@ -27,9 +28,18 @@ public final class RecoveryPlanner {
   private record NodeReport(NodeInfo node, boolean reachable, List<GroupStatus> statuses) {}
 
   private final AdminClient admin;
+  private final String sourceName;
 
   public RecoveryPlanner(AdminClient admin) {
+    this(admin, "");
+  }
+
+  /**
+   * Plans with the replicas of the node {@code sourceName}, or with the best ones if it is empty.
+   */
+  public RecoveryPlanner(AdminClient admin, String sourceName) {
     this.admin = admin;
+    this.sourceName = sourceName;
   }
 
   /**
@@ -78,16 +88,20 @@ public final class RecoveryPlanner {
     return replicas;
   }
 
-  private static RecoveryPlan createPlan(
-      List<NodeReport> reports, PartitionInfo group, long epoch) {
+  private RecoveryPlan createPlan(List<NodeReport> reports, PartitionInfo group, long epoch) {
     List<Source> candidates =
         findReplicas(reports, group).stream()
             .filter(replica -> replica.status().lastIndex() > 0)
             .toList();
-    Source best = candidates.stream().max(BY_LOG).orElse(null);
-    long recoveryId = best == null ? 0 : best.status().recoveryId();
+    Source best =
+        candidates.stream()
+            .filter(replica -> sourceName.isEmpty() || replica.node().name().equals(sourceName))
+            .max(BY_LOG)
+            .orElse(null);
     List<Source> replicas =
-        candidates.stream().filter(replica -> replica.status().recoveryId() == recoveryId).toList();
+        candidates.stream()
+            .filter(replica -> best != null && sharesHistory(replica, best))
+            .toList();
     List<String> voters = best == null ? group.replicas() : best.status().voters();
     List<String> unreachable = new ArrayList<>(voters);
     reports.stream()
@@ -103,7 +117,9 @@ public final class RecoveryPlanner {
               + " of the site, so all writes that were acknowledged since will be lost."
               + describeFork(unreachable, reports));
     }
-    if (canElectLeader(voters, unreachable, replicas)) {
+    boolean needsChoice =
+        best != null && (best.status().outdated() || !best.status().conflictingMembers().isEmpty());
+    if (!needsChoice && canElectLeader(voters, unreachable, replicas)) {
       return new RecoveryPlan(
           group.id(),
           null,
@@ -114,8 +130,14 @@ public final class RecoveryPlanner {
     }
     String risk =
         best == null
-            ? "No reachable node has its data. Start one of " + voters + " with its disk."
-            : describeConflict(candidates, replicas).orElseGet(() -> describeLoss(voters, replicas))
+            ? (sourceName.isEmpty()
+                    ? "No reachable node has"
+                    : "Node " + sourceName + " is unreachable or lacks")
+                + " its data. Start one of "
+                + voters
+                + " with its disk."
+            : describeConflict(candidates, replicas)
+                    .orElseGet(() -> describeLoss(voters, best, replicas))
                 + describeFork(unreachable, reports);
     return new RecoveryPlan(group.id(), best, List.copyOf(unreachable), risk);
   }
@@ -134,11 +156,17 @@ public final class RecoveryPlanner {
                 && isExtendedQuorum(voters.size() - unreachable.size(), voters)));
   }
 
+  private static boolean sharesHistory(Source first, Source second) {
+    return first.status().recoveryNumber() == second.status().recoveryNumber()
+        && !first.status().conflictingMembers().contains(second.node().name())
+        && !second.status().conflictingMembers().contains(first.node().name());
+  }
+
   private static boolean isExtendedQuorum(int count, List<String> voters) {
     return count > voters.size() / 2 + 1;
   }
 
-  /** Returns the risk if some of {@code candidates} lack the recovery of {@code replicas}. */
+  /** Returns the risk if some of {@code candidates} have another history than {@code replicas}. */
   private static Optional<String> describeConflict(List<Source> candidates, List<Source> replicas) {
     List<String> otherNames =
         candidates.stream()
@@ -151,12 +179,16 @@ public final class RecoveryPlanner {
     return Optional.of(
         "Acknowledged writes that only "
             + otherNames
-            + " stored will be lost, as will those that only unreachable nodes stored. To keep the former, stop "
-            + replicas.stream().map(replica -> replica.node().name()).toList()
-            + " instead, which continue another forced recovery.");
+            + " stored will be lost, as will those that only unreachable nodes stored. They have another history, which is kept for 'tieline cluster salvage'. To continue that one instead, name one of them in --from-node.");
   }
 
-  private static String describeLoss(List<String> voters, List<Source> replicas) {
+  private static String describeLoss(List<String> voters, Source source, List<Source> replicas) {
+    if (source.status().outdated()) {
+      return "Its log lacks the history that the standby has registered, so the writes that were acknowledged since will be lost.";
+    }
+    if (replicas.stream().anyMatch(replica -> BY_LOG.compare(replica, source) > 0)) {
+      return "Another replica has a longer log, whose further writes will be lost.";
+    }
     List<String> missing = new ArrayList<>(voters);
     replicas.forEach(replica -> missing.remove(replica.node().name()));
     // Half of the voters are a majority of a next configuration, which only they may have stored.

@@ -50,6 +50,12 @@ final class ForceRecoverCommand implements Callable<Integer> {
       description = "Only this partition or catalog, as 'cluster status' lists it. Repeatable.")
   List<Integer> groupIds = new ArrayList<>();
 
+  @Option(
+      names = "--from-node",
+      paramLabel = "NAME",
+      description = "Continue from this node's replicas, to choose between conflicting histories.")
+  String sourceName = "";
+
   @Option(names = "--confirm", description = "Recover the groups, and accept the possible loss.")
   boolean confirmed;
 
@@ -62,7 +68,8 @@ final class ForceRecoverCommand implements Callable<Integer> {
       List<GroupResult> results = new ArrayList<>();
       for (RecoveryPlan plan :
           session.runOperation(admin ->
-              new RecoveryPlanner(admin).createPlans(nodes, groups, site.epoch().number()))) {
+              new RecoveryPlanner(admin, sourceName)
+                  .createPlans(nodes, groups, site.epoch().number()))) {
         results.add(executePlan(session, plan));
       }
       output.printResult(new Result(siteName, confirmed, results), formatResults(results));
@@ -75,6 +82,10 @@ final class ForceRecoverCommand implements Callable<Integer> {
     if (site == null) {
       throw new IllegalArgumentException(
           "unknown site '" + siteName + "'; the sites are " + map.listSiteNames());
+    }
+    if (!sourceName.isEmpty() && site.findNodeIndex(sourceName) < 0) {
+      throw new IllegalArgumentException(
+          "--from-node must be a node of site " + siteName + ", got '" + sourceName + "'");
     }
     return site;
   }

@@ -7,6 +7,8 @@ import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.raft.HistoryRegister;
+import io.tieline.raft.RegisteredHistory;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.raft.StateMachine;
@@ -18,6 +20,7 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -117,6 +120,21 @@ public final class CatalogService {
    */
   public void proveOwnCatalog(Consumer<Boolean> callback) {
     getCatalog(directory.getSelf().site()).proveLeadership(callback);
+  }
+
+  /** Returns the register as this node's replica of its site's catalog has applied it. */
+  public HistoryRegister getOwnRegister() {
+    return getCatalog(directory.getSelf().site()).getRegister();
+  }
+
+  /** Succeeds once {@link #getOwnRegister} is current and has decided on {@code claims}. */
+  public void commitClaims(List<RegisteredHistory> claims, ControlCallback reply) {
+    getCatalog(directory.getSelf().site()).commitClaims(claims, reply);
+  }
+
+  /** Proposes those {@code entries} of another catalog that {@link #getOwnRegister} lacks. */
+  public void mergeRegister(List<RegisteredHistory> entries) {
+    getCatalog(directory.getSelf().site()).mergeRegister(entries);
   }
 
   public NodeStatus getStatus() {

@@ -6,6 +6,8 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
+import io.tieline.raft.HistoryRegister;
+import io.tieline.raft.RegisteredHistory;
 import io.tieline.raft.Replica;
 import io.tieline.raft.StateMachine;
 import io.tieline.runtime.EventLoop;
@@ -21,13 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A site's catalog: one replicated {@link SiteMap} with compare-and-set. Each command is a {@link
  * SiteMapDelta}, which has no effect unless the map has its base version, or a record for the
- * {@link ChangeArchive}.
+ * {@link ChangeArchive}. As the standby of other sites, it also commits their takeovers and keeps
+ * their {@link HistoryRegister}.
  *
  * <p>A leader whose node has cached a newer map than the log holds proposes that map. This is how a
  * new catalog gets version 1, and how one that was recovered from an old replica catches up.
  */
 final class CatalogStateMachine implements StateMachine {
-  private static final byte FORMAT_VERSION = 3;
+  private static final byte FORMAT_VERSION = 4;
   private static final int MAX_PENDING_COUNT = 64;
   private static final int MIN_RETIRED_ID_COUNT = 1024;
 
@@ -37,6 +40,9 @@ final class CatalogStateMachine implements StateMachine {
   /** The same for a command that takes another site over. */
   private static final byte TAKEOVER_COMMAND = 127;
 
+  /** The same for a change of the {@link HistoryRegister}. */
+  private static final byte REGISTER_COMMAND = 126;
+
   private final Replica replica;
   private final NodeDirectory directory;
   private final EventLoop loop;
@@ -45,6 +51,7 @@ final class CatalogStateMachine implements StateMachine {
   private final Map<String, SiteMap> takenOverSites = new TreeMap<>();
   private @Nullable SiteMap site;
   private ChangeArchive archive = new ChangeArchive();
+  private HistoryRegister register = new HistoryRegister();
 
   /** The result of {@link #getSeed}, until the archive changes. */
   private @Nullable WireWriter seed;
@@ -101,6 +108,20 @@ final class CatalogStateMachine implements StateMachine {
         reply);
   }
 
+  /** Proposes claims, or else copies of another catalog's entries. */
+  void proposeHistories(
+      List<RegisteredHistory> histories, boolean areClaims, ControlCallback reply) {
+    proposeCommand(
+        RegisteredHistory.writeList(
+                new WireWriter().writeByte(REGISTER_COMMAND).writeBoolean(areClaims), histories)
+            .toByteArray(),
+        reply);
+  }
+
+  HistoryRegister getRegister() {
+    return register;
+  }
+
   ChangeArchive getArchive() {
     return archive;
   }
@@ -142,7 +163,7 @@ final class CatalogStateMachine implements StateMachine {
   public void apply(long index, WireReader command) {
     WireReader input = command.createDuplicate();
     int kind = input.readByte();
-    if (kind != ARCHIVE_COMMAND && kind != TAKEOVER_COMMAND) {
+    if (kind != ARCHIVE_COMMAND && kind != TAKEOVER_COMMAND && kind != REGISTER_COMMAND) {
       applyDelta(index, command);
       return;
     }
@@ -151,6 +172,8 @@ final class CatalogStateMachine implements StateMachine {
     if (kind == ARCHIVE_COMMAND) {
       archive.addRecord(ArchiveKey.read(input), input.readBytes());
       seed = null;
+    } else if (kind == REGISTER_COMMAND) {
+      applyHistories(input.readBoolean(), RegisteredHistory.readList(input));
     } else {
       result.writeBoolean(applyTakeover(MapCodec.readSite(input)));
     }
@@ -159,6 +182,14 @@ final class CatalogStateMachine implements StateMachine {
       reply.onFailure("the catalog is moving with its site");
     } else if (reply != null) {
       reply.onSuccess(result);
+    }
+  }
+
+  private void applyHistories(boolean areClaims, List<RegisteredHistory> histories) {
+    if (areClaims) {
+      histories.forEach(register::applyClaim);
+    } else {
+      register.mergeEntries(register.selectNewerEntries(histories));
     }
   }
 
@@ -196,6 +227,7 @@ final class CatalogStateMachine implements StateMachine {
     }
     archive.writeSnapshot(output);
     output.writeList(takenOverSites.values(), MapCodec::writeSite);
+    RegisteredHistory.writeList(output, register.listEntries(groupId -> true));
   }
 
   @Override
@@ -206,6 +238,10 @@ final class CatalogStateMachine implements StateMachine {
     takenOverSites.clear();
     if (input.hasRemaining()) {
       input.readList(MapCodec::readSite).forEach(this::applyTakeover);
+    }
+    register = new HistoryRegister();
+    if (input.hasRemaining()) {
+      register.mergeEntries(RegisteredHistory.readList(input));
     }
     recoveredSite = null;
     publishTimer.scheduleBy(loop.getNowNs());

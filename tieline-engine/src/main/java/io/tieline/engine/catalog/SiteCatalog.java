@@ -15,6 +15,8 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
+import io.tieline.raft.HistoryRegister;
+import io.tieline.raft.RegisteredHistory;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.raft.StateMachine;
@@ -149,6 +151,35 @@ final class SiteCatalog implements SiteController.Catalog {
           Objects.requireNonNull(catalog).publishCommittedMaps(false);
           callback.accept(true);
         });
+  }
+
+  /** Implements {@link CatalogService#getOwnRegister}. */
+  HistoryRegister getRegister() {
+    return catalog == null ? new HistoryRegister() : catalog.getRegister();
+  }
+
+  /** Implements {@link CatalogService#commitClaims}. */
+  void commitClaims(List<RegisteredHistory> claims, ControlCallback reply) {
+    readCurrentSite(
+        reply,
+        site -> {
+          List<RegisteredHistory> changes =
+              claims.stream().filter(getRegister()::isChangedBy).toList();
+          if (changes.isEmpty()) {
+            reply.onSuccess(new WireWriter(0));
+          } else {
+            Objects.requireNonNull(catalog).proposeHistories(changes, true, reply);
+          }
+        });
+  }
+
+  /** Implements {@link CatalogService#mergeRegister}. */
+  void mergeRegister(List<RegisteredHistory> entries) {
+    List<RegisteredHistory> newerEntries = getRegister().selectNewerEntries(entries);
+    if (catalog != null && !newerEntries.isEmpty()) {
+      catalog.proposeHistories(
+          newerEntries, false, ControlCallback.of(ignored -> {}, message -> {}));
+    }
   }
 
   /** Creates the state machine of the group with number 0. */

@@ -53,6 +53,7 @@ public final class Node {
   private final VoterVersions voterVersions;
   private final ReplicationHost replicationHost;
   private final CatalogService catalogService;
+  private final RecoveryService recoveryService;
   private final LinkService linkService;
   private final IngestRouter ingestRouter;
   private final LogStore logStore;
@@ -126,7 +127,10 @@ public final class Node {
             replicationHost,
             partitionHost,
             topologyService::splitPartition);
-    new RecoveryService(loop, directory, controlServer, controlClient, catalogService);
+    recoveryService =
+        new RecoveryService(
+            loop, directory, controlServer, controlClient, catalogService, replicationHost);
+    topologyService.setRegistrationCheck(recoveryService::isRegistrationPending);
     linkService = new LinkService(detourLoop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
 
@@ -213,6 +217,10 @@ public final class Node {
 
   public ReplicationHost getReplicationHost() {
     return replicationHost;
+  }
+
+  public RecoveryService getRecoveryService() {
+    return recoveryService;
   }
 
   public LinkService getLinkService() {

@@ -3,10 +3,15 @@ package io.tieline.engine.recovery;
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.ConfirmationWait;
+import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.HistoryRegister;
+import io.tieline.raft.RegisteredHistory;
+import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.Timer;
@@ -24,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** Collects the answers that the {@link RestartFence} of this process needs, and gives its own. */
 public final class RecoveryService {
   /**
-   * Request: the node's name, {@link MapVersions}. Reply: a map update, the confirmed sites, the
-   * leader of the node's catalog, and whether the node has just proven that it is that leader.
+   * Request: the node's name, the requester's site, its {@link MapVersions}. Reply: a map update,
+   * the confirmed sites, the leader of the node's catalog, whether the node has just proven that it
+   * is that leader, and the registered histories of the groups in the requester's site.
    */
   private static final String STATE_METHOD = "recovery.read-state";
 
@@ -37,23 +43,28 @@ public final class RecoveryService {
   private final NodeDirectory directory;
   private final ControlClient control;
   private final CatalogService catalogs;
+  private final ReplicationHost replication;
   private final NodeInfo self;
   private final RestartFence fence;
   private final Timer pollTimer;
   private final Set<String> busyPeers = new HashSet<>();
   private int pollCount;
   private boolean complete;
+  private volatile List<ConfirmationWait> publishedWaits = List.of();
 
   public RecoveryService(
       EventLoop loop,
       NodeDirectory directory,
       ControlServer server,
       ControlClient control,
-      CatalogService catalogs) {
+      CatalogService catalogs,
+      ReplicationHost replication) {
     this.loop = loop;
     this.directory = directory;
     this.control = control;
     this.catalogs = catalogs;
+    this.replication = replication;
+    new RegisterExchange(loop, directory, server, control, catalogs, replication);
     self = directory.getSelf();
     fence = new RestartFence(self.site());
     pollTimer = loop.createTimer(this::pollNodes);
@@ -61,6 +72,23 @@ public final class RecoveryService {
     directory.setConfirmationCheck(this::findWait);
     server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
     server.register(SiteConfirmation.METHOD, Role.ADMIN, this::handleOverride);
+  }
+
+  /**
+   * Returns whether this node's replica continues a forced recovery, and the standby of its site
+   * does not have its history yet. Voters that the recovery left out would not learn of it.
+   */
+  public boolean isRegistrationPending(int groupId) {
+    GroupStatus status = replication.findStatus(groupId);
+    return status != null
+        && status.recoveryNumber() > 0
+        && !replication.isHistoryRegistered(groupId)
+        && StandbyLayout.findStandbySite(getMap(), getMap().getHomeSite(groupId)).isPresent();
+  }
+
+  /** Returns {@link NodeDirectory#listConfirmationWaits}. Any thread may call this. */
+  public List<ConfirmationWait> getPublishedWaits() {
+    return publishedWaits;
   }
 
   private ClusterMap getMap() {
@@ -84,6 +112,7 @@ public final class RecoveryService {
     if (!complete) {
       fence.evaluateAnswers(getMap());
       complete = getMap().listSiteNames().stream().allMatch(fence::isConfirmed);
+      publishedWaits = directory.listConfirmationWaits();
     }
   }
 
@@ -109,7 +138,8 @@ public final class RecoveryService {
       control.call(
           peer.endpoint(),
           STATE_METHOD,
-          MapVersions.of(getMap()).write(new WireWriter().writeString(peer.name())),
+          MapVersions.of(getMap())
+              .write(new WireWriter().writeString(peer.name()).writeString(self.site())),
           CALL_TIMEOUT_NS,
           ControlCallback.of(
               reply -> {
@@ -127,6 +157,7 @@ public final class RecoveryService {
     List<String> confirmedSites = reply.readList(WireReader::readString);
     NodeInfo catalogLeader = getMap().findNode(reply.readString());
     boolean proven = reply.readBoolean();
+    replication.getRegisterCopy().mergeEntries(RegisteredHistory.readList(reply));
     if (peer.site().equals(self.site())) {
       fence.confirmSites(confirmedSites);
     } else {
@@ -142,6 +173,7 @@ public final class RecoveryService {
 
   private void handleStateRequest(WireReader request, ControlCallback reply) {
     String expectedName = request.readString();
+    String requesterSite = request.readString();
     MapVersions versions = MapVersions.read(request);
     ClusterMap map = directory.getMap();
     if (map == null
@@ -155,15 +187,27 @@ public final class RecoveryService {
               + " of the requester's cluster");
       return;
     }
-    catalogs.proveOwnCatalog(proven ->
-        reply.onSuccess(
-            directory
-                .writeUpdate(new WireWriter(), versions)
-                .writeList(
-                    directory.isObsolete() ? List.<String>of() : fence.listConfirmedSites(),
-                    WireWriter::writeString)
-                .writeString(catalogs.getOwnCatalogLeader())
-                .writeBoolean(proven && !directory.isObsolete())));
+    catalogs.proveOwnCatalog(proven -> {
+      if (directory.isObsolete()) {
+        reply.onFailure("node " + self.name() + " is obsolete");
+        return;
+      }
+      WireWriter state =
+          directory
+              .writeUpdate(new WireWriter(), versions)
+              .writeList(fence.listConfirmedSites(), WireWriter::writeString)
+              .writeString(catalogs.getOwnCatalogLeader())
+              .writeBoolean(proven);
+      HistoryRegister register =
+          requesterSite.equals(self.site())
+              ? replication.getRegisterCopy()
+              : catalogs.getOwnRegister();
+      reply.onSuccess(
+          RegisteredHistory.writeList(
+              state,
+              register.listEntries(
+                  groupId -> getMap().getHomeSite(groupId).getHostName().equals(requesterSite))));
+    });
   }
 
   private void handleOverride(WireReader request, ControlCallback reply) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * Logs {@link Verification#VERIFIED} in the unverified partitions that this node owns.
@@ -42,6 +43,7 @@ public final class PartitionVerifier {
   private final AdminClient admin;
   private final Timer checkTimer;
   private final ExclusiveRun run = new ExclusiveRun();
+  IntPredicate isRegistrationPending = partitionId -> false;
   private List<String> unreachableSites = List.of();
   private long nextRunNs = Long.MIN_VALUE;
 
@@ -133,6 +135,7 @@ public final class PartitionVerifier {
       PartitionState state = host.findOwnedState(partitionId);
       if (state != null
           && host.findOwner(partitionId) == owner
+          && !isRegistrationPending.test(partitionId)
           && hasEveryChange(map, partitionId, state.getChange())) {
         host.submitCommand(
             partitionId,

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 
 /**
@@ -175,6 +176,11 @@ public final class TopologyService {
         (request, reply) ->
             RemovalLister.handleRequest(probingAdmin, directory.getMap(), request, reply));
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
+  }
+
+  /** A partition stays unverified while {@code isPending} accepts its id. */
+  public void setRegistrationCheck(IntPredicate isPending) {
+    verifier.isRegistrationPending = isPending;
   }
 
   private ClusterMap getMap() {

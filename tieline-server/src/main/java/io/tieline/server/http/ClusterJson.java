@@ -3,6 +3,7 @@ package io.tieline.server.http;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
+import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -19,7 +20,8 @@ import tools.jackson.core.JsonGenerator;
 final class ClusterJson {
   private ClusterJson() {}
 
-  static void writeMembers(JsonGenerator json, NodeInfo self, @Nullable ClusterMap map) {
+  static void writeMembers(
+      JsonGenerator json, NodeInfo self, @Nullable ClusterMap map, List<ConfirmationWait> waits) {
     List<SiteMap> sites = map == null ? List.of() : map.getSites();
     json.writeStringProperty(
         "cluster_id",
@@ -29,6 +31,13 @@ final class ClusterJson {
     (map == null ? List.of(self) : map.listNodes()).forEach(node -> writeNode(json, node));
     json.writeEndArray();
     ViewJson.writeStrings(json, "sites", sites.stream().map(SiteMap::name).toList());
+    json.writeArrayPropertyStart("confirmation_waits");
+    for (ConfirmationWait wait : waits) {
+      json.writeStartObject().writeStringProperty("site", wait.site());
+      ViewJson.writeStrings(json, "awaited_sites", wait.awaitedSites());
+      json.writeStringProperty("command", wait.command()).writeEndObject();
+    }
+    json.writeEndArray();
     if (map != null) {
       ClusterSettings settings = map.getSettings();
       json.writeStringProperty("application", settings.application())

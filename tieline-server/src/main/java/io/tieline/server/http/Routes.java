@@ -128,7 +128,8 @@ final class Routes {
                 json.writeStringProperty(
                     "role", ViewJson.formatName(RequestGuard.getRole(request))),
                 self,
-                bridge.findMap()));
+                bridge.findMap(),
+                node.getRecoveryService().getPublishedWaits()));
   }
 
   private Future<?> getLiveness(RoutingContext request) {

@@ -9,11 +9,9 @@ import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.raft.GroupStatus;
 import io.tieline.runtime.Peer;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlClient;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.List;
@@ -152,37 +150,31 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
 
   @Test
   void restartedRecoveryWithAFastClockDoesNotReplaceALaterOne() {
+    cluster.connectStandby();
     changeVoters(FIVE_VOTERS);
     cluster.waitForReplication(GROUP, FIVE_VOTERS);
-    GroupHistory laterHistory = history.createCopy();
+    long keptIndex = history.getLastIndex();
     List.of(b, c, d, e).forEach(TestNode::kill);
     a.restart();
     a.getLoop().stepWallClock(30_000);
     recoverGroup();
     a.kill();
-    b.lostHistory = laterHistory;
+    a.lostHistory = history.createCopy();
+    history.discardAfter(keptIndex);
     b.start();
     recoverGroup();
-    GroupStatus laterStatus = b.getStatus(GROUP);
+    cluster.waitForRegistration(GROUP);
     b.kill();
     cluster.world.runFor(30 * SECOND);
+
     List.of(a, c, d, e).forEach(TestNode::start);
-    cluster.commitCommands(GROUP, 1);
-    changeVoters(List.of("a", "c", "d", "e"));
-    a.kill();
-    cluster.waitForLeader(GROUP).getMachine(GROUP).replica.changeVoters(FIVE_VOTERS);
 
-    b.lostHistory = laterHistory;
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).waitReason()).contains("the standby has registered for [b]");
     b.start();
-    cluster.world.runFor(5 * SECOND);
-    assertThat(b.getStatus(GROUP).recoveryId()).isEqualTo(laterStatus.recoveryId());
-    assertThat(b.getStatus(GROUP).lastIndex()).isEqualTo(laterStatus.lastIndex());
-    assertThat(b.getStatus(GROUP).waitReason()).contains("stop the other members");
-    cluster.commitCommands(GROUP, 1);
-
-    List.of(c, d, e).forEach(TestNode::kill);
-    recoverGroup();
     assertThat(cluster.waitForLeader(GROUP)).isSameAs(b);
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
   }
 
   @Test
@@ -221,7 +213,7 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @Test
-  void statusAdvisesEmptyingOnlyTheImageWhoseEntriesAFinishedRecoveryDiscarded() {
+  void imageWhoseEntriesAFinishedRecoveryDiscardedVotesAsAnEmptyDisk() {
     cluster.isolate(c);
     cluster.commitCommands(GROUP, 3);
     List.of(a, b).forEach(TestNode::kill);
@@ -238,26 +230,13 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     a.disk.restoreImage(image);
     a.lostHistory = lostHistory;
     List.of(a, b, c).forEach(TestNode::start);
-    assertStaysLeaderless();
-    for (TestNode node : List.of(a, b, c)) {
-      assertThat(node.getStatus(GROUP).waitReason()).contains("stop a and empty");
-    }
-    KnownIssue.expectFailure(
-        "leader beside the image",
-        () ->
-            assertThat(b.isLeader(GROUP) || c.isLeader(GROUP))
-                .as("leader beside the image")
-                .isTrue());
-
-    a.kill();
-    a.disk.restoreImage(Map.of());
-    a.start();
+    assertThat(cluster.waitForLeader(GROUP)).isNotSameAs(a);
     cluster.commitCommands(GROUP, 1);
     cluster.waitForReplication(GROUP, VOTERS);
   }
 
   @Test
-  void statusDoesNotAdviseEmptyingARecoveryThatOnlyClocksRefuse() {
+  void restartedRecoveryIsElectedWhateverItsClockWas() {
     List.of(b, c).forEach(TestNode::kill);
     a.restart();
     a.getLoop().stepWallClock(600_000);
@@ -265,9 +244,8 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     a.restart();
     List.of(b, c).forEach(TestNode::start);
 
-    assertStaysLeaderless();
-    assertThat(a.getStatus(GROUP).waitReason())
-        .contains("check their clocks, or stop b and c and empty");
+    assertThat(cluster.waitForLeader(GROUP)).isSameAs(a);
+    cluster.waitForReplication(GROUP, VOTERS);
   }
 
   @Test
@@ -292,6 +270,7 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
 
   @Test
   void isolatedImageOfAFormerSingleVoterElectsNoSecondLeader() {
+    cluster.connectStandby();
     int groupId = GROUP + 1;
     cluster.createGroup(groupId, List.of("a"));
     cluster.commitCommands(groupId, 1);
@@ -304,12 +283,8 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     cluster.waitForLeader(groupId);
     a.start();
 
-    KnownIssue.expectFailure(
-        "earlier leader of term",
-        () -> {
-          cluster.world.runFor(3 * SECOND);
-          assertThat(a.isLeader(groupId)).isFalse();
-        });
+    cluster.world.runFor(3 * SECOND);
+    assertThat(a.isLeader(groupId)).isFalse();
   }
 
   @Test
@@ -331,15 +306,18 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void fourVotersThatStartTogetherAreReplacedAndTheirCommitsReported(boolean isolated) {
+  @CsvSource({"false, false", "true, true", "true, false"})
+  void fourVotersThatStartTogetherAreReplacedAndTheirCommitsReported(
+      boolean isolated, boolean hasStandby) {
     changeVoters(FIVE_VOTERS);
     cluster.waitForReplication(GROUP, FIVE_VOTERS);
     List<TestNode> missing = List.of(a, b, c, d);
     missing.forEach(TestNode::kill);
     GroupHistory lostHistory = history.createCopy();
     recoverGroup();
-
+    if (hasStandby) {
+      cluster.connectStandby();
+    }
     if (isolated) {
       cluster.isolate(e);
     }
@@ -351,14 +329,10 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     cluster.heal();
     cluster.waitForReplication(GROUP, FIVE_VOTERS);
 
-    if (isolated) {
-      KnownIssue.expectFailure(
-          "second leaders",
-          () -> assertThat(lostHistory.getLeaderCount()).as("second leaders").isZero());
-    } else {
-      assertThat(lostHistory.getLeaderCount()).isZero();
-    }
-    assertThat(e.getMachine(GROUP).lossCount > 0).isEqualTo(isolated);
+    // Without a standby, the four cannot tell this from a power loss after which e stays down.
+    boolean undetectable = isolated && !hasStandby;
+    assertThat(lostHistory.getLeaderCount() > 0).as("second leaders").isEqualTo(undetectable);
+    assertThat(e.getMachine(GROUP).lossCount > 0).isEqualTo(undetectable);
   }
 
   @ParameterizedTest
@@ -387,12 +361,22 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     cluster.commitCommands(GROUP, 3);
     cluster.world.runFor(2 * SECOND);
 
+    cluster.connectStandby();
     e.lostHistory = abandonedHistory;
     e.start();
     others.forEach(TestNode::restart);
     cluster.world.runFor(5 * SECOND);
-    assertThat(e.getStatus(GROUP).waitReason()).contains("empty this node's data directory");
+    if (!othersWereStopped) {
+      // Both logs continue the registered history, so the operator chooses by stopping e.
+      assertThat(e.getStatus(GROUP).conflictingMembers()).containsExactly("a", "b", "c", "d");
+      assertThat(abandonedHistory.getLeaderCount()).isZero();
+      e.kill();
+      cluster.waitForLeader(GROUP);
+      e.lostHistory = abandonedHistory;
+      e.start();
+    }
     cluster.commitCommands(GROUP, 1);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
   }
 
   @ParameterizedTest
@@ -423,9 +407,9 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     others.forEach(TestNode::start);
     assertStaysLeaderless();
     assertThat(a.getStatus(GROUP).waitReason())
-        .contains("to keep them, stop e", "which loses the writes");
+        .contains("[e] have another history", "force-recover --from-node a");
     assertThat(e.getStatus(GROUP).waitReason())
-        .contains("[a, b, c, d] refuse", "to keep them, stop e");
+        .contains("[a, b, c, d] have another history", "force-recover --from-node e");
     if (keepsRecovery) {
       assertThat(createPlans().getFirst().risk()).contains("only [a, b, c, d] stored will be lost");
       recoverGroup();

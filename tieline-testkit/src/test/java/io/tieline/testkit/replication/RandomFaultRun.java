@@ -78,6 +78,9 @@ final class RandomFaultRun {
             random.nextInt(3, 7),
             random.nextInt(4) == 0 ? ReplicationLimits.DEFAULT : TestCluster.SMALL_LIMITS);
     cluster.defersCommands = seed < 0;
+    if (seed % 2 == 0) {
+      cluster.connectStandby();
+    }
     cluster.conditions =
         new PathConditions(
             drawDurationNs(10 * MS),

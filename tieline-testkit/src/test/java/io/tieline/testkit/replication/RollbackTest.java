@@ -4,7 +4,7 @@ import static io.tieline.testkit.replication.TestCluster.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.testkit.issue.KnownIssue;
+import io.tieline.runtime.control.ControlCallback;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -43,6 +43,7 @@ class RollbackTest extends ThreeVoterFixture {
     c.lostHistory = lostHistory;
     c.start();
     if (restartsAll) {
+      cluster.connectStandby();
       List.of(a, b).forEach(TestNode::restart);
     }
     cluster.world.runFor(3 * SECOND);
@@ -82,8 +83,8 @@ class RollbackTest extends ThreeVoterFixture {
         requireNonNull(rollBackHistoryWithFastClocks(laterHistory).get(c));
     c.kill();
     c.disk.restoreImage(lostImage);
-    c.lostHistory = laterHistory;
     c.start();
+    c.lostHistory = laterHistory;
     cluster.world.runFor(5 * SECOND);
     TestNode leader = cluster.waitForLeader(GROUP);
     assertThat(leader).isNotSameAs(c);
@@ -99,39 +100,102 @@ class RollbackTest extends ThreeVoterFixture {
     c.kill();
     c.disk.restoreImage(lostImage);
     c.start();
+    c.lostHistory = laterHistory;
     if (restartsAll) {
       List.of(a, b).forEach(node -> node.lostHistory = laterHistory);
       List.of(a, b).forEach(TestNode::restart);
+      assertStaysLeaderless();
+      assertThat(a.getStatus(GROUP).waitReason())
+          .contains("since a rollback", "[c] have another history");
+      b.lostHistory = laterHistory;
+      chooseHistory(a);
     }
-    assertStaysLeaderless();
-    assertThat(a.getStatus(GROUP).waitReason())
-        .contains("since a rollback", "to keep them, stop c");
 
-    c.kill();
-    c.disk.restoreImage(Map.of());
-    c.lostHistory = laterHistory;
-    c.start();
+    cluster.waitUntil("c has joined", () -> c.hasJoined(GROUP));
     long laterIndex = laterHistory.getLastIndex();
     cluster.commitCommands(GROUP, 1);
     assertThat(laterHistory.getLastIndex()).isGreaterThan(laterIndex);
   }
 
-  @Test
-  void mostDisksOfALostHistoryWithFastClocksDoNotReplaceTheLaterOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mostDisksOfALostHistoryWithFastClocksDoNotReplaceTheLaterOne(boolean hasStandby) {
+    if (hasStandby) {
+      cluster.connectStandby();
+    }
     GroupHistory laterHistory = history.createCopy();
     Map<TestNode, Map<String, byte[]>> lostImages = rollBackHistoryWithFastClocks(laterHistory);
+
     voters.forEach(TestNode::kill);
     List.of(b, c).forEach(node -> node.disk.restoreImage(requireNonNull(lostImages.get(node))));
+    a.lostHistory = laterHistory;
     voters.forEach(TestNode::start);
-    cluster.world.runFor(5 * SECOND);
 
-    KnownIssue.expectFailure(
-        "the lost history leads",
-        () ->
-            assertThat(b.isLeader(GROUP) || c.isLeader(GROUP))
-                .as("the lost history leads")
-                .isFalse());
-    assertThat(c.getMachine(GROUP).lossCount).isOne();
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).outdated()).isFalse();
+    assertThat(b.getStatus(GROUP).outdated()).isEqualTo(hasStandby);
+    List.of(b, c).forEach(node -> node.lostHistory = laterHistory);
+    chooseHistory(a);
+    cluster.commitCommands(GROUP, 1);
+    cluster.waitUntil(
+        "c has the later history",
+        () -> c.getMachine(GROUP).getCommandIndex() == laterHistory.getLastIndex());
+  }
+
+  @Test
+  void allDisksFromBeforeARegisteredHistoryResumeAboveItsTermAndReportTheLoss() {
+    cluster.connectStandby();
+    List<Map<String, byte[]>> oldImages =
+        voters.stream().map(node -> node.disk.captureImage()).toList();
+    long keptIndex = history.getLastIndex();
+    for (int count = 0; count < 20; count++) {
+      voters.forEach(TestNode::restart);
+      cluster.commitCommands(GROUP, 1);
+      cluster.waitForRegistration(GROUP);
+    }
+    long lostTerm = a.getStatus(GROUP).term();
+    voters.forEach(TestNode::kill);
+    history.discardAfter(keptIndex);
+
+    startFromImages(oldImages);
+    cluster.commitCommands(GROUP, 1);
+
+    assertThat(a.getStatus(GROUP).term()).isGreaterThan(lostTerm);
+    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
+  }
+
+  @Test
+  void twoRunningRecoveriesStopWhenTheyMeetUntilAnOperatorChooses() {
+    voters.forEach(cluster::isolate);
+    c.kill();
+    a.lostHistory = history.createCopy();
+    a.restart();
+    assertStaysLeaderless();
+    List.of(a, b).forEach(RollbackTest::chooseHistory);
+    cluster.waitUntil("two leaders", () -> a.isLeader(GROUP) && b.isLeader(GROUP));
+    List.of(a, b).forEach(node -> node.getMachine(GROUP).proposeCommand());
+
+    cluster.heal();
+    cluster.world.runFor(2 * SECOND);
+
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).conflictingMembers()).containsExactly("b");
+    assertThat(b.getStatus(GROUP).conflictingMembers()).containsExactly("a");
+    chooseHistory(b);
+    cluster.commitCommands(GROUP, 1);
+    cluster.waitForReplication(GROUP, List.of("a", "b"));
+    assertThat(b.getMachine(GROUP).lossCount).isOne();
+  }
+
+  private static void chooseHistory(TestNode node) {
+    node.getHost()
+        .forceRecovery(
+            node.getStatus(GROUP),
+            ControlCallback.of(
+                reply -> {},
+                message -> {
+                  throw new AssertionError(message);
+                }));
   }
 
   @ParameterizedTest
@@ -178,6 +242,7 @@ class RollbackTest extends ThreeVoterFixture {
     cluster.world.runFor(3 * SECOND);
 
     TestNode leader = cluster.getNode("d");
+    c.assignedReplicas = List.of("d", "e", "c");
     leader.getMachine(GROUP).replica.changeVoters(List.of("d", "e", "c"));
     cluster.waitForReplication(GROUP, List.of("d", "e", "c"));
     cluster.world.runFor(SECOND);

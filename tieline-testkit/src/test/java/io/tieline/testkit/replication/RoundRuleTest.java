@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -13,9 +14,13 @@ import org.junit.jupiter.api.Test;
  * leader. Two voters forget their votes, the second only after the first has joined again.
  */
 class RoundRuleTest extends ThreeVoterFixture {
-  private static final long CONTESTED_TERM = 2;
-
   private final TestNode d = cluster.getNode("d");
+  private long contestedTerm;
+
+  @BeforeEach
+  void selectContestedTerm() {
+    contestedTerm = a.getStatus(GROUP).term() + 1;
+  }
 
   @Test
   void replacedVoterIsNotElectedAcrossTwoOldDisks() {
@@ -84,7 +89,7 @@ class RoundRuleTest extends ThreeVoterFixture {
    */
   private void collectForgottenVote(
       TestNode candidate, TestNode voter, Map<String, byte[]> image, TestNode otherVoter) {
-    assertThat(otherVoter.getStatus(GROUP).term()).isEqualTo(CONTESTED_TERM);
+    assertThat(otherVoter.getStatus(GROUP).term()).isEqualTo(contestedTerm);
     cluster.nodes.forEach(node -> node.getLoop().pause());
     connectOnly();
     candidate.getLoop().resetConnections();
@@ -100,7 +105,7 @@ class RoundRuleTest extends ThreeVoterFixture {
   }
 
   private void assertNotElected(TestNode candidate, List<String> voters) {
-    assertThat(candidate.getStatus(GROUP).term()).isEqualTo(CONTESTED_TERM);
+    assertThat(candidate.getStatus(GROUP).term()).isEqualTo(contestedTerm);
     assertThat(candidate.getStatus(GROUP).leaderName()).as("second leader of the term").isEmpty();
     cluster.heal();
     cluster.nodes.forEach(node -> node.getLoop().resume());
@@ -110,7 +115,7 @@ class RoundRuleTest extends ThreeVoterFixture {
 
   private void waitForContestedTerm(TestNode node) {
     cluster.waitUntil(
-        "the term on " + node.name, () -> node.getStatus(GROUP).term() == CONTESTED_TERM);
+        "the term on " + node.name, () -> node.getStatus(GROUP).term() == contestedTerm);
   }
 
   private void connectOnly(TestNode... connectedNodes) {

@@ -1,5 +1,7 @@
 package io.tieline.testkit.replication;
 
+import io.tieline.raft.HistoryRegister;
+import io.tieline.raft.ReplicationHost;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedWorld;
@@ -30,6 +32,9 @@ final class TestCluster {
 
   /** By node name: the conditions of what it sends, in place of {@link #conditions}. */
   final Map<String, PathConditions> senderConditions = new HashMap<>();
+
+  /** What a standby has registered; empty without {@link #connectStandby}. */
+  final HistoryRegister register = new HistoryRegister();
 
   private final Map<Integer, GroupHistory> histories = new TreeMap<>();
   private final Set<String> blockedPaths = new HashSet<>();
@@ -64,6 +69,24 @@ final class TestCluster {
         getNode(name).getHost().createGroup(groupId, voters);
       }
     }
+  }
+
+  /** Lets every running node exchange claims and entries with {@link #register} from now on. */
+  void connectStandby() {
+    List<ReplicationHost> hosts =
+        nodes.stream().filter(TestNode::isRunning).map(TestNode::getHost).toList();
+    hosts.forEach(host -> host.listClaims().forEach(register::applyClaim));
+    hosts.forEach(this::copyRegister);
+    world.schedule(200 * MS, this::connectStandby);
+  }
+
+  void copyRegister(ReplicationHost host) {
+    host.getRegisterCopy().mergeEntries(register.listEntries(groupId -> true));
+  }
+
+  void waitForRegistration(int groupId) {
+    ReplicationHost host = waitForLeader(groupId).getHost();
+    waitUntil("the registration", () -> host.isHistoryRegistered(groupId));
   }
 
   void block(TestNode from, TestNode to) {

@@ -77,6 +77,7 @@ final class TestNode {
             cluster.limits);
     host.setReplicaAssignment(_ -> assignedReplicas);
     host.registerControlMethods(new ControlServer(process));
+    cluster.copyRegister(host);
     host.start();
   }
 

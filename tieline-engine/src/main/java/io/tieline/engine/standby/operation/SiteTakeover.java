@@ -316,6 +316,18 @@ public final class SiteTakeover {
               + move.destinationSite()
               + ", which are unreachable and may be running it");
     }
+    for (SiteMap other : map.getSites()) {
+      SiteEpoch.Move otherMove = other.epoch().pendingMove();
+      if (!other.equals(site)
+          && otherMove != null
+          && otherMove.destinationSite().equals(other.name())) {
+        // It could become the standby without learning of this takeover, and confirm former nodes.
+        throw new AdminException(
+            "site "
+                + other.name()
+                + " is moving back to its own nodes; if it is lost too, take it over first");
+      }
+    }
     int requiredCount = Math.min(SiteSeeder.MIN_RECOVERY_NODE_COUNT, host.nodes().size());
     List<NodeInfo> usableNodes =
         seeder.omitFaultyNodes(survey.listUsableNodes(host), requiredCount);
