@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What the former nodes of a site acknowledge in isolation after its takeover must be reported.
+"""Former nodes of a site acknowledge nothing in isolation. What they acknowledge after a false confirm-site is reported.
 
 Site a is taken over. Its nodes start while they are cut off (--control leaves them stopped), and the cut then ends.
 """
@@ -17,7 +17,11 @@ def run(cluster, is_control):
     if not is_control:
         cluster.proxy.blocked_pairs = {frozenset("ab")}
         cluster.start_nodes(*names)
-        require(not gateway.send_readings([gateway.create_reading("Ma00")], "a1", timeout_s=30), "the former nodes did not serve")
+        readings = [gateway.create_reading("Ma00")]
+        if not gateway.send_readings(readings, "a1", timeout_s=10):
+            return ["the former nodes acknowledged a reading without a confirmation"]
+        cluster.run_command("cluster", "confirm-site", "a", via=names)
+        require(not gateway.send_readings(readings, "a1", timeout_s=30), "the former nodes did not serve")
         cluster.proxy.blocked_pairs = set()
         require(wait_until(lambda: not any(cluster.nodes[name].is_running() for name in names), 30, 1), "a former node still runs")
     time.sleep(2)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""DUR-3, P6: a cut-off site does not resume after a power loss that costs one of its three disks.
+"""DUR-3, P6: a cut-off site loses power and one of its three disks. It says that it waits, and resumes after confirm-site.
 
---control omits the cut. After a violation, the script follows the way out that the status names.
+--control omits the cut. The site must then resume unaided.
 """
 import shutil
 from harness import Gateway, log, run_scenario
@@ -17,16 +17,17 @@ def run_power_loss(cluster, is_control):
     shutil.rmtree(cluster.nodes["a1"].data_directory)
     cluster.start_nodes(*names)
     readings = [gateway.create_reading("Ma00")]
-    if not gateway.send_readings(readings, "a2", timeout_s=30):
-        return []
-    violations = ["site a saves nothing 30 s after all three nodes have started"]
-    for arguments in (("force-recover", "--site", "a", "--confirm"), ("skip-verification", "a")):
-        log(cluster.get_status(via=names))
-        log(cluster.run_command("cluster", *arguments, via=names, check=False)[1])
-        if not gateway.send_readings(readings, "a2", timeout_s=15):
-            break
-        violations.append(f"site a saves nothing 15 s after 'cluster {arguments[0]}'")
-    return violations
+    if not is_control:
+        if not gateway.send_readings(readings, "a2", timeout_s=10):
+            return ["site a saved a reading without a confirmation"]
+        command = "tieline cluster confirm-site a"
+        for text, expected in ((cluster.get_status(via=names), command),
+                               (str(cluster.nodes["a2"].send_request("GET", "/v1/cluster")), command),
+                               (str(cluster.nodes["a2"].send_request("GET", "/metrics")), "tieline_site_unconfirmed{")):
+            if expected not in text:
+                return [f"expected {expected} in {text}"]
+        log(cluster.run_command(*command.split()[1:], via=names)[1])
+    return ["site a saves nothing within 15 s"] if gateway.send_readings(readings, "a2", timeout_s=15) else []
 
 
 run_scenario(run_power_loss)

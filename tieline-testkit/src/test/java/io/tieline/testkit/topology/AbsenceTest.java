@@ -60,6 +60,7 @@ final class AbsenceTest {
             SimulatedNetwork.selectPaths(formerNames, otherNames)
                 .or(SimulatedNetwork.selectPaths(otherNames, formerNames)));
     formerNodes.forEach(SimulatedNode::start);
+    cluster.confirmSite(formerNodes.getFirst());
     fixture.world.runFor(5_000 * MS);
     int typeIndex = fixture.getMap().getSettings().findTypeIndex(ADDED_METER.type());
 

@@ -106,6 +106,7 @@ final class ReconciliationTest {
     topology.applyDraft();
     cluster.getNetwork().isolate("a");
     rollback.run();
+    cluster.confirmSite(cluster.listNodes("a").getFirst());
     fixture.world.runFor(5_000 * MS);
     // The restart discards every row that could reveal the rollback by its version.
     for (String site : List.of("b", "c")) {
