@@ -136,6 +136,6 @@ final class EpochFence implements EpochCheck {
             + siteName
             + " has been taken over, so this node's data are obsolete (see the file "
             + FILE_NAME
-            + "). To use the machine again, start it with an empty data directory and run 'tieline cluster add-node'");
+            + "). To use the machine again, move its data directory aside for 'tieline cluster salvage --data-directory', start it and run 'tieline cluster add-node'");
   }
 }

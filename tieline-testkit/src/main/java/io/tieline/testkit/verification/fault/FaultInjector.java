@@ -47,6 +47,7 @@ public final class FaultInjector implements AutoCloseable {
   private final NetworkFaults network;
   private final NodeFaults nodes;
   private final TopologyFaults topology;
+  private boolean areSitesDisturbed;
 
   public FaultInjector(
       LocalCluster cluster,
@@ -63,7 +64,7 @@ public final class FaultInjector implements AutoCloseable {
     network = new NetworkFaults(cluster.getNetwork(), scope);
     HttpClient http = cluster.getCredentials().createHttpClient();
     AdminSession admin = new AdminSession(cluster.getCredentials(), Duration.ofSeconds(60));
-    nodes = new NodeFaults(cluster, scope, admin, http);
+    nodes = new NodeFaults(cluster, scope, admin, http, () -> areSitesDisturbed);
     List<String> urls = cluster.getNodes().stream().map(LocalNode::httpUrl).toList();
     topology =
         new TopologyFaults(
@@ -92,7 +93,9 @@ public final class FaultInjector implements AutoCloseable {
       if (kind.isBetweenSites()) {
         injectBetweenSites(kind, wait);
       } else if (random.nextInt(3) == 0 && !outerKinds.isEmpty() && !kind.isOperation()) {
+        areSitesDisturbed = true;
         injectBetweenSites(shuffleList(outerKinds).getFirst(), () -> injectInSite(kind, wait));
+        areSitesDisturbed = false;
       } else {
         injectInSite(kind, wait);
       }

@@ -7,6 +7,7 @@ import io.tieline.devtools.process.FileTrees;
 import io.tieline.devtools.process.JavaProcess;
 import io.tieline.devtools.process.Polling;
 import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -26,13 +27,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Faults of processes and their data directories. Each ends once its nodes are ready again. */
-record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, HttpClient http) {
+record NodeFaults(
+    LocalCluster cluster,
+    FaultScope scope,
+    AdminSession admin,
+    HttpClient http,
+    BooleanSupplier areSitesDisturbed) {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
   /** A gateway gives up on a request after this time, so no acknowledgement arrives later. */
@@ -234,7 +242,20 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
             .timeout(Duration.ofSeconds(3))
             .build();
     try {
-      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      // Without a fault between sites, a site must be confirmed unaided.
+      if (response.body().contains("confirm-site") && areSitesDisturbed.getAsBoolean()) {
+        ClusterMap map = admin.fetchMap(List.of(node.httpUrl()));
+        if (admin
+                .runOperation(client ->
+                    ClusterStatus.collectSite(
+                        client, Objects.requireNonNull(map.findSite(node.site()))))
+                .confirmationWait()
+            != null) {
+          admin.runOperation(client -> SiteConfirmation.confirmSite(client, map, node.site()));
+        }
+      }
+      return response.statusCode() == 200;
     } catch (IOException exception) {
       return false;
     }
