@@ -1,5 +1,6 @@
 package io.tieline.testkit.upgrade;
 
+import java.util.stream.Stream;
 import static io.tieline.api.ActorSchema.NULL;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,12 +39,20 @@ final class Format3DataTest extends FormatDataChecks {
     checkResults("unsent_readings", maxRound, EventResult.DUPLICATE);
   }
 
+  /** Format 3 kept no values, so such a reading may be taken for a copy with another timestamp. */
+  private boolean reusesSavedKey(JsonNode reading) {
+    return reading.has("sequence")
+        && answers.get("readings").valueStream().anyMatch(saved ->
+            !saved.equals(reading)
+                && Stream.of("meter_id", "generation", "sequence").allMatch(key -> saved.path(key).equals(reading.path(key))));
+  }
+
   /** A reading's power is the number of its round. */
   private void checkResults(String member, long maxRound, EventResult expected) {
     BlockingClient client = new BlockingClient(cluster, "a");
     for (JsonNode reading : answers.get(member)) {
       long powerW = reading.get("power_w").asLong();
-      if (powerW <= maxRound) {
+      if (powerW <= maxRound && !reusesSavedKey(reading)) {
         EventResult result =
             client.writeEvent(
                 reading.get("meter_id").asString(),
