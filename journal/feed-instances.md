@@ -51,6 +51,9 @@ The first version delayed every such reply. Two pipelining gateways of one name 
 were delayed alike. Now a third of the replies is not delayed. In the simulator a gateway has one instance within 8 s at round trips of 210 to 550 ms, and within
 20 s if every request waits for an unreachable site. A sequential gateway with a name of its own is not delayed, except for 2 s after a restart if its tokens are old.
 
+A delay can itself expire a proof: a second gateway of one name, 460 ms away, reached a feed age of 1,006 ms after 33 s. The delays were limited to 30 s by
+the owner's clock, which starts again with each owner. The token now counts them, up to 32.
+
 ## Limits
 
 - An instance asks a partition only if that had sources of its name at its start, or after a topology change, or if it writes there. So it does not adopt

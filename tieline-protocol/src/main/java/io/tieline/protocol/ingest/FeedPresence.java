@@ -7,8 +7,8 @@ public enum FeedPresence {
   /** The partition has sources of this instance, or sources that it may come to adopt. */
   PRESENT,
   /**
-   * Like {@link #PRESENT}, but the instance is new, and one with a lower id is confirming under the
-   * same name. See {@link RequestFeed#getReplyDelayNs}.
+   * Like {@link #PRESENT}, but an instance with a lower id is confirming under the same name. See
+   * {@link RequestFeed#getReplyDelayNs}.
    */
   SECONDARY;
 

@@ -17,8 +17,14 @@ import java.util.TreeMap;
  * @param topologySum the sum of the sites' topology versions when all partitions were last asked
  * @param instanceId the {@linkplain FeedKey instance} that a request without a token started. It
  *     stays valid when {@code ownerTokens} have expired
+ * @param secondaryReplyCount how many of the replies that led to this token a node could
+ *     {@linkplain RequestFeed#getReplyDelayNs delay}
  */
-public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum, long instanceId) {
+public record FeedToken(
+    SortedMap<Integer, Long> ownerTokens,
+    long topologySum,
+    long instanceId,
+    int secondaryReplyCount) {
   public static final long NO_TOKEN = Long.MIN_VALUE;
 
   /**
@@ -47,7 +53,7 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum, 
 
   /** Creates a token that belongs to no instance. */
   public FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) {
-    this(ownerTokens, topologySum, FeedKey.NO_INSTANCE);
+    this(ownerTokens, topologySum, FeedKey.NO_INSTANCE, 0);
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code name} can name a feed. */
@@ -84,8 +90,9 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum, 
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
         ownerTokens.put(input.readVarInt(), input.readLong());
       }
-      return new FeedToken(
-          ownerTokens, topologySum, version == 1 ? FeedKey.NO_INSTANCE : input.readVarLong());
+      return version == 1
+          ? new FeedToken(ownerTokens, topologySum)
+          : new FeedToken(ownerTokens, topologySum, input.readVarLong(), input.readVarInt());
     } catch (IllegalArgumentException | MalformedDataException exception) {
       throw new IllegalArgumentException(
           "feed_token is not a token from an earlier reply: " + exception.getMessage(), exception);
@@ -99,7 +106,7 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum, 
     output.writeList(
         ownerTokens.entrySet(),
         (writer, entry) -> writer.writeVarLong(entry.getKey()).writeLong(entry.getValue()));
-    output.writeVarLong(instanceId);
+    output.writeVarLong(instanceId).writeVarLong(secondaryReplyCount);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 }

@@ -33,6 +33,9 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   /** The interval at which docs/feeds.md tells a gateway to post. */
   private static final long REQUEST_INTERVAL_NS = 200_000_000L;
 
+  /** An instance that outlasts this many delayable replies belongs to a process of its own. */
+  private static final int MAX_SECONDARY_REPLY_COUNT = 32;
+
   private final long instanceId;
   final String key;
   private final IngestStream stream;
@@ -198,9 +201,17 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   long getReplyDelayNs() {
     RandomGenerator random = stream.router.loop.getRandom();
     // Skipping some delays also separates instances that are all secondary.
-    return secondary && skippedInterval && random.nextInt(3) > 0
+    return mayDelayReply() && random.nextInt(3) > 0
         ? random.nextLong(REQUEST_INTERVAL_NS * 3 / 4, REQUEST_INTERVAL_NS)
         : 0;
+  }
+
+  private boolean mayDelayReply() {
+    return secondary && skippedInterval && countSecondaryReplies() < MAX_SECONDARY_REPLY_COUNT;
+  }
+
+  private int countSecondaryReplies() {
+    return previous == null ? 0 : previous.secondaryReplyCount();
   }
 
   FeedToken createToken() {
@@ -209,6 +220,9 @@ final class RequestFeed implements PartitionQueue.TokenListener {
         .getLanes()
         .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
     return new FeedToken(
-        newTokens, stream.locator.isBusy() || !queuesComplete ? 0 : topologySum, instanceId);
+        newTokens,
+        stream.locator.isBusy() || !queuesComplete ? 0 : topologySum,
+        instanceId,
+        countSecondaryReplies() + (mayDelayReply() ? 1 : 0));
   }
 }

@@ -32,7 +32,15 @@ class FeedInstanceTest {
   }
 
   private void assertStatus(int transformer, ViewStatus expected) {
-    assertThat(readStatus(transformer)).as("the status of T%d", transformer).isEqualTo(expected);
+    assertThat(readStatus(transformer))
+        .as(() ->
+            "T"
+                + transformer
+                + " with "
+                + fixture.readFreshness("a", "transformer/T" + transformer)
+                + " and "
+                + fixture.listFeeds())
+        .isEqualTo(expected);
   }
 
   private void assertAdopted(int transformer) {

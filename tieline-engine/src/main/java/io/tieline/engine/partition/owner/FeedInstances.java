@@ -31,9 +31,6 @@ final class FeedInstances {
    */
   static final int MAX_LOST_INSTANCE_COUNT = 64;
 
-  /** The instances of one pipelining gateway become one within this time. */
-  private static final long MAX_SECONDARY_AGE_NS = 30_000_000_000L;
-
   private static final class Instance {
     final String key;
     final List<String> adopterNames;
@@ -105,7 +102,6 @@ final class FeedInstances {
   boolean isSecondary(String key) {
     Instance instance = instances.get(key);
     return instance != null
-        && log.getNowNs() - instance.firstContactNs < MAX_SECONDARY_AGE_NS
         && primaryKeys.getOrDefault(instance.adopterNames.getFirst(), key).compareTo(key) < 0;
   }
 
