@@ -65,3 +65,9 @@ the owner's clock, which starts again with each owner. The token now counts them
 
 `FeedInstanceTest`, `FeedAdoptionTest` and `SilenceAndFeedTest.aConfirmationCountsOnlyAfterALaterQuorumProof`. The ground-truth workload has restarts, shared
 names, the fault `DEPOSED_OWNER` and the check `FRESH_WITHOUT_WRITER`.
+
+| Planted bug | Caught by |
+|---|---|
+| Every process has the same instance id | 9 of 25 seeds |
+| An adopted value stays live | 1 of 250 seeds, as `WRONG_HELD_POWER` |
+| A confirmation counts without a quorum proof | None of 300 seeds, so it is not in `.ci/check-planted-bugs` |
