@@ -80,8 +80,9 @@ final class ApplyBenchmark implements IngestTarget.Callback {
         byte[] batch = createBatch(order.subList(start, Math.min(METER_COUNT, start + batchSize)));
         long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         runRound(batch);
-        costsNs[cycle] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+        // The look-ups run meanwhile.
         cluster.world.runFor(numbered ? Math.min(roundNs, MAX_COUNTER_ROUND_NS) : roundNs);
+        costsNs[cycle] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
       }
     }
     long powerW =

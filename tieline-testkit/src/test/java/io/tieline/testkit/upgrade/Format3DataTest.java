@@ -1,12 +1,12 @@
 package io.tieline.testkit.upgrade;
 
-import java.util.stream.Stream;
 import static io.tieline.api.ActorSchema.NULL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -42,9 +42,13 @@ final class Format3DataTest extends FormatDataChecks {
   /** Format 3 kept no values, so such a reading may be taken for a copy with another timestamp. */
   private boolean reusesSavedKey(JsonNode reading) {
     return reading.has("sequence")
-        && answers.get("readings").valueStream().anyMatch(saved ->
-            !saved.equals(reading)
-                && Stream.of("meter_id", "generation", "sequence").allMatch(key -> saved.path(key).equals(reading.path(key))));
+        && answers
+            .get("readings")
+            .valueStream()
+            .anyMatch(saved ->
+                !saved.equals(reading)
+                    && Stream.of("meter_id", "generation", "sequence")
+                        .allMatch(key -> saved.path(key).equals(reading.path(key))));
   }
 
   /** A reading's power is the number of its round. */

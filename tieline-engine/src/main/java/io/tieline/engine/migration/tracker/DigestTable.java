@@ -96,10 +96,6 @@ final class DigestTable {
     }
   }
 
-  long sampleLists(long[] handles, int count) {
-    return records.sampleRecords(handles, count);
-  }
-
   /** Searches from the end, where a growing list has the digests that a retry repeats. */
   Match findDigest(int handle, long digest) {
     int count = extractCount(readHeader(handle));

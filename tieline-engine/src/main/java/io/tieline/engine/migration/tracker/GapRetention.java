@@ -47,7 +47,7 @@ final class GapRetention {
   /**
    * The budget beyond the sources' shares. No gap is dropped for its age while half of it is free.
    */
-  static final long DEFAULT_SHARED_BYTES = 16 << 20;
+  static final long SHARED_BYTES = 16 << 20;
 
   private static final long MAX_USUAL_STEP_MS = TimeUnit.HOURS.toMillis(1);
   private static final long SHORT_RETENTION_MINUTES = TimeUnit.HOURS.toMinutes(1);
@@ -67,7 +67,6 @@ final class GapRetention {
 
   private final SummaryTable summaries;
   private final RecordStore pageStore;
-  private final long sharedBytes;
   private final SourceHeader source;
   private final PageList pages;
   private final StepList steps = new StepList();
@@ -85,10 +84,9 @@ final class GapRetention {
   long addedPageCount;
 
   GapRetention(
-      SummaryTable summaries, RecordStore headerStore, RecordStore pageStore, long sharedBytes) {
+      SummaryTable summaries, RecordStore headerStore, RecordStore pageStore) {
     this.summaries = summaries;
     this.pageStore = pageStore;
-    this.sharedBytes = sharedBytes;
     source = new SourceHeader(summaries, headerStore, pageStore);
     pages = new PageList(pageStore, source);
   }
@@ -121,16 +119,16 @@ final class GapRetention {
    */
   boolean isNearLimit(int handle, boolean delayed) {
     return countPages(handle) > MAX_SAFE_PAGE_COUNT
-        || (delayed && pageStore.getTotalBytes() > getBudgetBytes() - sharedBytes / 4);
+        || (delayed && pageStore.getTotalBytes() > getBudgetBytes() - SHARED_BYTES / 4);
   }
 
   private long getBudgetBytes() {
-    return sharedBytes + (long) summaries.getSourceCount() * RESERVED_PAGE_COUNT * PAGE_BYTES;
+    return SHARED_BYTES + (long) summaries.getSourceCount() * RESERVED_PAGE_COUNT * PAGE_BYTES;
   }
 
   private void compactSource(int handle, long minute, boolean amortized) {
     long totalBytes = pageStore.getTotalBytes();
-    if (countPages(handle) <= (totalBytes > sharedBytes / 2 ? 1 : SOFT_PAGE_LIMIT)) {
+    if (countPages(handle) <= (totalBytes > SHARED_BYTES / 2 ? 1 : SOFT_PAGE_LIMIT)) {
       return;
     }
     int visitInterval = amortized ? Math.ceilDiv(countPages(handle), SCANNED_PAGES_PER_VISIT) : 1;

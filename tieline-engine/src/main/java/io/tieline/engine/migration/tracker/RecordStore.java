@@ -105,32 +105,6 @@ final class RecordStore {
     return findSlab(getLength(handle)).getOffset(getSlot(handle));
   }
 
-  /** Reads the first byte of each record in a range of handles, so that the misses overlap. */
-  long sampleRecords(int startHandle, int endHandle) {
-    long sum = 0;
-    for (int handle = startHandle; handle < Math.min(endHandle, locations.length); handle++) {
-      sum += getLength(handle) == 0 ? 0 : getArray(handle)[getOffset(handle)];
-    }
-    return sum;
-  }
-
-  /** Like {@link #sampleRecords(int, int)}, for {@code handles} that may be invalid. */
-  long sampleRecords(long[] handles, int count) {
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += getLength(Math.max(0, (int) handles[index]));
-    }
-    for (int index = 0; index < count; index++) {
-      int handle = Math.max(0, (int) handles[index]);
-      if (getLength(handle) > 0) {
-        byte[] array = getArray(handle);
-        int offset = getOffset(handle);
-        sum += array[offset] + array[offset + getLength(handle) - 1];
-      }
-    }
-    return sum;
-  }
-
   /** Keeps the record's first bytes; added bytes are undefined. A length of 0 frees the record. */
   void resizeRecord(int handle, int length) {
     int oldLength = getLength(handle);

@@ -35,11 +35,6 @@ final class StepRings {
     return words.length / WORD_COUNT;
   }
 
-  void takeMemory(StepRings replaced) {
-    words = replaced.words;
-    Arrays.fill(words, 0);
-  }
-
   void setCapacity(int handleCount) {
     words = Arrays.copyOf(words, getOffset(handleCount));
   }
@@ -97,17 +92,6 @@ final class StepRings {
     if (hasRing(handle)) {
       Arrays.fill(words, getOffset(handle), getOffset(handle + 1), 0);
     }
-  }
-
-  /** Reads from the rings of {@code handles}, which may be invalid. */
-  long sampleRings(long[] handles, int count) {
-    long sum = 0;
-    for (int index = 0; index < count && words.length > 0; index++) {
-      if (handles[index] >= 0 && handles[index] < getCapacity()) {
-        sum += words[getOffset((int) handles[index])];
-      }
-    }
-    return sum;
   }
 
   /** Writes the shortest step, and each step's excess over it in a common, even number of bits. */

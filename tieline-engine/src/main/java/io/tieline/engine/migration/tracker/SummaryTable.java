@@ -52,11 +52,6 @@ final class SummaryTable {
     return values.length / STRIDE;
   }
 
-  void takeMemory(SummaryTable replaced) {
-    values = replaced.values;
-    Arrays.fill(values, 0);
-  }
-
   void setCapacity(int handleCount) {
     values = Arrays.copyOf(values, Math.multiplyExact(handleCount, STRIDE));
   }
