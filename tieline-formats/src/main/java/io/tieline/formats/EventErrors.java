@@ -33,9 +33,10 @@ public final class EventErrors {
       case IMPLAUSIBLE_VALUE ->
           "a field of the event of " + subject + " is a no-data code or physically impossible";
       case EXPIRED ->
-          subject
-              + " no longer has the history to tell whether this event was already saved;"
-              + " after a counter reset, raise generation";
+          "retention has deleted the events of "
+              + subject
+              + " that would tell whether this one was already saved;"
+              + " give new events measured_ms or a higher generation";
       case TIMESTAMP_IN_FUTURE ->
           "timestamp_ms of "
               + subject
@@ -44,9 +45,8 @@ public final class EventErrors {
               + " ms ahead of the cluster's clock, and there is no sequence";
       case SEQUENCE_CONFLICT ->
           subject
-              + " has events that contradict this sequence, generation, timestamp or values;"
-              + " after a counter reset, raise generation; with a stopped, coarse or stepped clock,"
-              + " send a sequence; send old events as backfill";
+              + " has a different event with this generation and sequence, or with this timestamp"
+              + " and no sequence; resend events unchanged, and raise generation after a counter reset";
     };
   }
 }

@@ -222,6 +222,16 @@ final class ConformanceRun {
     return field -> row[RowLayout.FIRST_FIELD + fields.indexOf(field)];
   }
 
+  private void recordResult(
+      CheckedMeter meter, long arrivalMs, long retainedFromMs, EventResult result) {
+    waitingMeters.remove(meter);
+    if (!result.isRetryable()) {
+      meter.checkResult(arrivalMs, retainedFromMs, result);
+      answeredMeters.add(meter);
+      results.add(result);
+    }
+  }
+
   private void submitReading(CheckedMeter meter, Owner owner) {
     ActorGraph graph = owner.partition().getGraph();
     Delivery delivery = meter.createNextDelivery(getNowMs());
@@ -249,15 +259,10 @@ final class ConformanceRun {
               @Override
               public void onApplied(byte @Nullable [] ordinals, int eventCount) {
                 EventResult result = EventResult.values()[ordinals == null ? 0 : ordinals[0]];
-                waitingMeters.remove(meter);
-                if (!result.isRetryable()) {
-                  meter.checkResult(
-                      graph.getWallClockMs(),
-                      graph.getSources().getHistory().getCatalog().retainedFromMs(),
-                      result);
-                  answeredMeters.add(meter);
-                  results.add(result);
-                }
+                long arrivalMs = graph.getWallClockMs();
+                long retainedFromMs = graph.getSources().getHistory().getCatalog().retainedFromMs();
+                // The owner would take a failed check for an exception of its own.
+                world.schedule(0, () -> recordResult(meter, arrivalMs, retainedFromMs, result));
               }
 
               @Override

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CurrentEventTest {
   private static final String VIEW = "transformer/T";
   private static final long INTERVAL_MS = 2_000;
+  private static final long PROBATION_MS = 30_000;
   private static final long DAY_MS = 86_400_000;
 
   private final ScriptedCluster cluster =
@@ -62,7 +62,7 @@ class CurrentEventTest {
       report(getNowMs() / 1_000, true);
       cluster.runForMs(INTERVAL_MS);
     }
-    reportLive(3, timeMs -> timeMs / 1_000);
+    passProbation(timeMs -> timeMs / 1_000);
   }
 
   @Test
@@ -88,7 +88,7 @@ class CurrentEventTest {
 
   @Test
   void briefRestartOfAllReplicasDelaysNoReading() {
-    reportLive(3, timeMs -> timeMs - DAY_MS);
+    passProbation(timeMs -> timeMs - DAY_MS);
     partition.deposeLeader();
     partition.restartReplicas();
     partition.electLeader();
@@ -129,8 +129,8 @@ class CurrentEventTest {
     long timestampMs = reportLive(3, timeMs -> timeMs);
     for (int index = 0; index < 40; index++) {
       timestampMs += INTERVAL_MS;
-      assertThat(report(timestampMs, false))
-          .isEqualTo(getNowMs() - timestampMs > 6_000 ? DEGRADED : FRESH);
+      // Reading 9 is the last current one, and keeps the meter live for 6 s.
+      assertThat(report(timestampMs, false)).isEqualTo(index > 11 ? DEGRADED : FRESH);
       cluster.runForMs(INTERVAL_MS + 700);
     }
   }
@@ -163,7 +163,7 @@ class CurrentEventTest {
     long startMs = getNowMs() - DAY_MS;
     for (int index = 0; index < 200; index++) {
       ViewStatus status = report(startMs + index * INTERVAL_MS, false);
-      assertThat(status).as("reading %d", index).isEqualTo(index <= 3 ? FRESH : DEGRADED);
+      assertThat(status).as("reading %d", index).isEqualTo(DEGRADED);
       cluster.runForMs(index % 10 == 9 ? INTERVAL_MS : 0);
     }
   }
@@ -176,7 +176,6 @@ class CurrentEventTest {
         Named.of("stopped", timeMs -> 1_000),
         Named.of("stopped at 0", timeMs -> 0),
         Named.of("in seconds", timeMs -> timeMs / 1_000),
-        Named.of("in microseconds", timeMs -> timeMs * 1_000),
         Named.of("with jitter", timeMs -> timeMs - random.nextLong(4_000)),
         Named.of("in steps of 10 s", timeMs -> timeMs - timeMs % 10_000),
         Named.of("in steps of 1 min", timeMs -> timeMs - timeMs % 60_000),
@@ -186,9 +185,11 @@ class CurrentEventTest {
   @ParameterizedTest
   @MethodSource("listFaultyClocks")
   void numberedMeterWithFaultyClockStaysLive(LongUnaryOperator clock) {
+    passProbation(clock);
     reportLive(70, clock);
     report(clock.applyAsLong(getNowMs()), true);
     cluster.runForMs(INTERVAL_MS);
+    passProbation(clock);
     reportLive(5, clock);
   }
 
@@ -206,12 +207,14 @@ class CurrentEventTest {
   @ParameterizedTest
   @ValueSource(longs = {7_000, 8_000, 8_192, 12_000, 15_000, 32_000, 900_000})
   void clockWithAnyTickStaysLive(long tickMs) {
+    passProbation(timeMs -> timeMs / tickMs * tickMs + 123);
+    report(getNowMs() / tickMs * tickMs + 123, false);
     for (long periodMs : new long[] {5_000, 2_000, 2_700, 3_500, 4_400}) {
       long postIntervalMs = 2 * periodMs < 6_000 ? 2 * periodMs : periodMs;
       for (int index = 0; index < 40; index++) {
         cluster.runForMs(postIntervalMs);
         for (long delayMs = postIntervalMs - periodMs; delayMs >= 0; delayMs -= periodMs) {
-          long timestampMs = (getNowMs() - delayMs) / tickMs * tickMs - DAY_MS + 123;
+          long timestampMs = (getNowMs() - delayMs) / tickMs * tickMs + 123;
           assertThat(report(timestampMs, false)).as("reading %d", sequence).isEqualTo(FRESH);
         }
       }
@@ -231,8 +234,10 @@ class CurrentEventTest {
         assertThat(status).isEqualTo(DEGRADED);
       }
     }
+    passProbation(clock);
     reportLive(40, clock);
     cluster.runForMs(3 * tickMs - getNowMs() % tickMs - 700);
+    passProbation(clock);
     reportLive(40, clock);
   }
 
@@ -259,13 +264,6 @@ class CurrentEventTest {
   }
 
   @Test
-  void clockThatIsSetBackToAWrongTimeStaysLive() {
-    reportLive(3, timeMs -> timeMs);
-    ViewStatus status = report(getNowMs() - DAY_MS, false);
-    KnownIssue.expectFailure("DEGRADED", () -> assertThat(status).isEqualTo(FRESH));
-  }
-
-  @Test
   void wrongClockIsLiveAfterAnInitialBacklogAndAnOutage() {
     long errorMs = -12_000;
     for (long delayMs = 14_900; delayMs > 0; delayMs -= INTERVAL_MS) {
@@ -273,21 +271,20 @@ class CurrentEventTest {
     }
     cluster.runForMs(10_000);
     ViewStatus status = report(getNowMs() + errorMs, false);
-    KnownIssue.expectFailure("DEGRADED", () -> assertThat(status).isEqualTo(FRESH));
-    cluster.runForMs(3 * INTERVAL_MS);
-    reportLive(3, timeMs -> timeMs + errorMs);
+    // The backlog may only have paused.
+    assertThat(status).isEqualTo(DEGRADED);
+    cluster.runForMs(INTERVAL_MS);
+    passProbation(timeMs -> timeMs + errorMs);
   }
 
   @ParameterizedTest
   @CsvSource({"10000, 2500", "10000, 5300", "60000, 51000", "7000, 1000", "15000, 7000"})
-  void coarseClockThatIsSetBackIsLiveAfterTenSeconds(long tickMs, long phaseMs) {
+  void coarseClockThatIsSetBackIsLiveAfterItsProbation(long tickMs, long phaseMs) {
     LongUnaryOperator clock = timeMs -> timeMs - timeMs % tickMs;
     cluster.runForMs(Math.floorMod(phaseMs - getNowMs() - 3 * INTERVAL_MS, tickMs));
     reportLive(3, clock);
     LongUnaryOperator resetClock = clock.andThen(timeMs -> timeMs - 7 * DAY_MS);
-    for (long endMs = getNowMs() + 10_000; getNowMs() < endMs; cluster.runForMs(1_700)) {
-      report(resetClock.applyAsLong(getNowMs()), false);
-    }
+    passProbation(resetClock);
     reportLive(40, resetClock);
   }
 
@@ -303,10 +300,11 @@ class CurrentEventTest {
   }
 
   @Test
-  void coarseClockStaysLiveAfterMissingReadings() {
+  void coarseClockIsLiveAfterMissingReadings() {
     LongUnaryOperator clock = timeMs -> timeMs - timeMs % 60_000;
     reportLive(35, clock);
     cluster.runForMs(100_000 - getNowMs() % 60_000);
+    passProbation(clock);
     reportLive(15, clock);
   }
 
@@ -331,7 +329,7 @@ class CurrentEventTest {
   @ParameterizedTest
   @ValueSource(longs = {9_000, 47_000})
   void delayedReadingIsHeldJustAfterTheClockWasSetForward(long stepMs) {
-    reportLive(3, timeMs -> timeMs - DAY_MS);
+    passProbation(timeMs -> timeMs - DAY_MS);
     long timestampMs = reportLive(1, timeMs -> timeMs - DAY_MS + stepMs);
     cluster.runForMs(8_500);
     assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
@@ -341,12 +339,13 @@ class CurrentEventTest {
   @ParameterizedTest
   @ValueSource(longs = {1_700, 5_500, 9_000})
   void delayCountsFromAStepForwardWhileItGrows(long stepMs) {
-    reportLive(3, timeMs -> timeMs - DAY_MS);
+    passProbation(timeMs -> timeMs - DAY_MS);
     long timestampMs = reportLive(1, timeMs -> timeMs - DAY_MS + stepMs);
     for (long delayMs = 2_200; delayMs < 12_000; delayMs += 2_200) {
       cluster.runForMs(2_200);
       timestampMs += INTERVAL_MS;
-      assertThat(report(timestampMs, false)).isEqualTo(delayMs > 6_000 ? DEGRADED : FRESH);
+      // The last current reading keeps the meter live for one more.
+      assertThat(report(timestampMs, false)).isEqualTo(delayMs > 6_600 ? DEGRADED : FRESH);
       partition.restartFollowerFromSnapshot();
       partition.failOver();
       cluster.runForMs(INTERVAL_MS);
@@ -357,7 +356,7 @@ class CurrentEventTest {
   @ParameterizedTest
   @ValueSource(longs = {1_700, 5_500})
   void delayedReadingIsHeldSoonAfterASmallStepForward(long stepMs) {
-    reportLive(1, timeMs -> timeMs + 12_000);
+    passProbation(timeMs -> timeMs + 12_000);
     long timestampMs = reportLive(4, timeMs -> timeMs + 12_000 + stepMs);
     cluster.runForMs(6_500);
     assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
@@ -377,6 +376,9 @@ class CurrentEventTest {
       boolean hasSequences, int readingCount, long errorDays, long stepMs) {
     numbered = hasSequences;
     LongUnaryOperator clock = timeMs -> timeMs + 123 - errorDays * DAY_MS;
+    if (errorDays > 0) {
+      passProbation(clock);
+    }
     long timestampMs = reportLive(readingCount, clock);
     cluster.runForMs(16_000);
     assertThat(report(timestampMs + stepMs, false)).isEqualTo(DEGRADED);
@@ -409,25 +411,26 @@ class CurrentEventTest {
   @ParameterizedTest
   @MethodSource("listFaultyClocks")
   void faultyClockIsLiveAfterItsBacklog(LongUnaryOperator clock) {
-    reportLive(35, clock);
+    passProbation(clock);
     long startMs = getNowMs();
     cluster.runForMs(200_000 - startMs % 60_000);
     for (long timeMs = startMs; timeMs < getNowMs(); timeMs += INTERVAL_MS) {
       report(clock.applyAsLong(timeMs), false);
     }
     cluster.runForMs(200);
+    passProbation(clock);
     reportLive(30, clock);
   }
 
   @Test
-  void newMeterWithAWrongClockIsLiveSoonAfterItsBacklog() {
+  void newMeterWithAWrongClockIsLiveAfterItsBacklog() {
     for (long ageMs = 60_000; ageMs >= 0; ageMs -= INTERVAL_MS) {
       report(getNowMs() - DAY_MS - ageMs, false);
     }
     cluster.runForMs(INTERVAL_MS);
     assertThat(report(getNowMs() - DAY_MS, false)).isEqualTo(DEGRADED);
     cluster.runForMs(INTERVAL_MS);
-    reportLive(3, timeMs -> timeMs - DAY_MS);
+    passProbation(timeMs -> timeMs - DAY_MS);
   }
 
   @Test
@@ -435,24 +438,20 @@ class CurrentEventTest {
     long timestampMs = reportLive(3, timeMs -> timeMs);
     cluster.runForMs(30_000);
     assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
-    for (long elapsedMs = 0; elapsedMs < 4_000; elapsedMs += INTERVAL_MS) {
-      assertThat(report(getNowMs() - 5_000, false)).isEqualTo(DEGRADED);
-      cluster.runForMs(INTERVAL_MS);
-    }
     reportLive(3, timeMs -> timeMs - 5_000);
   }
 
   @Test
-  void clockThatIsSetBackWithinTheLimitStaysLiveWithJitter() {
+  void clockThatIsSetBackIsLiveAtOnceOnlyWithinTheLimit() {
     reportLive(3, timeMs -> timeMs);
     reportLive(1, timeMs -> timeMs - 5_950);
-    reportLive(3, timeMs -> timeMs - 6_150);
+    passProbation(timeMs -> timeMs - 6_150);
   }
 
   @Test
   void clockThatIsSetBackIsLiveOnceItsOffsetIsSteady() {
     reportLive(3, timeMs -> timeMs);
-    for (long elapsedMs = 0; elapsedMs < 4_000; elapsedMs += INTERVAL_MS) {
+    for (long elapsedMs = 0; elapsedMs < 6_000; elapsedMs += INTERVAL_MS) {
       assertThat(report(getNowMs() - 3_600_000, false)).isEqualTo(DEGRADED);
       cluster.runForMs(INTERVAL_MS);
     }
@@ -475,6 +474,10 @@ class CurrentEventTest {
     cluster.runForMs(30_000);
     for (long delayMs : delaysMs) {
       assertThat(report(getNowMs() - 30_000 - delayMs, false)).isEqualTo(DEGRADED);
+      cluster.runForMs(INTERVAL_MS);
+    }
+    for (int index = delaysMs.length; index < PROBATION_MS / INTERVAL_MS; index++) {
+      assertThat(report(getNowMs() - 30_000, false)).isEqualTo(DEGRADED);
       cluster.runForMs(INTERVAL_MS);
     }
     reportLive(3, timeMs -> timeMs - 30_000);
@@ -550,7 +553,7 @@ class CurrentEventTest {
    */
   private void drainBacklog(long lastTimestampMs, long drainIntervalMs) {
     long timestampMs = lastTimestampMs + INTERVAL_MS;
-    for (; getNowMs() - timestampMs > 3_200; timestampMs += INTERVAL_MS) {
+    for (; getNowMs() - timestampMs > 6_000; timestampMs += INTERVAL_MS) {
       assertThat(report(timestampMs, false))
           .as("%d ms behind", getNowMs() - timestampMs)
           .isEqualTo(DEGRADED);
@@ -560,6 +563,15 @@ class CurrentEventTest {
       cluster.runForMs(drainIntervalMs + 20);
     }
     assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(FRESH);
+  }
+
+  /** Reports until an earlier probation and the next one must have ended, and checks liveness. */
+  private void passProbation(LongUnaryOperator clock) {
+    for (long elapsedMs = 0; elapsedMs < 12_000 + PROBATION_MS; elapsedMs += INTERVAL_MS) {
+      report(clock.applyAsLong(getNowMs()), false);
+      cluster.runForMs(INTERVAL_MS);
+    }
+    reportLive(3, clock);
   }
 
   /** Reports on schedule, checks that the view stays fresh, and returns the last timestamp. */
@@ -580,7 +592,7 @@ class CurrentEventTest {
         new Reading(
             "M", 0, numbered ? sequence : NULL, timestampMs, List.of(sequence, 230_000L, NULL));
     List<EventResult> results = cluster.submit(0, "", backfill, List.of(reading));
-    partition.commitProposals();
+    cluster.commitBatch(0, results);
     assertThat(results).containsExactly(SAVED);
     return cluster.read(VIEW).status();
   }

@@ -1,7 +1,6 @@
 package io.tieline.testkit.partition;
 
 import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
-import static io.tieline.protocol.ingest.EventResult.SAVED;
 import static io.tieline.testkit.partition.ScriptedCluster.NULL;
 import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** A meter that reports on change leaves a gap at every reading, and so reaches its cap of gaps. */
+/** A meter that reports on change leaves a gap at every reading. */
 final class IrregularHistoryTest {
   @Test
   void recognizesAResendOfTheLastBatch() {
@@ -28,7 +27,7 @@ final class IrregularHistoryTest {
         timestampMs -= random.nextLong(1_000, 600_000);
         batch.add(new Reading("M1", 0, NULL, timestampMs, List.of(1L, NULL, NULL)));
       }
-      assertThat(cluster.save(batch.toArray(Reading[]::new))).containsOnly(SAVED);
+      assertThat(cluster.save(batch.toArray(Reading[]::new))).allMatch(EventResult::isSaved);
     }
 
     List<EventResult> results = cluster.save(batch.toArray(Reading[]::new));

@@ -46,7 +46,17 @@ final class ScriptedCluster {
   private static final long MIRROR_PERIOD_NS = 20 * NS_PER_MS;
 
   /** An event of a source of type 0, with its application fields. */
-  record Reading(String id, long generation, long sequence, long timestampMs, List<Long> fields) {}
+  record Reading(
+      String id,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      List<Long> fields) {
+    Reading(String id, long generation, long sequence, long timestampMs, List<Long> fields) {
+      this(id, generation, sequence, timestampMs, NULL, fields);
+    }
+  }
 
   /** An actor as a reader at its owner sees it. */
   record Read(long version, Map<String, Long> value, Freshness freshness, Proof proof) {
@@ -206,6 +216,7 @@ final class ScriptedCluster {
           reading.generation(),
           reading.sequence(),
           reading.timestampMs(),
+          reading.measuredMs(),
           reading.fields().stream().mapToLong(Long::longValue).toArray(),
           0);
     }

@@ -1,0 +1,145 @@
+package io.tieline.testkit.partition;
+
+import static io.tieline.protocol.ingest.EventResult.SAVED;
+import static io.tieline.testkit.partition.ScriptedCluster.NULL;
+import static io.tieline.testkit.partition.ScriptedMeter.HOUR_MS;
+import static io.tieline.testkit.partition.ScriptedMeter.INTERVAL_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * In each test, a second history that needs another answer sends the same requests at the same
+ * times. Every reading is saved and the doubtful value is held. With {@code measured_ms}, the
+ * answer is exact.
+ */
+@ParameterizedClass(name = "sendsMeasuredTimes={0}")
+@ValueSource(booleans = {false, true})
+class AmbiguousReadingTest {
+  private final ScriptedMeter meter = new ScriptedMeter();
+
+  AmbiguousReadingTest(boolean sendsMeasuredTimes) {
+    meter.sendsMeasuredTimes = sendsMeasuredTimes;
+  }
+
+  /** The second history has a clock that has stepped back. */
+  @ParameterizedTest
+  @CsvSource({"7, false", "9, false", "500, false", "7, true", "9, true"})
+  void holdsAReadingFromBeforeAnUnseenReset(long sequence, boolean backfill) {
+    Reading beforeReset = meter.measureReading(sequence, 99);
+    meter.reportReadings(0, 6, true);
+    assertThat(meter.sendReadings(backfill, List.of(beforeReset)))
+        .singleElement()
+        .matches(EventResult::isSaved);
+    assertLiveOrHeld(6, 99, 8);
+    meter.reportReadings(7, 10, true);
+    meter.assertLive(10, 12);
+  }
+
+  /** The second history has a reading from before a reset. */
+  @Test
+  void holdsAClockThatIsSetBackToAWrongTime() {
+    meter.reportReadings(1, 3, true);
+    meter.clockErrorMs = -24 * HOUR_MS;
+    meter.reportReadings(4, 4, true);
+    assertLiveOrHeld(4, 4, 4);
+    meter.reportReadings(5, 8, true);
+    meter.assertLive(8, 8);
+  }
+
+  /** The second history has late readings. The former value expires as usual. */
+  @ParameterizedTest
+  @ValueSource(longs = {-15_001, -1_000_000, -HOUR_MS})
+  void reportsUnnumberedReadingsAfterAStepBackAsNotShown(long stepMs) {
+    meter.reportReadings(1, 30, false);
+    meter.clockErrorMs = stepMs;
+    assertThat(meter.reportReadings(31, 33, false)).isEqualTo(meter.sendsMeasuredTimes ? 0 : 3);
+    meter.cluster.runForMs(500);
+    assertLiveOrHeld(33, 30, 33);
+    meter.reportReadings(34, 35, false);
+    meter.assertShown(35, 35);
+  }
+
+  /** The second history has a late reading from before a step back. */
+  @Test
+  void holdsACounterThatRestartsAtAMissingSequence() {
+    meter.reportReadings(0, 0, true);
+    List<Reading> missing = meter.measureReadings(1, 2, true);
+    meter.reportReadings(3, 4, true);
+    meter.sendReadings(false, List.of(missing.getLast(), meter.measureReading(1, 77)));
+    assertLiveOrHeld(77, 4, 5);
+    meter.sendReading(meter.measureReading(2, 78));
+    meter.assertLive(78, 6);
+  }
+
+  /** The second history has an old backlog. */
+  @Test
+  void holdsAStoppedClockWhoseCounterRestartsBelowItsFirstSequence() {
+    meter.reportReadings(500, 500, true);
+    for (long sequence = 1; sequence <= 20; sequence++) {
+      meter.clockErrorMs -= INTERVAL_MS;
+      assertThat(meter.reportReadings(sequence, sequence, true))
+          .isEqualTo(meter.sendsMeasuredTimes ? 0 : 1);
+    }
+    assertLiveOrHeld(20, 500, 21);
+  }
+
+  /** The second history has a restart of the counter and the clock. */
+  @Test
+  void holdsACorrectionOfAnOldReading() {
+    Reading original = meter.measureReading(1, 1);
+    meter.sendReading(original);
+    meter.reportReadings(2, 9, true);
+    meter.sendReading(
+        new Reading(
+            "M1", 0, 1, original.timestampMs(), original.measuredMs(), List.of(77L, NULL, NULL)));
+    assertLiveOrHeld(9, 77, 10);
+    meter.reportReadings(10, 10, true);
+    meter.assertLive(10, 11);
+  }
+
+  /** The second history replays old readings at their pace. */
+  @Test
+  void holdsANewMeterWhoseClockIsFarBehind() {
+    meter.clockErrorMs = -HOUR_MS;
+    meter.reportReadings(1, 15, true);
+    assertLiveOrHeld(15, 15, 15);
+    meter.reportReadings(16, 17, true);
+    meter.assertLive(17, 17);
+  }
+
+  /** The second history drains a backlog quickly. */
+  @Test
+  void holdsAClockInMicroseconds() {
+    for (long sequence = 1; sequence <= 30; sequence++) {
+      meter.clockErrorMs += 999 * INTERVAL_MS;
+      meter.reportReadings(sequence, sequence, true);
+    }
+    assertLiveOrHeld(30, 30, 30);
+  }
+
+  @Test
+  void countsOnlyOverloadsOfTheShownSum() {
+    meter.reportReadings(1, 1, true);
+    Reading overload = meter.measureReading(2, 20_000);
+    meter.reportReadings(3, 3, true);
+    assertThat(meter.sendReadings(true, List.of(overload))).containsExactly(SAVED);
+    meter.assertLive(3, 3);
+    assertThat(meter.readTransformer()).containsEntry("overload_count", 0L);
+  }
+
+  private void assertLiveOrHeld(long newestPowerW, long heldPowerW, long readingCount) {
+    if (meter.sendsMeasuredTimes) {
+      meter.assertLive(newestPowerW, readingCount);
+    } else {
+      meter.assertHeld(heldPowerW, readingCount);
+    }
+  }
+}
