@@ -4,12 +4,15 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
+import io.tieline.engine.identity.Timestamps;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Delivery;
+import io.tieline.engine.rule.RestoreRequest;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleRestorer;
 import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlanner;
@@ -39,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * site a, and T3 is in site b.
  */
 final class RuleFixture {
+  /** Meters whose readings start old, or become so, are live after this time at a steady delay. */
+  static final long PROBATION_MS = 31_000;
+
   static final long MS = 1_000_000;
   static final String REGION = "region/R1";
 
@@ -55,6 +61,8 @@ final class RuleFixture {
   long clockTickMs = 1;
   int removedMeter = -1;
   String webhookFailure = "";
+  Delivery failedDelivery = Delivery.REJECTED;
+  long answerDelayMs = 5;
   long retryAfterMs;
   long expiryMs = 5_000;
 
@@ -67,6 +75,7 @@ final class RuleFixture {
     /** Only every reading with a sequence that is a multiple of this has a voltage. */
     int voltageStride = 1;
 
+    int endMeter;
     long periodMs = 200;
     long sequence;
     long timestampAgeMs;
@@ -80,7 +89,6 @@ final class RuleFixture {
 
     private final SimulatedClient client;
     private final int firstMeter;
-    private final int endMeter;
     private final String feed;
 
     private @Nullable FeedToken token;
@@ -160,10 +168,10 @@ final class RuleFixture {
               node.getLoop()
                   .createTimer(() ->
                       callback.completeAttempt(
-                          webhookFailure.isEmpty() ? Delivery.CONFIRMED : Delivery.REJECTED,
+                          webhookFailure.isEmpty() ? Delivery.CONFIRMED : failedDelivery,
                           webhookFailure,
                           retryAfterMs))
-                  .scheduleBy(node.getLoop().getNowNs() + 5 * MS);
+                  .scheduleBy(node.getLoop().getNowNs() + answerDelayMs * MS);
             }));
   }
 
@@ -201,6 +209,9 @@ final class RuleFixture {
     gateway.timestampAgeMs = timestampAgeMs;
     gateway.powerW = powerW;
     gateway.runPeriod();
+    if (timestampAgeMs > Timestamps.MAX_SKEW_MS) {
+      runFor(PROBATION_MS);
+    }
     return gateway;
   }
 
@@ -242,6 +253,14 @@ final class RuleFixture {
             acceptUnproven,
             restoreAfterMs);
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
+  }
+
+  Decision restoreRule(String name, boolean sendsCommand) {
+    return cluster.waitForResult(
+        new RuleRestorer(cluster.createAdminClient("a"), cluster.getNewestMap("a"))
+            .restoreRule(
+                new RestoreRequest(
+                    name, null, "dispatcher", "the cable is repaired", sendsCommand)));
   }
 
   RuleList listRules() {
