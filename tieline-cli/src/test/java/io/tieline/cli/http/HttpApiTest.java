@@ -21,6 +21,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -104,7 +105,9 @@ class HttpApiTest {
   }
 
   @Test
+  @Order(Order.DEFAULT + 1)
   void readsBackWhatWasPostedInPages() throws Exception {
+    long startMs = System.currentTimeMillis() - 5;
     String first =
         "{'meter_id':'B12345','generation':2,'sequence':7,'timestamp_ms':5,'measured_ms':9,'power_w':-3";
     String second =
@@ -114,7 +117,7 @@ class HttpApiTest {
               postUntilDecided("application/x-ndjson", reading.replace('\'', '"') + "}").status())
           .isEqualTo(200);
     }
-    String path = "/v1/readings/meter/B12345?";
+    String path = "/v1/readings/meter/B12345?from_unix_ms=" + startMs + "&";
     JsonNode page = nodes.get(path + "limit=1").parseJson();
     long savedUnixMs = page.at("/readings/0/saved_unix_ms").asLong();
     assertThat(page.get("readings").toString().replace('"', '\''))
@@ -129,7 +132,11 @@ class HttpApiTest {
         .isEmpty();
     assertThat(
             TestCluster.runCommand(
-                    "readings", "meter/B12345", "--from=2020-01-01T00:00Z", "--url", nodes.url)
+                    "readings",
+                    "meter/B12345",
+                    "--from=" + Instant.ofEpochMilli(startMs),
+                    "--url",
+                    nodes.url)
                 .output())
         .contains("measured_ms", "-3", "2 readings.");
   }

@@ -134,8 +134,13 @@ class TielineClientTest {
       assertThat(sendEvent(writer, createReading("M1", 100, 5000))).isEqualTo(SAVED);
       assertThat(sendEvent(writer, createReading("M1", 90, 9000))).isEqualTo(SAVED);
       assertThat(sendEvent(writer, createReading("M1", 90, 9000))).isEqualTo(DUPLICATE);
-      assertThat(sendEvent(writer, createReading("M1", 200, 1).withSequence(90)))
-          .isEqualTo(SEQUENCE_CONFLICT);
+      assertThat(sendEvent(writer, createReading("M1", 90, 9000).withMeasuredMs(-1)))
+          .isEqualTo(INVALID_FIELD);
+      for (EventResult expected : List.of(SAVED, SEQUENCE_CONFLICT)) {
+        long timestampMs = 1_000_000_000_000L + expected.ordinal();
+        assertThat(sendEvent(writer, createReading("M1", timestampMs, 5000).withSequence(90)))
+            .isEqualTo(expected);
+      }
       assertThat(sendEvent(writer, createReading("M9", 1, 1))).isEqualTo(UNKNOWN_SOURCE);
       assertThat(sendEvent(writer, Event.of("M1", 1))).isEqualTo(INVALID_FIELD);
       assertThat(sendEvent(writer, Event.of("M1", 1L << 50).withField("power_w", 1)))
@@ -143,7 +148,7 @@ class TielineClientTest {
       assertThatThrownBy(() -> writer.send(Event.of("M1", 1).withField("power_kw", 1)))
           .hasMessageContaining("power_kw");
     }
-    waitUntil(() -> assertThat(getTransformer("T1").getField("reading_count")).isEqualTo(2));
+    waitUntil(() -> assertThat(getTransformer("T1").getField("reading_count")).isEqualTo(3));
     assertThat(getTransformer("T1").getField("power_w")).isEqualTo(5000);
     waitUntil(() ->
         assertThatThrownBy(() -> getTransformer("T9")).isInstanceOf(NoSuchElementException.class));

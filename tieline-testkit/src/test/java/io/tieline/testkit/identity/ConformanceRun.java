@@ -142,11 +142,13 @@ final class ConformanceRun {
     for (CheckedMeter meter : meters) {
       if (Math.max(meter.getNextArrivalMs(), lossMs) < nowMs - RESULT_TIMEOUT_MS) {
         throw new AssertionError(
-            meter.id + " has no result for " + meter.createNextDelivery(nowMs));
+            meter.id
+                + (waitingMeters.contains(meter) ? " has no result for " : " has no owner for ")
+                + meter.createNextDelivery(nowMs));
       }
       if (meter.getNextArrivalMs() <= nowMs
           ? !waitingMeters.contains(meter)
-          : answeredMeters.contains(meter)) {
+          : answeredMeters.contains(meter) || restartedMeters.contains(meter)) {
         findOwner(meter).ifPresent(owner -> advanceMeter(meter, owner));
       }
     }

@@ -14,6 +14,9 @@ final class ReferenceDisplay {
   private static final long JITTER_MS = 2_000;
   private static final long MAX_MISORDER = 100;
 
+  /** An unset clock with such steps counts readings, not time. */
+  private static final long MAX_COUNTING_STEP = 8;
+
   record Probation(
       long firstTimestampMs, long firstArrivalMs, long lastArrivalMs, boolean isAfterStep) {
     static final Probation NONE = new Probation(0, NEVER_MS, NEVER_MS, false);
@@ -201,7 +204,10 @@ final class ReferenceDisplay {
   }
 
   private boolean hasClockJumpedOrStopped(long elapsedMs) {
-    return (lagMs < 0 && state.isOffsetConfirmed()) || isAtMost(100 * stepMs, elapsedMs);
+    return (lagMs < 0 && state.isOffsetConfirmed())
+        || isAtMost(100 * stepMs, elapsedMs)
+        || (reading.timestampMs() < ReferenceHistory.MIN_SET_CLOCK_MS
+            && stepMs <= MAX_COUNTING_STEP);
   }
 
   private boolean isTimely() {

@@ -232,7 +232,9 @@ public final class MeterHistory implements ReadingHistory {
     if (result.isRetryable()) {
       return;
     }
-    if (!result.isAcknowledged()) {
+    // Such a reading must still count once, as if it were acknowledged.
+    if (!result.isAcknowledged()
+        && !(result == EventResult.EXPIRED && mayBeLostInMove(number, nowNs))) {
       throw new Violation(
           "P5", "valid reading " + number + " of " + id + " was rejected as " + result);
     }
@@ -246,6 +248,13 @@ public final class MeterHistory implements ReadingHistory {
       savedNumbers.set(number);
     }
     recordAcknowledgement(number, nowNs);
+  }
+
+  /** A move copies a meter's state first, and its stored readings afterwards. */
+  @Override
+  public boolean mayBeLostInMove(int number, long timeNs) {
+    return loss != null
+        && sendTimesNs[number] < Math.min(timeNs, Math.min(moveEndNs, loss.timeNs()));
   }
 
   /** Withdraws every acknowledgement, if one of {@code lostSites} has owned the meter. */
