@@ -38,6 +38,7 @@ function createReply(url) {
       node: { name: "a-1", site: "a" },
       nodes: [{ site: "a" }, { site: "b" }],
       sites: ["a", "b"],
+      confirmation_waits: node.confirmationWaits,
       types: ["meter", "transformer", "region"].map((name) => ({ name })),
     },
     "/v1/rules": { rules: node.rules, removed_rules: node.removedRules, unreachable_sites: node.unreachableRuleSites },
@@ -105,6 +106,7 @@ beforeEach(async () => {
     valuesByView: { "region_local/R1@a": { meter_count: 10 } },
     unreachableSites: [],
     sites: [],
+    confirmationWaits: [],
     rules: [],
     removedRules: [],
     unreachableRuleSites: [],
@@ -229,6 +231,13 @@ test("the alarm names no cause before the site has replied since its last proof"
   node.unprovenGroup = "b";
   assert.match(await browser.waitForText("[role=alert]", /./), /^No current data from b\. The cause is not known yet/);
   await browser.waitForText("[role=alert]", /^No owner answers in b/);
+});
+
+test("a site that waits for its confirmation shows the command that ends the wait", async () => {
+  node.confirmationWaits = [{ site: "a", awaited_sites: ["b"], command: "tieline cluster confirm-site a" }];
+  await browser.waitForText("[role=alert]", /^Every node of a .* reaches b\..*'tieline cluster confirm-site a'/);
+  node.confirmationWaits = [];
+  await browser.waitForText(".sites .card:first-child", /10 meters/);
 });
 
 test("an unknown meter is headed as such", async () => {

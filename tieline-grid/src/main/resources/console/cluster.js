@@ -1,4 +1,5 @@
 // What the console knows about the cluster's nodes and pinned views. It follows topology changes.
+/** @typedef {{ site: string, awaited_sites: string[], command: string }} ConfirmationWait */
 
 import { splitViewName } from "./format.js";
 import { Resource } from "./resource.js";
@@ -20,11 +21,15 @@ async function listViews(type) {
 
 /** @param {string} path */
 async function loadCluster(path) {
-  /** @type {{ node: { name: string, site: string }, nodes: { site: string }[], sites: string[], types: { name: string }[] }} */
+  /** @type {{ node: { name: string, site: string }, nodes: { site: string }[], sites: string[], types: { name: string }[], confirmation_waits: ConfirmationWait[] }} */
   const description = await requestJson(path);
+  // A node that waits for a confirmation lists no views.
+  const types = description.confirmation_waits.some(({ site }) => site === description.node.site)
+    ? []
+    : description.types;
   const [regions, globalRegions, substations] = await Promise.all(
     ["region", "region_global", "substation"].map((type) =>
-      description.types.some(({ name }) => name === type) ? listViews(type) : [],
+      types.some(({ name }) => name === type) ? listViews(type) : [],
     ),
   );
   /** Returns this site's view of all of `region`, or `region` itself if the topology has none. @param {string} region */

@@ -46,12 +46,16 @@ export class Resource {
 
   isStale() {
     const maxAgeMs = client.isConnected() ? this.#intervalMs + 1.5 * MAX_REQUEST_DURATION_MS : DISCONNECTED_MAX_AGE_MS;
-    return this.#error !== "" || this.getAgeMs() > maxAgeMs;
+    return this.hasFailed() || this.getAgeMs() > maxAgeMs;
   }
 
   /** Returns the time since the request of `reply` was sent. */
   getAgeMs() {
     return Date.now() - this.#replyUnixMs;
+  }
+
+  hasFailed() {
+    return this.#error !== "";
   }
 
   isLoading() {

@@ -110,6 +110,11 @@ export function createSiteCards() {
 export function describeAlarm() {
   const sites = listSites();
   const cutSites = sites.filter(isCutOff);
+  const waits = (cluster.reply?.confirmation_waits ?? []).map(
+    ({ site, awaited_sites, command }) =>
+      `Every node of ${site} has restarted. It serves nothing until it reaches ${awaited_sites.join(" and ")}. If it has not been taken over or moved, run '${command}'.`,
+  );
+  if (waits.length && !cluster.hasFailed()) return waits.join(" ");
   if (!client.isConnected()) return "The server does not answer. Every value below is the last one received.";
   if (cutSites.length)
     return `Cut off from ${cutSites.join(" and ")}. Views that depend on ${cutSites.length > 1 ? "them" : "it"} are stale; the other sites' parts of each region stay live.`;
