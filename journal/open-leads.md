@@ -23,7 +23,6 @@ Failures that the developers, also models, saw and did not trace:
 
 From the developers' reading:
 
-- Takeovers and moves do not check that the state fits the host's heap.
 - After a rollback with wrong clocks, a takeover can misorder the copies of two holders, if one missed that rollback.
 - A step of the median clock during a failover of over 3 s makes the meters silent until they report.
 - A reading that a source's full buffer has refused can still reach a meter that was added again. With two sites down, deferred readings can wait for both.

@@ -6,11 +6,10 @@
 
 **Cause.** The check covers one encoded checkpoint, not the decoded state of all of the node's partitions.
 
-**Fix.** Before the commit, `RestoreHeapCheck` decodes one checkpoint at a time, and sums the sizes of its tables. The node refuses once that lower bound exceeds its heap.
+**First fix.** Before the commit, the node decoded one checkpoint at a time, and refused once the sum of the tables exceeded its heap. That sum was 119 MiB for this backup, which ran in 192 MiB,
+so nodes of 128 to 160 MiB still exited. One of 64 MiB exited during the decoding. Takeovers and moves had no check.
 
-**Open.** The bound is 119 MiB for this backup, which runs in 192 MiB. Nodes of 128 to 160 MiB still exit. An estimate with a margin would refuse restores that fit.
-A node of 64 MiB exits during the staging. Takeovers and moves have no such check.
+**Second fix.** A checkpoint's description states the size of its tables, so only older formats are decoded. `SeedHeapCheck` adds the node's other partitions, applies to every seed, and allows the 65% of the heap
+that `HeapBudget` plans with.
 
-**Cost.** A restore decodes each checkpoint once more.
-
-**Test.** `BackupTest.aRestoreIsRefusedBeforeItsCommitIfTheDecodedStateExceedsTheHeap`. On real processes, `recovery/copies_3_restore_exhausts_heap.py`, which is expected to fail with `--near-limit`.
+**Test.** `BackupTest.aRestoreIsRefusedBeforeItsCommitIfTheDecodedStateExceedsTheHeap`. On real processes, `recovery/copies_3_restore_exhausts_heap.py`, also with `--near-limit`.

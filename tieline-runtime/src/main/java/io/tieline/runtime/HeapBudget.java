@@ -14,7 +14,7 @@ public final class HeapBudget {
   private static final int MIN_CEILING_PERCENT = 25;
 
   /** The rest is for the young generation, fragmentation and the guaranteed parts of the shares. */
-  private static final int TARGET_OCCUPANCY_PERCENT = 65;
+  public static final int TARGET_OCCUPANCY_PERCENT = 65;
 
   private static final int SAMPLE_COUNT = 8;
 

@@ -320,6 +320,13 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return graph == null ? 0 : partition.estimateElapsedMs(graph);
   }
 
+  /** Returns the heap that the sources of this node's replica take; 0 without one. */
+  public long countTableBytes(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    ActorGraph graph = partition == null ? null : partition.getGraph();
+    return graph == null ? 0 : graph.getSources().countMinHeapBytes();
+  }
+
   /** Proposes to activate the sealed edit of a partition, if this node owns it. */
   public void activateChange(int partitionId) {
     Partition partition = partitions.get(partitionId);

@@ -70,7 +70,7 @@ final class SeedService implements EpochPolicy {
   private final CheckpointStore store;
   private final ReplicationHost replication;
   private final PartitionHost partitions;
-  private final RestoreHeapCheck heapCheck;
+private final SeedHeapCheck heapCheck;
   private final AtomicFile file;
   private final Timer timer;
   private final Timer trialTimer;
@@ -101,7 +101,7 @@ final class SeedService implements EpochPolicy {
     this.replication = replication;
     loop = admin.getLoop();
     client = new CheckpointClient(admin, () -> Objects.requireNonNull(directory.getMap()));
-    heapCheck = new RestoreHeapCheck(loop, partitions, directory.getSelf().name());
+    heapCheck = new SeedHeapCheck(loop, partitions, directory.getSelf().name());
     file = new AtomicFile(loop, disk, FILE_NAME, FILE_VERSION);
     WireReader saved = file.read();
     if (saved != null) {
@@ -192,11 +192,8 @@ final class SeedService implements EpochPolicy {
           if (bytes.length == 0 || seed.checkpoint().isArchive()) {
             return bytes;
           }
-          // Only a restore stages on a node without a map.
-          if (directory.getMap() == null) {
-            heapCheck.checkSeed(seed, bytes);
-          }
-          return seed.trial() ? runTrial(seed, bytes) : bytes;
+          heapCheck.checkSeed(seed, bytes);
+return seed.trial() ? runTrial(seed, bytes) : bytes;
         })
         .thenCompose(bytes ->
             store

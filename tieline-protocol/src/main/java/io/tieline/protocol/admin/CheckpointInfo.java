@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
  * @param term the term of its last entry; 0 if unknown, as after {@link #read}
  * @param releasedVersions by destination, the last change whose moved actors it no longer retains
  * @param catalogOffset where its bytes list the segments of stored readings; 0 if they list none
+ * @param tableBytes the heap that its sources take once it is decoded, or {@link #UNKNOWN_BYTES}
  */
 public record CheckpointInfo(
     int groupId,
@@ -29,7 +30,10 @@ public record CheckpointInfo(
     boolean changing,
     long term,
     PartitionVersions releasedVersions,
-    int catalogOffset) {
+    int catalogOffset, long tableBytes) {
+ public static final long UNKNOWN_BYTES = -1;
+
+
   private static final int CHANGING_FLAG = 1;
 
   /** The fields of disk format 4 follow. */
@@ -40,7 +44,7 @@ public record CheckpointInfo(
 
   public CheckpointInfo(
       int groupId, long index, int length, int checksum, long editVersion, boolean changing) {
-    this(groupId, index, length, checksum, editVersion, changing, 0, PartitionVersions.EMPTY, 0);
+    this(groupId, index, length, checksum, editVersion, changing, 0, PartitionVersions.EMPTY, 0, UNKNOWN_BYTES);
   }
 
   public CheckpointInfo withTerm(long newTerm) {
@@ -52,8 +56,7 @@ public record CheckpointInfo(
         editVersion,
         changing,
         newTerm,
-        releasedVersions,
-        catalogOffset);
+        releasedVersions, catalogOffset, tableBytes);
   }
 
   public static int computeChecksum(byte[] bytes, int length) {
@@ -104,7 +107,7 @@ public record CheckpointInfo(
                 .writeInt(checksum)
                 .writeVarLong(editVersion)
                 .writeByte(EXTENDED_FLAG | (changing ? CHANGING_FLAG : 0)))
-        .writeVarLong(catalogOffset);
+        .writeVarLong(catalogOffset).writeSignedVarLong(tableBytes);
   }
 
   public static CheckpointInfo read(WireReader input) {
@@ -114,15 +117,9 @@ public record CheckpointInfo(
     int checksum = input.readInt();
     long editVersion = input.readVarLong();
     int flags = input.readByte();
-    return new CheckpointInfo(
-        groupId,
-        index,
-        length,
-        checksum,
-        editVersion,
-        (flags & CHANGING_FLAG) != 0,
-        0,
-        (flags & EXTENDED_FLAG) != 0 ? PartitionVersions.read(input) : PartitionVersions.EMPTY,
-        (flags & EXTENDED_FLAG) != 0 ? input.readVarInt() : 0);
+    boolean changing = (flags & CHANGING_FLAG) != 0;
+    return (flags & EXTENDED_FLAG) == 0
+        ? new CheckpointInfo(groupId, index, length, checksum, editVersion, changing)
+        : new CheckpointInfo(groupId, index, length, checksum, editVersion, changing, 0, PartitionVersions.read(input), input.readVarInt(), input.readSignedVarLong());
   }
 }

@@ -1,5 +1,7 @@
 package io.tieline.testkit.topology;
 
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.standby.operation.SiteTakeover;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -160,6 +162,18 @@ final class BackupTest {
     ClusterMap map =
         restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster());
     assertThat(map.listSiteNames()).isEqualTo(GridDraft.SITES);
+  }
+
+  @Test
+  void aTakeoverIsRefusedIfBothSitesDoNotFitTheHostsHeap() {
+    fixture.destroySite("a");
+    PartitionHost host = fixture.cluster.getNode("b-1").getNode().getPartitionHost();
+    long ownBytes = host.listPartitionIds().stream().mapToLong(host::countTableBytes).sum();
+    fixture.world.setMaxHeapBytes(2 * ownBytes);
+
+    assertThatThrownBy(() -> fixture.cluster.waitForResult(new SiteTakeover(fixture.cluster.createAdminClient("c", 5_000 * MS), fixture.getMap(), "a", null).takeOverSite()))
+        .hasMessageContaining("and need a heap of");
+    assertThat(fixture.getMap().getSites().getFirst().isHosted()).isFalse();
   }
 
   @Test

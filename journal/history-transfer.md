@@ -1,0 +1,37 @@
+# History follows the state
+
+## Problem
+
+Once a duplicate means "an equal reading is stored", a source's state without its history counts every resend twice. State travels in five ways: a move or a split, a reconciliation, a standby's copy,
+a seed, and a backup. History is about 250 GB a day at the target load, so none of them can wait for it.
+
+## Decisions
+
+**A checkpoint lists its segments, and files follow by name.** A listed file that is missing gives `retry`, and one that no node has gives `expired`. A takeover, a move and a restore therefore
+need no protocol of their own, only sources for the store's repair.
+
+**Nodes offer their files; replicas do not search.** The first plan gave each replica a list of extra sources from the map. It failed on paper twice. After a move back, the map no longer names the former
+host. And a dead idle node would have postponed the verdict "lost" for ever. The grace period of 60 s for a removed replica's files would also have deleted a site's only history a minute after `move-site`. Now a node
+with files but no replica polls the replicas, and deletes a file only when none lacks it. One rule covers former nodes, holders and removed replicas.
+
+**A standby repeats merges.** Copying each listed file would send a reading once per merge level. A merge's bytes depend only on its rows, so a holder builds the same file and compares the checksum. Two details were
+needed. The owner merges a segment only after 15 s, or a standby would never see the last input. And merges run after the copy counts, with their inputs recorded in the manifest, because a site's partitions
+merge at the same time, which would add seconds to the lag.
+
+**A checkpoint for a standby follows a seal**, and that seal postpones the periodic one. Otherwise the checkpoint repeats four seconds of raw batches on average, or each interval has two segments with half the block length.
+
+**A copy waits for new readings only.** The design says that a checkpoint counts once the standby has every reading up to its index. Taken literally, a new standby has no usable copy for hours. A copy now waits for the segments that
+are new since the previous copy and at most 15 minutes old, so it is never worse than the one that it replaces. A first copy waits 10 s at most. The status reports the remainder.
+
+**The destination pulls a moved meter's history, by saved time.** A cursor over segment ids would not survive the origin's merges. On a second move the unfinished imports travel with the state, so no partition waits for another's import. Equal rows
+collapse, so every step can be repeated.
+
+**The origin states whether it still has everything.** After its takeover it has the meter's older readings, but not its last ones, and nothing in its files shows that. Batch numbers do not either, since they are used again. It logs an id when it
+freezes the meter; a history that lacks the id reports the whole range as deleted.
+
+| Not chosen | Why |
+|---|---|
+| Leave history in the origin, and look it up remotely | A cut would block late readings of a moved meter for a whole retention period |
+| Carry the last readings in the exported state | It needs disk reads while the meter is frozen, and only covers the loss of the origin's site in the second after a move. Those readings now stay counted, and their resend is `expired` |
+| Upload a backup's history before the commit | The restore would take as long as the upload |
+| Pin a backup's files | A pin exceeds `max_history_bytes`, so the node would evict its newest files instead. A lease retains within the limit |
