@@ -29,6 +29,9 @@ collapse, so every step can be repeated.
 **The origin states whether it still has everything.** After its takeover it has the meter's older readings, but not its last ones, and nothing in its files shows that. Batch numbers do not either, since they are used again. It logs an id when it
 freezes the meter; a history that lacks the id reports the whole range as deleted.
 
+**An import ends at the time of the freeze.** The first version took everything that the origin had. A reconciliation test then read eight readings twice: the origin had been taken over, had served its obsolete copy after
+`skip-verification`, and had saved readings that the moved state never counted. Importing those would also have turned their replay into duplicates.
+
 | Not chosen | Why |
 |---|---|
 | Leave history in the origin, and look it up remotely | A cut would block late readings of a moved meter for a whole retention period |

@@ -80,10 +80,7 @@ final class Extraction {
     retainedFromMs = state.getCatalog().retainedFromMs();
     if (!state.freezeIds.containsId(request.range().freezeId())) {
       lostTimestamps = request.range().timestamps();
-      retainedFromMs =
-          Math.max(
-              retainedFromMs,
-              Math.min(request.range().throughMs(), service.loop.getWallClockMs()) + 1);
+      retainedFromMs = Math.max(retainedFromMs, request.range().throughMs() + 1);
     }
     ArrayDeque<Segment> olderSegments = new ArrayDeque<>();
     for (Segment segment : state.getCatalog().segments().reversed()) {

@@ -17,7 +17,10 @@ final class FreezeIds {
 
   private final ArrayDeque<Long> ids = new ArrayDeque<>();
 
-  void addFreeze(long lastBatch, long wallClockMs) {
+  private long lastTimeMs;
+
+  void addFreeze(long lastBatch, long wallClockMs, long maxSavedMs) {
+    lastTimeMs = Math.max(wallClockMs, maxSavedMs);
     ids.add(lastBatch << CLOCK_BITS | (wallClockMs & ((1 << CLOCK_BITS) - 1)));
     if (ids.size() > MAX_COUNT) {
       ids.remove();
@@ -28,6 +31,14 @@ final class FreezeIds {
     return ids.isEmpty() ? 0 : ids.getLast();
   }
 
+  /**
+   * Returns a bound on the saved times before the last freeze. An origin that loses the freeze can
+   * save later readings, which the exported state has not counted.
+   */
+  long getLastTimeMs() {
+    return lastTimeMs;
+  }
+
   boolean containsId(long id) {
     long lastBatch = id >>> CLOCK_BITS;
     return lastBatch == 0
@@ -36,10 +47,11 @@ final class FreezeIds {
   }
 
   void writeSnapshot(WireWriter output) {
-    output.writeList(ids, WireWriter::writeVarLong);
+    output.writeList(ids, WireWriter::writeVarLong).writeVarLong(lastTimeMs);
   }
 
   void restoreSnapshot(WireReader input) {
     ids.addAll(input.readList(WireReader::readVarLong));
+    lastTimeMs = input.readVarLong();
   }
 }

@@ -165,4 +165,8 @@ final class ReadingBatch implements RowBatch {
         BitSet.valueOf(input.readBytes()),
         input.readBytes());
   }
+
+  long getSavedMs() {
+    return savedMs;
+  }
 }

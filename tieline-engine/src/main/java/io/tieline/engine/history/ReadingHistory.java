@@ -5,11 +5,13 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.CatalogEdit;
 import io.tieline.store.RowBatch;
+import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +62,13 @@ public final class ReadingHistory {
 
   /** Call this when sources that will be exported have stopped accepting events. */
   public void recordFreeze(long wallClockMs) {
-    freezeIds.addFreeze(getLastBatch(), wallClockMs);
+    long maxSavedMs =
+        LongStream.concat(
+                catalog.segments().stream().mapToLong(Segment::maxSavedMs),
+                unsealedBatches.stream().mapToLong(ReadingBatch::getSavedMs))
+            .max()
+            .orElse(0);
+    freezeIds.addFreeze(getLastBatch(), wallClockMs, maxSavedMs);
   }
 
   /** Returns where the readings of a frozen source of this partition, {@code partitionId}, are. */
@@ -68,7 +76,8 @@ public final class ReadingHistory {
     List<HistoryReference.Part> parts = imports.listParts(getSeries(handle));
     parts.add(
         new HistoryReference.Part(
-            RemoteRange.createComplete(partitionId, freezeIds.getLastId()),
+            RemoteRange.createComplete(
+                partitionId, freezeIds.getLastId(), freezeIds.getLastTimeMs()),
             getSeries(handle),
             bounds));
     return new HistoryReference(parts, fastClocks.containsHandle(handle));

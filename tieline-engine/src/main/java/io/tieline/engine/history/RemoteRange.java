@@ -16,9 +16,10 @@ record RemoteRange(int partitionId, long freezeId, long throughMs, TimeRanges ti
   /** The value of {@code throughMs} once everything is imported. */
   static final long NO_TIME = -1;
 
-  static RemoteRange createComplete(int partitionId, long freezeId) {
-    return new RemoteRange(
-        partitionId, freezeId, Long.MAX_VALUE, TimeRanges.createUpTo(Long.MAX_VALUE));
+  private static final TimeRanges ALL_TIMESTAMPS = TimeRanges.createUpTo(Long.MAX_VALUE);
+
+  static RemoteRange createComplete(int partitionId, long freezeId, long throughMs) {
+    return new RemoteRange(partitionId, freezeId, throughMs, ALL_TIMESTAMPS);
   }
 
   RemoteRange withRemainder(long newThroughMs, TimeRanges newTimestamps) {
@@ -30,15 +31,20 @@ record RemoteRange(int partitionId, long freezeId, long throughMs, TimeRanges ti
   }
 
   WireWriter write(WireWriter output) {
-    boolean complete = throughMs == Long.MAX_VALUE;
-    output.writeVarLong(partitionId).writeVarLong(freezeId).writeBoolean(complete);
-    return complete ? output : timestamps.write(output.writeSignedVarLong(throughMs));
+    boolean hasAllTimestamps = timestamps.equals(ALL_TIMESTAMPS);
+    output
+        .writeVarLong(partitionId)
+        .writeVarLong(freezeId)
+        .writeSignedVarLong(throughMs)
+        .writeBoolean(hasAllTimestamps);
+    return hasAllTimestamps ? output : timestamps.write(output);
   }
 
   static RemoteRange read(WireReader input) {
-    RemoteRange complete = createComplete(input.readVarInt(), input.readVarLong());
-    return input.readBoolean()
-        ? complete
-        : complete.withRemainder(input.readSignedVarLong(), TimeRanges.read(input));
+    return new RemoteRange(
+        input.readVarInt(),
+        input.readVarLong(),
+        input.readSignedVarLong(),
+        input.readBoolean() ? ALL_TIMESTAMPS : TimeRanges.read(input));
   }
 }

@@ -331,7 +331,8 @@ final class CheckpointStore {
                 partitions.isChanging(partitionId),
                 0,
                 state.getChange().getRetainedExports().getReleasedVersions(),
-                graph == null ? 0 : graph.getSources().getHistory().getCatalogOffset(), partitions.countTableBytes(partitionId))
+                graph == null ? 0 : graph.getSources().getHistory().getCatalogOffset(),
+                partitions.countTableBytes(partitionId))
             .write(new WireWriter())
             .writeVarLong(
                 Objects.requireNonNull(replication.findReplica(partitionId)).findEntryTerm(index))

@@ -1,15 +1,16 @@
 package io.tieline.engine.standby;
 
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.runtime.EventLoop;
-import java.util.HashMap;
 import io.tieline.runtime.HeapBudget;
-import java.util.Map;
-import io.tieline.engine.partition.PartitionHost;
-import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.runtime.wire.WireReader;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Refuses a restore, a takeover or a move after which the tables of this node's partitions would
  * leave too little of its heap. Running out of memory would also stop the partitions that it has.
@@ -32,16 +33,29 @@ final class SeedHeapCheck {
     if (seed.id() != seedId) {
       seedId = seed.id();
       tableBytesByPartition.clear();
-      partitions.listPartitionIds().forEach(id -> tableBytesByPartition.put(id, partitions.countTableBytes(id)));
+      partitions
+          .listPartitionIds()
+          .forEach(id -> tableBytesByPartition.put(id, partitions.countTableBytes(id)));
     }
     long statedBytes = seed.checkpoint().tableBytes();
-    tableBytesByPartition.put(seed.checkpoint().groupId(), statedBytes == CheckpointInfo.UNKNOWN_BYTES ? measureTableBytes(seed, checkpoint) : statedBytes);
+    tableBytesByPartition.put(
+        seed.checkpoint().groupId(),
+        statedBytes == CheckpointInfo.UNKNOWN_BYTES
+            ? measureTableBytes(seed, checkpoint)
+            : statedBytes);
     long totalBytes = tableBytesByPartition.values().stream().mapToLong(Long::longValue).sum();
     long requiredHeapBytes = Math.ceilDiv(100 * totalBytes, HeapBudget.TARGET_OCCUPANCY_PERCENT);
     if (requiredHeapBytes > loop.getMaxHeapBytes()) {
       throw new AdminException(
-          "the partitions of node " + nodeName + " take at least " + totalBytes + " bytes and need a heap of " + requiredHeapBytes
-              + ", but its heap has " + loop.getMaxHeapBytes() + "; restart it with a larger heap, or add nodes");
+          "the partitions of node "
+              + nodeName
+              + " take at least "
+              + totalBytes
+              + " bytes and need a heap of "
+              + requiredHeapBytes
+              + ", but its heap has "
+              + loop.getMaxHeapBytes()
+              + "; restart it with a larger heap, or add nodes");
     }
   }
 

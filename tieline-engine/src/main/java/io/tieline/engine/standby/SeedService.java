@@ -70,7 +70,7 @@ final class SeedService implements EpochPolicy {
   private final CheckpointStore store;
   private final ReplicationHost replication;
   private final PartitionHost partitions;
-private final SeedHeapCheck heapCheck;
+  private final SeedHeapCheck heapCheck;
   private final AtomicFile file;
   private final Timer timer;
   private final Timer trialTimer;
@@ -193,7 +193,7 @@ private final SeedHeapCheck heapCheck;
             return bytes;
           }
           heapCheck.checkSeed(seed, bytes);
-return seed.trial() ? runTrial(seed, bytes) : bytes;
+          return seed.trial() ? runTrial(seed, bytes) : bytes;
         })
         .thenCompose(bytes ->
             store

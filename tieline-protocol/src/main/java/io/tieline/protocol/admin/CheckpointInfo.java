@@ -30,9 +30,9 @@ public record CheckpointInfo(
     boolean changing,
     long term,
     PartitionVersions releasedVersions,
-    int catalogOffset, long tableBytes) {
- public static final long UNKNOWN_BYTES = -1;
-
+    int catalogOffset,
+    long tableBytes) {
+  public static final long UNKNOWN_BYTES = -1;
 
   private static final int CHANGING_FLAG = 1;
 
@@ -44,7 +44,17 @@ public record CheckpointInfo(
 
   public CheckpointInfo(
       int groupId, long index, int length, int checksum, long editVersion, boolean changing) {
-    this(groupId, index, length, checksum, editVersion, changing, 0, PartitionVersions.EMPTY, 0, UNKNOWN_BYTES);
+    this(
+        groupId,
+        index,
+        length,
+        checksum,
+        editVersion,
+        changing,
+        0,
+        PartitionVersions.EMPTY,
+        0,
+        UNKNOWN_BYTES);
   }
 
   public CheckpointInfo withTerm(long newTerm) {
@@ -56,7 +66,9 @@ public record CheckpointInfo(
         editVersion,
         changing,
         newTerm,
-        releasedVersions, catalogOffset, tableBytes);
+        releasedVersions,
+        catalogOffset,
+        tableBytes);
   }
 
   public static int computeChecksum(byte[] bytes, int length) {
@@ -107,7 +119,8 @@ public record CheckpointInfo(
                 .writeInt(checksum)
                 .writeVarLong(editVersion)
                 .writeByte(EXTENDED_FLAG | (changing ? CHANGING_FLAG : 0)))
-        .writeVarLong(catalogOffset).writeSignedVarLong(tableBytes);
+        .writeVarLong(catalogOffset)
+        .writeSignedVarLong(tableBytes);
   }
 
   public static CheckpointInfo read(WireReader input) {
@@ -120,6 +133,16 @@ public record CheckpointInfo(
     boolean changing = (flags & CHANGING_FLAG) != 0;
     return (flags & EXTENDED_FLAG) == 0
         ? new CheckpointInfo(groupId, index, length, checksum, editVersion, changing)
-        : new CheckpointInfo(groupId, index, length, checksum, editVersion, changing, 0, PartitionVersions.read(input), input.readVarInt(), input.readSignedVarLong());
+        : new CheckpointInfo(
+            groupId,
+            index,
+            length,
+            checksum,
+            editVersion,
+            changing,
+            0,
+            PartitionVersions.read(input),
+            input.readVarInt(),
+            input.readSignedVarLong());
   }
 }

@@ -1,7 +1,5 @@
 package io.tieline.testkit.topology;
 
-import io.tieline.engine.partition.PartitionHost;
-import io.tieline.engine.standby.operation.SiteTakeover;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
+import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
@@ -165,19 +164,7 @@ final class BackupTest {
   }
 
   @Test
-  void aTakeoverIsRefusedIfBothSitesDoNotFitTheHostsHeap() {
-    fixture.destroySite("a");
-    PartitionHost host = fixture.cluster.getNode("b-1").getNode().getPartitionHost();
-    long ownBytes = host.listPartitionIds().stream().mapToLong(host::countTableBytes).sum();
-    fixture.world.setMaxHeapBytes(2 * ownBytes);
-
-    assertThatThrownBy(() -> fixture.cluster.waitForResult(new SiteTakeover(fixture.cluster.createAdminClient("c", 5_000 * MS), fixture.getMap(), "a", null).takeOverSite()))
-        .hasMessageContaining("and need a heap of");
-    assertThat(fixture.getMap().getSites().getFirst().isHosted()).isFalse();
-  }
-
-  @Test
-  void aRestoreIsRefusedBeforeItsCommitIfTheDecodedStateExceedsTheHeap() {
+  void aRestoreOrTakeoverIsRefusedBeforeItsCommitIfTheTablesNearlyFillTheHeap() {
     List<Transformer> transformers =
         IntStream.range(0, 200)
             .mapToObj(number ->
@@ -201,16 +188,28 @@ final class BackupTest {
                     original.getNewestMap("a"),
                     new MemoryStorage(new HashMap<>()))
                 .writeBackup());
+    long tableBytes =
+        backup.copies().getFirst().listPartitionCheckpoints().stream()
+            .mapToLong(CheckpointInfo::tableBytes)
+            .sum();
+    original.listNodes("a").forEach(SimulatedNode::losePower);
+    original.getWorld().setMaxHeapBytes(tableBytes * 5 / 4);
+    SiteTakeover takeover =
+        new SiteTakeover(
+            original.createAdminClient("c", 3_000 * MS), original.getNewestMap("c"), "a", backup);
+    assertThatThrownBy(() -> original.waitForResult(takeover.takeOverSite()))
+        .hasMessageContaining("the partitions of node b-");
+
     SimulatedCluster restored = createEmptyCluster();
     List<NodeInfo> nodes = restored.listNodes().stream().map(SimulatedNode::getInfo).toList();
     AdminClient admin = restored.createAdminClient("a", 3_000 * MS);
-    restored.getWorld().setMaxHeapBytes(1 << 20);
+    restored.getWorld().setMaxHeapBytes(tableBytes * 5 / 4);
     assertThatThrownBy(() ->
             restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster()))
-        .hasMessageContaining("the partitions of node a-1 take at least");
+        .hasMessageContaining("the partitions of node a-");
     assertThat(restored.getNode("a-1").getNode().getDirectory().getMap()).isNull();
 
-    restored.getWorld().setMaxHeapBytes(2 << 20);
+    restored.getWorld().setMaxHeapBytes(tableBytes * 8 / 5);
     assertThat(
             restored
                 .waitForResult(

@@ -213,6 +213,8 @@ final class HistoryTransferTest {
     fixture.destroySite(site);
     long completeUnixMs = cluster.waitForResult(fixture.startTakeover(site)).completeUnixMs();
     fixture.waitUntilFresh(15_000);
+    // A replay gets retry until each segment has arrived or counts as lost.
+    IntStream.range(0, 12).forEach(readings::waitForPage);
     fixture.checkExactAfterReplay(completeUnixMs);
   }
 
