@@ -1,6 +1,7 @@
 /*
  * The restart fence and the history register, for one group on the three nodes of site A.
- * B is the standby of A, and C is its standby while B is hosted.
+ * B is the standby of A, and C is its standby while B is hosted. SITE_CHANGES enables the takeover
+ * of A, and the takeover and return of B.
  *
  * Elections are atomic, since replication.pml checks them. A majority of three stands for the
  * extended quorum of five: the voters that a forced recovery leaves out can elect a leader.
@@ -63,7 +64,8 @@ byte protected_history;
 #define CONTINUES(candidate, entry) \
   (entry.history == NONE || HAS(lineage[candidate], entry.history) || register_number[candidate] >= entry.number)
 #define IS_RECOVERY(candidate) (voters[candidate] != ALL_NODES)
-#define HAS_MAJORITY(candidate) (2 * COUNT(NODES_WITH(joined, candidate) & voters[candidate]) > COUNT(voters[candidate]))
+#define IS_MAJORITY(mask, candidate) (2 * COUNT((mask) & voters[candidate]) > COUNT(voters[candidate]))
+#define HAS_MAJORITY(candidate) IS_MAJORITY(NODES_WITH(joined, candidate), candidate)
 #ifdef NO_REGISTER_CHECK
 #define MAY_LEAD(candidate) true
 #else
@@ -84,7 +86,7 @@ byte protected_history;
 
 #define GRANTS(voter) (!HAS(quorum, voter) || disk[voter] == NONE || HAS(lineage[disk[node]], disk[voter]))
 #ifdef MAJORITY_REPLACES
-#define MAY_REPLACE (2 * COUNT(quorum & voters[site_copy.history]) > COUNT(voters[site_copy.history]))
+#define MAY_REPLACE IS_MAJORITY(quorum, site_copy.history)
 #else
 #define MAY_REPLACE ((voters[site_copy.history] & ~quorum) == 0)
 #endif
@@ -116,7 +118,7 @@ inline clear_entry(entry) {
 inline join_history(member, joined_history) {
   disk[member] = joined_history;
   joined[member] = joined_history;
-  old_disks[member] = old_disks[member] | BIT(joined_history)
+  old_disks[member] = (old_disk_count < MAX_OLD_DISKS -> old_disks[member] | BIT(joined_history) : old_disks[member])
 }
 
 inline start_history(members, new_voters) {
@@ -190,7 +192,8 @@ inline run_election() {
   :: quorum = ALL_NODES & ~BIT((node + 2) % NODE_COUNT)
   fi;
   if
-  :: (quorum & ~running_nodes) == 0 && GRANTS(0) && GRANTS(1) && GRANTS(2) && (MAY_LEAD(disk[node]) || MAY_REPLACE) ->
+  :: (quorum & ~running_nodes) == 0 && IS_MAJORITY(quorum, disk[node]) &&
+      GRANTS(0) && GRANTS(1) && GRANTS(2) && (MAY_LEAD(disk[node]) || MAY_REPLACE) ->
     if
     :: protected_history != NONE && !HAS(lineage[disk[node]], protected_history) ->
       assert(!HOLDS_PROTECTED(0) && !HOLDS_PROTECTED(1) && !HOLDS_PROTECTED(2));
@@ -238,6 +241,7 @@ inline run_other_sites() {
   if
   :: deliver_claim()
   :: confirmed_nodes != 0 -> merge_entry(site_copy, catalog[STANDBY])
+#ifdef SITE_CHANGES
   :: !is_taken_over && ARE_STOPPED(ALL_NODES) -> is_taken_over = true; knows_takeover[STANDBY] = true
   /* C takes over B, and A too if B hosted it. */
   :: !has_former_b -> has_former_b = true; is_b_hosted = true; knows_takeover[C] = is_taken_over; copy_register(C, B)
@@ -249,6 +253,7 @@ inline run_other_sites() {
 #endif
     clear_entry(catalog[B]);
     copy_register(B, C)
+#endif
   fi
 }
 

@@ -132,6 +132,10 @@ final class HistoryArbiter {
         : committed;
   }
 
+  boolean hasConflictWith(String memberName) {
+    return !conflictsByName.isEmpty() && getConflicts().containsKey(memberName);
+  }
+
   List<String> listConflictingMembers() {
     return List.copyOf(getConflicts().keySet());
   }
@@ -249,6 +253,7 @@ final class HistoryArbiter {
     return group.isElected()
         || group.isNewlyRecovered()
         || (group.getBarrierState() == JoinBarrier.State.JOINED
+            && !lacksRegisteredHistory()
             && group.election.getLeaderlessNs() < ForcedRecovery.MIN_LEADERLESS_NS);
   }
 }

@@ -201,9 +201,11 @@ final class Replicator extends MemberProgress {
   private void sendAppend(List<LogEntry> entries, long replicatedIndex) {
     lastSendNs = context.loop.getNowNs();
     heartbeatDue = false;
+    // The responses of a member that has restarted with another history do not reset matchIndex.
+    boolean includesLineage =
+        log.findTerm(matchIndex) != group.getTerm() || group.arbiter.hasConflictWith(name);
     peer.send(
-        group.createHeader(
-            peer, group.round.getNumber(), log.findTerm(matchIndex) != group.getTerm()),
+        group.createHeader(peer, group.round.getNumber(), includesLineage),
         new Message.Append(
             lastSendNs,
             attempt,

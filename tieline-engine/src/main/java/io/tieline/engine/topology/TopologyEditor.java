@@ -211,6 +211,7 @@ public final class TopologyEditor {
           String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
           return CompletableFuture.failedFuture(
               message.contains(ChangeCommands.CONFLICT_MESSAGE)
+                      || message.contains(ChangeCommands.LOST_EDIT_MESSAGE)
                   ? new AdminException(message)
                   : failure);
         });

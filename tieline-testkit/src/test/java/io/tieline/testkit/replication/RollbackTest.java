@@ -52,6 +52,26 @@ class RollbackTest extends ThreeVoterFixture {
     assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
   }
 
+  @Test
+  void anIdleLeaderReplacesADiskOfTheLostHistoryThatItReachesFirst() {
+    List<Map<String, byte[]>> oldImages =
+        voters.stream().map(node -> node.disk.captureImage()).toList();
+    long keptIndex = history.getLastIndex();
+    cluster.commitCommands(GROUP, 3);
+    cluster.world.runFor(3 * SECOND);
+    Map<String, byte[]> lostImage = c.disk.captureImage();
+    voters.forEach(TestNode::kill);
+    history.discardAfter(keptIndex);
+    startFromImages(oldImages);
+    cluster.waitForReplication(GROUP, VOTERS);
+
+    c.kill();
+    c.disk.restoreImage(lostImage);
+    c.start();
+
+    assertThat(cluster.world.runUntil(() -> c.hasJoined(GROUP), SECOND)).isTrue();
+  }
+
   /** Returns the disks from before the rollback. */
   private Map<TestNode, Map<String, byte[]>> rollBackHistoryWithFastClocks(
       GroupHistory laterHistory) {

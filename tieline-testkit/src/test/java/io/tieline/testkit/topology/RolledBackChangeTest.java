@@ -4,13 +4,19 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.link.ViewStatus;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +61,54 @@ final class RolledBackChangeTest {
     checkReconciled();
     assertThat(fixture.getSnapshot("c", "meter/M0").getField("reading_count"))
         .isGreaterThanOrEqualTo(countBeforeMove + laterCount);
+  }
+
+  @Test
+  void aCommandWhoseStagedEditIsRolledBackCanPlanAgain() {
+    fixture.draft.transformers[0] = 4;
+    TopologyEditor editor = fixture.createEditor("c");
+    TopologyPlan plan = fixture.planDraft(editor);
+    int coordinatorId = plan.edits().keySet().iterator().next();
+    CompletableFuture<?> commit = editor.commitPlan(plan);
+    waitForPhase(coordinatorId, Phase.LOCKED);
+    Runnable rollback = fixture.captureDisks("a");
+    waitForPhase(coordinatorId, Phase.PREPARED);
+    fixture.world.runFor(5 * MS);
+
+    rollback.run();
+
+    fixture.cluster.waitUntil("the refusal", 20_000 * MS, commit::isDone);
+    assertThat(commit.exceptionNow())
+        .isInstanceOf(AdminException.class)
+        .hasMessageContaining(ChangeCommands.LOST_EDIT_MESSAGE);
+    fixture.applyDraft();
+    checkReconciled();
+  }
+
+  private void waitForPhase(int partitionId, Phase phase) {
+    PartitionHost host =
+        Objects.requireNonNull(fixture.cluster.findOwner(partitionId)).getNode().getPartitionHost();
+    PartitionState state = Objects.requireNonNull(host.findOwnedState(partitionId));
+    fixture.cluster.waitUntil(
+        "the phase " + phase, 5_000 * MS, () -> state.getChange().getStatus().phase() == phase);
+  }
+
+  @Test
+  void aSiteThatIsRolledBackDuringACutServesOnlyOnceItCanReconcile() {
+    Runnable rollback = fixture.captureDisks("a");
+    fixture.draft.transformers[0] = 4;
+    fixture.applyDraft();
+    fixture.isolateNodes("a");
+
+    rollback.run();
+
+    assertThat(
+            fixture.world.runUntil(
+                () -> SiteLossFixture.acceptsEvents(fixture.cluster.listNodes("a")), 15_000 * MS))
+        .isFalse();
+    fixture.cluster.getNetwork().heal();
+    fixture.world.runFor(8_000 * MS);
+    checkReconciled();
   }
 
   /**

@@ -25,6 +25,9 @@ public final class ChangeCommands {
   /** Part of the refusal of a command whose change has lost the partition's lock. */
   public static final String CONFLICT_MESSAGE = "another topology change has locked the partition";
 
+  /** Refuses a step of a change that is not committed, which can therefore be planned again. */
+  public static final String LOST_EDIT_MESSAGE = "the partition has lost a part of the staged edit";
+
   /** Ordinals are logged. */
   public enum Operation {
     LOCK,

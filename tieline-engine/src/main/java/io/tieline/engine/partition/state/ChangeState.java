@@ -15,6 +15,7 @@ import io.tieline.engine.rule.RuleBook;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.raft.Discontinuity;
+import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
@@ -251,8 +252,16 @@ public final class ChangeState {
         ChangeCommands.CONFLICT_MESSAGE + ", for version " + status.version());
   }
 
+  /** A rollback can undo steps that the command has seen acknowledged. */
+  private static void requireStagedEdit(boolean isStaged) {
+    if (!isStaged) {
+      throw new IllegalArgumentException(ChangeCommands.LOST_EDIT_MESSAGE);
+    }
+  }
+
   private void stageChunk(WireReader input) {
-    int offset = input.readIndex(editBytes.length + 1L);
+    int offset = input.readVarInt();
+    requireStagedEdit(offset <= editBytes.length);
     int length = input.getRemaining();
     if (offset + length > ChangeCommands.MAX_EDIT_BYTES) {
       throw new IllegalArgumentException(
@@ -269,8 +278,18 @@ public final class ChangeState {
 
   private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules, boolean startsTransit) {
     switch (phase) {
-      case PREPARED -> prepareEdit(graph, rules, PartitionEdit::listDepartingActors);
-      case COMMITTED -> requirePhase(Phase.PREPARED, Phase.PREPARED);
+      case PREPARED -> {
+        try {
+          prepareEdit(graph, rules, PartitionEdit::listDepartingActors);
+        } catch (MalformedDataException truncation) {
+          throw new IllegalArgumentException(
+              ChangeCommands.LOST_EDIT_MESSAGE + ": " + truncation.getMessage(), truncation);
+        }
+      }
+      case COMMITTED -> {
+        requireStagedEdit(status.phase() != Phase.LOCKED);
+        requirePhase(Phase.PREPARED, Phase.PREPARED);
+      }
       case FROZEN -> {
         requirePhase(Phase.PREPARED, Phase.COMMITTED);
         if (verification.mayHaveServedObsoleteActors()) {
