@@ -142,11 +142,13 @@ final class ConformanceRun {
     for (CheckedMeter meter : meters) {
       if (Math.max(meter.getNextArrivalMs(), lossMs) < nowMs - RESULT_TIMEOUT_MS) {
         throw new AssertionError(
-            meter.id + " has no result for " + meter.createNextDelivery(nowMs));
+            meter.id
+                + (waitingMeters.contains(meter) ? " has no result for " : " has no owner for ")
+                + meter.createNextDelivery(nowMs));
       }
       if (meter.getNextArrivalMs() <= nowMs
           ? !waitingMeters.contains(meter)
-          : answeredMeters.contains(meter)) {
+          : answeredMeters.contains(meter) || restartedMeters.contains(meter)) {
         findOwner(meter).ifPresent(owner -> advanceMeter(meter, owner));
       }
     }
@@ -222,6 +224,16 @@ final class ConformanceRun {
     return field -> row[RowLayout.FIRST_FIELD + fields.indexOf(field)];
   }
 
+  private void recordResult(
+      CheckedMeter meter, long arrivalMs, long retainedFromMs, EventResult result) {
+    waitingMeters.remove(meter);
+    if (!result.isRetryable()) {
+      meter.checkResult(arrivalMs, retainedFromMs, result);
+      answeredMeters.add(meter);
+      results.add(result);
+    }
+  }
+
   private void submitReading(CheckedMeter meter, Owner owner) {
     ActorGraph graph = owner.partition().getGraph();
     Delivery delivery = meter.createNextDelivery(getNowMs());
@@ -249,15 +261,10 @@ final class ConformanceRun {
               @Override
               public void onApplied(byte @Nullable [] ordinals, int eventCount) {
                 EventResult result = EventResult.values()[ordinals == null ? 0 : ordinals[0]];
-                waitingMeters.remove(meter);
-                if (!result.isRetryable()) {
-                  meter.checkResult(
-                      graph.getWallClockMs(),
-                      graph.getSources().getHistory().getCatalog().retainedFromMs(),
-                      result);
-                  answeredMeters.add(meter);
-                  results.add(result);
-                }
+                long arrivalMs = graph.getWallClockMs();
+                long retainedFromMs = graph.getSources().getHistory().getCatalog().retainedFromMs();
+                // The owner would take a failed check for an exception of its own.
+                world.schedule(0, () -> recordResult(meter, arrivalMs, retainedFromMs, result));
               }
 
               @Override
