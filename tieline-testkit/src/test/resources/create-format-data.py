@@ -86,6 +86,8 @@ def write_recovered_data(cluster, is_control):
     cluster.start_nodes("a2")
     harness.require(not gateway.replay_readings(0), "the replay was not acknowledged")
     gateway.send_rounds(20)
+    if OUTPUT_DIRECTORY.name == "format-3":
+        cluster.run_command("cluster", "acknowledge-loss", "--site", "a")
     return write_files(cluster, gateway, {node.name: node.data_directory for node in cluster.nodes.values()}, {}, "recovered-")
 
 

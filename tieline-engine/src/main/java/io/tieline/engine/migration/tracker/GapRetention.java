@@ -83,8 +83,7 @@ final class GapRetention {
   /** The number of events that have added a page, from format version 3 on. Replicated state. */
   long addedPageCount;
 
-  GapRetention(
-      SummaryTable summaries, RecordStore headerStore, RecordStore pageStore) {
+  GapRetention(SummaryTable summaries, RecordStore headerStore, RecordStore pageStore) {
     this.summaries = summaries;
     this.pageStore = pageStore;
     source = new SourceHeader(summaries, headerStore, pageStore);

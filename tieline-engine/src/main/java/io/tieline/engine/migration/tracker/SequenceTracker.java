@@ -40,8 +40,7 @@ public final class SequenceTracker {
   private final HistoryEditor editor = new HistoryEditor(tails, source, pageList, recent);
   private final Version1Converter converter = new Version1Converter(tails, source, pageList);
   private final Version1Tracker version1 = new Version1Tracker();
-  private final GapRetention retention =
-      new GapRetention(summaries, headers, pages);
+  private final GapRetention retention = new GapRetention(summaries, headers, pages);
   private final SavedEvents savedEvents =
       new SavedEvents(tails, source, pageList, recent, version1);
 
