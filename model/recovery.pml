@@ -9,14 +9,15 @@
  *
  * Invariants:
  *   1. At most one history serves, and none does after a takeover.
- *   2. No election replaces a registered history that has served while one of its voters has it.
+ *   2. No election replaces a registered or force-recovered history that has served, while one of
+ *      its voters has it.
  *
- * Assumptions, whose macros also give a violation:
- *   FALSE_ATTESTATION  The nodes that an operator declares stopped are stopped, and those of a
- *                      forced recovery stay so until it serves or its node stops.
- *   EARLY_OLD_DISK     Old disks return only after the newest history has been registered.
- * Two more are built in: an operator's commands do not overlap, and the standby changes only after
- * the other catalogs have copied its register. Confirmed processes share one copy of the register.
+ * Assumptions:
+ *   1. The nodes that an operator declares stopped are stopped, and those of a forced recovery stay
+ *      so until it serves or its node stops. FALSE_ATTESTATION removes this one.
+ *   2. An operator's commands do not overlap.
+ *   3. The standby changes only after the other catalogs have copied its register.
+ *   4. Confirmed processes share one copy of the register.
  */
 #define NODE_COUNT 3
 #define ALL_NODES 7
@@ -97,15 +98,10 @@ byte protected_history;
 #else
 #define ARE_STOPPED(mask) ((running_nodes & (mask)) == 0)
 #endif
-#ifdef EARLY_OLD_DISK
-#define MAY_RESTORE true
-#else
-#define MAY_RESTORE (catalog[STANDBY].history == history_count)
-#endif
 
 inline merge_entry(target, source) {
   if
-  :: source.number > target.number -> target.history = source.history; target.number = source.number
+  :: source.number >= target.number -> target.history = source.history; target.number = source.number
   :: else
   fi
 }
@@ -143,7 +139,7 @@ inline confirm_node() {
 inline run_stopped_node() {
   if
   :: pending_recovery == NONE -> running_nodes = running_nodes | BIT(node)
-  :: old_disk_count < MAX_OLD_DISKS && MAY_RESTORE ->
+  :: old_disk_count < MAX_OLD_DISKS ->
     select (other : 0 .. MAX_HISTORY);
     if
     :: other == NONE || HAS(old_disks[node], other) -> disk[node] = other; old_disk_count++
@@ -264,7 +260,8 @@ inline check_owners() {
     :: SERVES(joined[node]) ->
       assert(!is_taken_over);
       pending_recovery = NONE;
-      protected_history = (site_copy.history == joined[node] -> joined[node] : protected_history)
+      protected_history =
+          (site_copy.history == joined[node] || IS_RECOVERY(joined[node]) -> joined[node] : protected_history)
     :: else
     fi
   }

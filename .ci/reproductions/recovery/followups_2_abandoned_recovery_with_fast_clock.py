@@ -3,7 +3,7 @@
 
 As peers-1, but a1's clock is 10 minutes ahead during its recovery, and correct afterwards. --control keeps it correct.
 With --elapsed it is 30 s ahead, and the power loss lasts until the recovery id is in the past.
-The site must then wait for the operator, and have every reading once a1 is stopped, and after it has restarted empty.
+Whatever the clocks say, the site must wait for the operator, and have every reading once a1 is stopped, and after it has restarted empty.
 """
 import shutil
 import sys
@@ -30,18 +30,17 @@ def run_test(cluster, is_control):
     cluster.start_nodes("a1")
     cluster.start_nodes(*names[1:])
     time.sleep(8)
-    if "--elapsed" in sys.argv and not is_control:
-        if not wait_until(lambda: "to keep them, stop a1" in cluster.get_status(via=["a2"]), 30):
-            return ["the status does not name the conflict: " + cluster.get_status(via=["a2"])]
-        if cluster.run_command("cluster", "status", "--check", via=["a2"], check=False)[0] == 0:
-            return ["the status is healthy during the conflict"]
-        cluster.kill_nodes("a1")
-        if mismatches := gateway.wait_for_match(10, via="a2"):
-            return mismatches[:3]
-        shutil.rmtree(cluster.nodes["a1"].data_directory)
-        cluster.start_nodes("a1")
-        if not cluster.wait_until_healthy(via=["a2"]):
-            return ["the site is not healthy after a1 restarted empty: " + cluster.get_status(via=["a2"])]
+    if not wait_until(lambda: "[a1] have another history" in cluster.get_status(via=["a2"]), 30):
+        return ["the status does not name the conflict: " + cluster.get_status(via=["a2"])]
+    if cluster.run_command("cluster", "status", "--check", via=["a2"], check=False)[0] == 0:
+        return ["the status is healthy during the conflict"]
+    cluster.kill_nodes("a1")
+    if mismatches := gateway.wait_for_match(10, via="a2"):
+        return mismatches[:3]
+    shutil.rmtree(cluster.nodes["a1"].data_directory)
+    cluster.start_nodes("a1")
+    if not cluster.wait_until_healthy(via=["a2"]):
+        return ["the site is not healthy after a1 restarted empty: " + cluster.get_status(via=["a2"])]
     violations = gateway.wait_for_match(10, via="a2")
     log(cluster.get_status(via=["a2"]))
     return violations[:3]

@@ -1,6 +1,7 @@
 package io.tieline.testkit.simulation;
 
 import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
@@ -166,9 +167,20 @@ final class SiteLossSimulation implements SeedRun {
     world.writeLog("fault", "the former nodes of " + site + " return");
     formerNodes.forEach(SimulatedNode::restorePower);
     if (!world.runUntil(
-        () -> formerNodes.stream().noneMatch(SimulatedNode::isRunning), 5 * SECOND_NS)) {
+        () -> formerNodes.stream().filter(this::checkFormerNode).count() == 0, 5 * SECOND_NS)) {
       throw new Violation("P2", "a former node of " + site + " still runs 5 s after its return");
     }
+  }
+
+  /** Returns whether {@code node} still runs. */
+  private boolean checkFormerNode(SimulatedNode node) {
+    PartitionHost host = node.getNode().getPartitionHost();
+    if (node.isRunning()
+        && host.listPartitionIds().stream().anyMatch(id -> host.findOwner(id) != null)) {
+      throw new Violation(
+          "P2", "a second owner runs on the former node " + node.getName() + " of " + site);
+    }
+    return node.isRunning();
   }
 
   /** The new cluster runs on the same addresses. Its id differs, so the clients restart. */

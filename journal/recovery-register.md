@@ -1,0 +1,61 @@
+# Fencing restarts and ordering histories
+
+**Problem.** In 0.2.0 a node that started in isolation served after 2 s, and the median clock gave terms and recovery ids. Four expected failures showed the result:
+former nodes acknowledged readings after a takeover, disks with fast clocks replaced a later history, and the voters that a forced recovery left out, or the image of a single voter, elected a second owner.
+
+## The fence
+
+| Who confirms a restarted site | Result |
+|---|---|
+| A timeout | The second owners above |
+| Any other site | Unsafe: one that was cut off from the standby confirms a site that was taken over |
+| Any node of the standby | Rejected by reasoning: it can lack what its catalog has committed. The catalog's leader answers, after a proof |
+| The standby, confirmed or not | Unsafe: the former nodes of a site and of its standby confirm each other |
+| **A confirmed standby, all sites, a confirmed peer or an operator** | Chosen. A power loss during a cut now needs one command |
+
+The fence forbids campaigning, not only serving, so an unconfirmed log starts no history. It made three mechanisms unnecessary: the rule that an empty disk does not vote before it has reached
+the standby, the comparison of stop times that relaxed that rule, and the attestations that a takeover repeated to the standby's nodes.
+
+## The register
+
+The options were compared by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A candidate gets its term from the register | The election can fail after the compare-and-set, and then no log continues the entry. Every election without a joined majority would also need a catalog |
+| Entries in the site's map, spread by gossip | A rolled-back catalog reuses map versions with other contents, and every restart would change the map |
+| Any log that lacks the entry waits for an operator | A rollback of all disks across a restart would no longer resume, although no better disk exists |
+| **A leader registers a committed configuration. A log that lacks it needs every registered voter** | Chosen. Elections read a copy in memory, and never wait for the standby |
+
+A site's own catalog keeps no register for it. Catalogs and clusters of one site must decide without one anyway, so `HistoryArbiter` detects conflicts from the two logs alone, and the register is its first rule.
+A history's first term is a random step of up to 2^22 above the registered term. It only has to be unique, which fails about once in 2^22 per pair of terms, and only after a rollback.
+
+**Cost.** Clocks resolved two cases that now wait for a choice unless the register orders them: a whole group restarts with one disk of a lost history, or with the disk of an abandoned recovery.
+With wrong clocks both were resolved wrongly. In the other direction, a returning disk no longer stops a running group of three, and no wait requires emptying a directory.
+
+**The standby assignment is still derived from the map.** A stored one would be changed by the site's own catalog. If the site died right after that commit, the former standby would take it over
+while its disks name the new one, so it needs a two-phase handover, and a site that is down cannot do either phase. Instead every catalog copies the register, a move reads the standby's map, and a takeover
+waits while a site is moving back. A changing list of sites will need the stored assignment.
+
+**What still uses time.** An election without a joined majority starts 1 s after the process, unless every member has answered. Four of five voters must resume without the fifth, and without a standby
+nothing else lets a running recovered node speak first. No promise rests on it. Versions keep their clock bound, and so does the index of a forced recovery; neither decides between histories.
+
+**No outcome is safe in both** of these, in a site without a standby: four voters start after a power loss that destroyed the fifth, or they start cut off from a fifth that was force-recovered. They serve, and their writes are set aside when they meet it.
+
+## Wrong guesses
+
+- The leader omitted its lineage once a member had an entry of its term. A member that restarted with another history then saw an ordinary leader, and the leader ignored its conflicting answers, for ever.
+  Only an idle catalog showed it, in `SalvageTest`. The leader now sends its lineage to each member with a conflict.
+- With a register, the restart quorum of former voters seemed unnecessary. But the image of a just-recovered single voter would then elect itself if the group's growth was not yet registered. It is dropped only from three voters on.
+- The first model let two learners of a recovery elect a leader, and reported two owners. That was the model's error.
+
+## The model
+
+`model/recovery.pml` has atomic elections on three nodes, with forced recovery, takeover, old disks, and the loss and return of the standby. With three histories it is safe in 265,422 states with the changes of sites,
+and in 1.9M with two old disks. `model/check` removes each rule in turn. Four histories did not finish in 30 s.
+
+## Two seeds of `rolled-back-commands`, on 0.2.0
+
+- 600989: a rollback removed the edit that a command had staged, and the refusal of its commit was final. It is now retryable, so the command plans again.
+- 505929: a site was rolled back during a one-way cut, and served its obsolete topology for 16 s. At the heal it learned of the lost change and stopped to reconcile, which put a healthy feed behind.
+  The fence keeps such a site from serving until the heal. After `confirm-site` that pause remains.
