@@ -115,7 +115,7 @@ public final class ReadingLookup {
   }
 
   /**
-   * States that the probe's counter has never restarted. If the sequences before and after its own
+   * States that the probe's counter has no known restart. If the sequences before and after its own
    * are stored with near timestamps, its key is then not sought any further away.
    */
   public void markSingleCycle(int probe) {
@@ -353,7 +353,7 @@ public final class ReadingLookup {
 
   /**
    * Returns false if each open probe of {@code group} is the one missing reading of a counter that
-   * has never restarted.
+   * has no known restart.
    */
   boolean mayReuseKeys(SeriesProbes group) {
     for (int index = group.start; index < group.end; index++) {

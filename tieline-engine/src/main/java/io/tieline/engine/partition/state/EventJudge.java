@@ -128,7 +128,13 @@ public final class EventJudge {
       }
       undecided
           .getLast()
-          .addEvent(stage, index, sources.getHistory().getSeries(handle), position, verdictIfNew);
+          .addEvent(
+              stage,
+              index,
+              sources.getHistory().getSeries(handle),
+              position,
+              verdictIfNew,
+              proposed.hasSingleCycle(handle));
       return Verdict.UNDECIDED;
     }
     if (verdictIfNew == Verdict.NEW) {
