@@ -136,7 +136,8 @@ final class ReadingBatch implements RowBatch {
       output.setSeries(row, incarnations.getSeries((int) events.getHandles()[index]));
       output.set(row, ReadingColumns.SAVED, savedMs);
       output.set(row, ReadingColumns.TIMESTAMP, events.getTimestampsMs()[index]);
-      output.set(row, ReadingColumns.GENERATION, events.getGenerations()[index]);
+      // An absent generation is 0.
+      output.set(row, ReadingColumns.GENERATION, Math.max(0, events.getGenerations()[index]));
       output.set(row, ReadingColumns.SEQUENCE, events.getSequences()[index]);
       output.set(row, ReadingColumns.MEASURED, events.getMeasuredTimesMs()[index]);
       for (int field = 0; field < fieldCount; field++) {

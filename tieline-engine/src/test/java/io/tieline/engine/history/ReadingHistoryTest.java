@@ -18,7 +18,7 @@ class ReadingHistoryTest {
     EventColumns events = new EventColumns().reset(0, 1, 0);
     byte[] ordinals = new byte[results.length];
     for (int handle = 0; handle < results.length; handle++) {
-      events.addEvent(handle, 0, sequence, 1_000 * sequence, new long[] {5}, 0);
+      events.addEvent(handle, Rows.ABSENT, sequence, 1_000 * sequence, new long[] {5}, 0);
       ordinals[handle] = (byte) results[handle].ordinal();
     }
     WireWriter batch = new WireWriter();
@@ -40,6 +40,18 @@ class ReadingHistoryTest {
     return IntStream.range(0, rows.getCount())
         .mapToObj(row -> rows.get(row, ReadingColumns.SEQUENCE))
         .toList();
+  }
+
+  @Test
+  void findsAReadingWithoutAGenerationInGenerationZero() {
+    ReadingHistory history = new ReadingHistory();
+    recordBatch(history, 1, EventResult.SAVED);
+    ReadingLookup lookup = new ReadingLookup(1);
+    int probe = lookup.addProbe(history.getSeries(0), 0, 1, 1_000, new long[] {5}, 0, 1);
+
+    history.listUnsealedBatches().forEach(lookup::addStoredBatch);
+
+    assertThat(lookup.hasFact(probe, ReadingLookup.Fact.EQUAL)).isTrue();
   }
 
   @Test
