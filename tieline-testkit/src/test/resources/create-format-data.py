@@ -87,7 +87,7 @@ def write_recovered_data(cluster, is_control):
     harness.require(not gateway.replay_readings(0), "the replay was not acknowledged")
     gateway.send_rounds(20)
     if OUTPUT_DIRECTORY.name == "format-3":
-        cluster.run_command("cluster", "acknowledge-loss", "--site", "a")
+        cluster.run_command("cluster", "acknowledge-loss")
     return write_files(cluster, gateway, {node.name: node.data_directory for node in cluster.nodes.values()}, {}, "recovered-")
 
 

@@ -197,7 +197,8 @@ final class OldValueRuleTest {
         fixture.startGateway(0, 40, 10, feed, true, firstAgeHours * DAY_MS / 24);
     fixture.applyPowerRule(RuleFixture.REGION, 3_000);
     gateway.timestampAgeMs = laterAgeHours * DAY_MS / 24;
-    fixture.runFor(firstAgeHours < 0 ? RuleFixture.PROBATION_MS : 15_000);
+    // A step during the first probation of a fast clock starts another one.
+    fixture.runFor(15_000 + (firstAgeHours < 0 ? RuleFixture.PROBATION_MS : 0));
     assertThat(fixture.getStatus().unprovenSourceCount()).isEqualTo(40);
     assertThat(fixture.listStatusProblems())
         .singleElement()
