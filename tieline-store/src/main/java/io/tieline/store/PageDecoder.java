@@ -41,10 +41,10 @@ final class PageDecoder {
   }
 
   void decodeAllRows(Rows output) {
-    decodeBlocks(0, blockCount, output);
+    decodeBlocks(0, blockCount, false, output);
   }
 
-  void decodeSeries(long series, Rows output) {
+  void decodeSeries(long series, boolean onlyTimestamps, Rows output) {
     int startBlock = 0;
     for (int limit = blockCount; startBlock < limit; ) {
       int middle = (startBlock + limit) >>> 1;
@@ -59,7 +59,7 @@ final class PageDecoder {
       endBlock++;
     }
     if (endBlock > startBlock) {
-      decodeBlocks(startBlock, endBlock, output);
+      decodeBlocks(startBlock, endBlock, onlyTimestamps, output);
     }
   }
 
@@ -67,8 +67,8 @@ final class PageDecoder {
     return (seriesHighWords.get(block) + block) << Integer.SIZE | seriesLowWords.get(block);
   }
 
-  private void decodeBlocks(int startBlock, int endBlock, Rows output) {
-    output.ensureColumnCount(columnCount);
+  private void decodeBlocks(int startBlock, int endBlock, boolean onlyTimestamps, Rows output) {
+    output.ensureColumnCount(onlyTimestamps ? 0 : columnCount);
     for (int block = startBlock; block < endBlock; block++) {
       int firstRow = output.addUnsetRows((int) blockLengths.get(block));
       Arrays.fill(
@@ -77,8 +77,8 @@ final class PageDecoder {
       for (int row = firstRow; row < output.getCount(); row++) {
         output.setSeries(row, series);
       }
-      for (ColumnDecoder column : columns) {
-        column.decodeBlock(block, output, firstRow, residuals);
+      for (int index = 0; index < (onlyTimestamps ? 1 : columns.size()); index++) {
+        columns.get(index).decodeBlock(block, output, firstRow, residuals);
       }
     }
   }

@@ -13,6 +13,9 @@ public interface RowBatch {
   /** Returns the series of each position. */
   long[] listSeries();
 
+  /** Returns the timestamp of each position. */
+  long[] listTimestamps();
+
   /** Appends the rows at the positions from {@code start} up to {@code end}. */
   void readRows(int start, int end, Rows output);
 }

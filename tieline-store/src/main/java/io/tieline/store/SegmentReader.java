@@ -81,6 +81,15 @@ public final class SegmentReader {
    * Returns the rows of one series. Successive series in ascending order share the reads of pages.
    */
   public RowSource openSeries(long series) {
+    return createSeriesSource(series, false);
+  }
+
+  /** Like {@link #openSeries}, but every column except the timestamp is absent. */
+  public RowSource openTimestamps(long series) {
+    return createSeriesSource(series, true);
+  }
+
+  private RowSource createSeriesSource(long series, boolean onlyTimestamps) {
     return new RowSource() {
       private int page = index.findFirstPage(series);
 
@@ -88,7 +97,7 @@ public final class SegmentReader {
       public boolean readRows(Rows output) {
         int startCount = output.getCount();
         if (page < index.getPageCount()) {
-          readPage(page).decodeSeries(series, output);
+          readPage(page).decodeSeries(series, onlyTimestamps, output);
           page = index.getLastSeries(page) == series ? page + 1 : index.getPageCount();
         }
         return output.getCount() > startCount;

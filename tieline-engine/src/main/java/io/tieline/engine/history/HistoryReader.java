@@ -111,7 +111,11 @@ final class HistoryReader {
             index.updateBatches(batches);
             Rows rows = new Rows();
             for (ReadingLookup.SeriesProbes group : lookup.listSeries()) {
-              index.readSeries(group.series, rows.clear());
+              index.readSeries(
+                  group.series,
+                  timestampMs ->
+                      group.hasSequences || lookup.addStoredTimestamp(group, timestampMs),
+                  rows.clear());
               lookup.addStoredRows(group, rows);
             }
             search.runStep(opener, maxStepCost);

@@ -111,6 +111,15 @@ final class ReadingBatch implements RowBatch {
   }
 
   @Override
+  public long[] listTimestamps() {
+    long[] timestampsMs = new long[eventCount];
+    EventBatchReader reader = DECODER.get().reader();
+    reader.openBatch(ByteBuffer.wrap(bytes)).decodeTimestamps(timestampsMs);
+    reader.closeBatch();
+    return timestampsMs;
+  }
+
+  @Override
   public void readRows(int start, int end, Rows output) {
     Decoder decoder = DECODER.get();
     EventBatchReader reader = decoder.reader().openBatch(ByteBuffer.wrap(bytes));

@@ -305,7 +305,7 @@ public final class ReadingLookup {
 
   private void addStoredRow(SeriesProbes group, Rows rows, int row) {
     long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
-    updateNextTimestamps(group, storedMs);
+    addStoredTimestamp(group, storedMs);
     int keyStart =
         findFirstIndex(
             group.start, group.end, index -> compareKey(keyOrder[index], rows, row) >= 0);
@@ -370,7 +370,11 @@ public final class ReadingLookup {
     return false;
   }
 
-  private void updateNextTimestamps(SeriesProbes group, long storedMs) {
+  /**
+   * Returns whether a probe has this timestamp. Otherwise the rest of the reading cannot matter to
+   * probes without sequences.
+   */
+  boolean addStoredTimestamp(SeriesProbes group, long storedMs) {
     int end =
         findFirstIndex(
             group.start, group.end, index -> getTimestampMs(timeOrder[index]) >= storedMs);
@@ -378,10 +382,11 @@ public final class ReadingLookup {
       int probe = timeOrder[index];
       if (storedMs > addSkew(getTimestampMs(probe))
           || (nextTimestampsMs[probe] != Rows.ABSENT && nextTimestampsMs[probe] <= storedMs)) {
-        return;
+        break;
       }
       nextTimestampsMs[probe] = storedMs;
     }
+    return end < group.end && getTimestampMs(timeOrder[end]) == storedMs;
   }
 
   /** Adds rows of {@link DeletedRange} of the series of {@code group}. */

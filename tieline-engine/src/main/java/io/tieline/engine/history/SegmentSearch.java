@@ -30,6 +30,7 @@ final class SegmentSearch {
   private final ReadingLookup lookup;
   private final List<Segment> segments;
   private final Rows rows = new Rows();
+  private final Rows timestamps = new Rows();
 
   /** The series for which this pass can still find anything. */
   private List<ReadingLookup.SeriesProbes> groups = List.of();
@@ -111,8 +112,20 @@ final class SegmentSearch {
   /** Returns the number of rows. */
   private int readSeries(
       SegmentReader reader, Segment.Kind kind, ReadingLookup.SeriesProbes group) {
-    RowSource source = reader.openSeries(group.series);
     int rowCount = 0;
+    if (kind == Segment.Kind.ROWS && !group.hasSequences) {
+      boolean hasKey = false;
+      RowSource source = reader.openTimestamps(group.series);
+      for (; !hasKey && source.readRows(timestamps.clear()); rowCount += timestamps.getCount()) {
+        for (int row = 0; !hasKey && row < timestamps.getCount(); row++) {
+          hasKey = lookup.addStoredTimestamp(group, timestamps.get(row, Rows.TIMESTAMP));
+        }
+      }
+      if (!hasKey) {
+        return rowCount;
+      }
+    }
+    RowSource source = reader.openSeries(group.series);
     while (group.openCount > 0 && source.readRows(rows.clear())) {
       rowCount += rows.getCount();
       if (kind == Segment.Kind.ROWS) {

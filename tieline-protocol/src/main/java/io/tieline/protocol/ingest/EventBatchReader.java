@@ -144,6 +144,11 @@ public final class EventBatchReader {
     decodeColumn(EventColumns.HANDLE, null, 0, count, handles, 0);
   }
 
+  /** Like {@link #decodeHandles}, for the timestamps. */
+  public void decodeTimestamps(long[] timestampsMs) {
+    decodeColumn(EventColumns.TIMESTAMP, null, 0, count, timestampsMs, 0);
+  }
+
   /** {@code words} is the result of {@link #sortColumns}; null keeps the order of the batch. */
   void decodeColumn(
       int column,
