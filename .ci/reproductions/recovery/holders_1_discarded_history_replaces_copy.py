@@ -18,10 +18,14 @@ def run_test(cluster, is_control):
     gateway, is_paused = Gateway(cluster), "--restart" not in sys.argv
     directories = [cluster.nodes[name].data_directory for name in IMAGE_NODES]
     gateway.send_rounds(1)
-    cluster.kill_nodes(*IMAGE_NODES)
+    # A restart here would register a history, and the images would then wait for a5.
+    for name in IMAGE_NODES:
+        cluster.nodes[name].process.send_signal(signal.SIGSTOP)
+    time.sleep(0.2)
     for directory in directories:
         shutil.copytree(directory, directory + ".image")
-    cluster.start_nodes(*IMAGE_NODES)
+    for name in IMAGE_NODES:
+        cluster.nodes[name].process.send_signal(signal.SIGCONT)
     for _ in range(1500):
         require(not gateway.send_readings([gateway.create_reading("Ma01") for _ in range(1 if is_paused else 1000)], "a1"), "a reading of Ma01 was not acknowledged")
     time.sleep(1)

@@ -84,7 +84,7 @@ public final class Server implements AutoCloseable {
               .setMaxBytes(configuration.maxHistoryBytes());
           created.getPartitionHost().setWebhookSender(new HttpWebhookSender(loop));
           created.getPartitionHost().setApplicationArchive(archive);
-          created.getDirectory().setStopHandler(failureHandler::accept);
+          created.getEpochFence().setStopHandler(failureHandler::accept);
           loop.setAddressResolver(created.getDirectory()::findEndpoint);
           created.getDirectory().addMapListener(() -> adoptClusterId(created));
           adoptClusterId(created);

@@ -2,7 +2,6 @@ package io.tieline.engine.catalog;
 
 import io.tieline.engine.catalog.balance.SplitPolicy;
 import io.tieline.engine.partition.PartitionHost;
-import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -17,7 +16,6 @@ import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
-import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +37,6 @@ public final class CatalogService {
 
   public CatalogService(
       EventLoop loop,
-      Disk disk,
       NodeDirectory directory,
       ControlServer server,
       ControlClient control,
@@ -49,9 +46,6 @@ public final class CatalogService {
     this.loop = loop;
     this.directory = directory;
     statusReporter = new StatusReporter(loop, directory, replication, partitions);
-    AdminClient admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
-    directory.setServiceRecorder(
-        new ServiceRecorder(disk, directory, admin, replication, partitions));
     String ownSite = directory.getSelf().site();
     catalogFactory =
         site ->

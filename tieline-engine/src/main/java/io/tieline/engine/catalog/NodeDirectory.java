@@ -22,14 +22,13 @@ import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.FileOperations;
-import io.tieline.runtime.disk.StorageException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +50,12 @@ public final class NodeDirectory extends AbstractDirectory {
   private final AtomicFile file;
   private final MapCopy copy = new MapCopy();
   private final MapGossip gossip;
-  private final EpochFence fence;
 
   /** The version of {@link #copy} that was published last. */
   private @Nullable ClusterMap publishedCopy;
+
+  private Predicate<ClusterMap> mapFilter = map -> true;
+  private boolean obsolete;
 
   private Function<SiteMap, @Nullable ConfirmationWait> confirmationCheck =
       site -> new ConfirmationWait(site.name(), List.of());
@@ -75,8 +76,6 @@ public final class NodeDirectory extends AbstractDirectory {
     this.self = self;
     this.application = application;
     file = new AtomicFile(loop, disk, FILE_NAME, FILE_VERSION);
-    fence = new EpochFence(loop, disk, self.site(), copy);
-    loop.setEpochCheck(fence);
     gossip = new MapGossip(loop, control, this, copy);
     server.register(MapCopy.PULL_METHOD, this::handlePull);
     server.register(MapCopy.PUSH_METHOD, Role.ADMIN, this::handlePush);
@@ -98,9 +97,19 @@ public final class NodeDirectory extends AbstractDirectory {
     }
   }
 
-  /** Sets what ends the process once this node learns that its site has been taken over. */
-  public void setStopHandler(Consumer<StorageException> handler) {
-    fence.setStopHandler(handler);
+  /** {@code filter} says whether this node may adopt a newer map. */
+  public void setMapFilter(Predicate<ClusterMap> filter) {
+    mapFilter = filter;
+  }
+
+  /** Returns the newest map, which may not be published yet; null if there is none. */
+  public @Nullable ClusterMap getStoredMap() {
+    return copy.getMap();
+  }
+
+  /** Records that this node's site was taken over. */
+  public void markObsolete() {
+    obsolete = true;
   }
 
   /** Returns whether this process may own the partitions of {@code site}. */
@@ -110,7 +119,7 @@ public final class NodeDirectory extends AbstractDirectory {
 
   /** Returns whether this node is stopping, because its site was taken over. */
   public boolean isObsolete() {
-    return fence.isStopping();
+    return obsolete;
   }
 
   /** {@code check} gives what this process waits for before it may own a site's partitions. */
@@ -147,12 +156,9 @@ public final class NodeDirectory extends AbstractDirectory {
             .allMatch(index -> epochs.get(index) >= offered.siteEpochs().get(index));
   }
 
-  boolean isStandbyUnreachable() {
+  /** Returns whether this node's exchanges with the standby of its site go unanswered. */
+  public boolean isStandbyUnreachable() {
     return gossip.isStandbyUnreachable();
-  }
-
-  void setServiceRecorder(ServiceRecorder recorder) {
-    fence.setServiceRecorder(recorder);
   }
 
   public NodeInfo getSelf() {
@@ -217,7 +223,7 @@ public final class NodeDirectory extends AbstractDirectory {
 
   /** Takes a map that is newer than the copy. */
   void acceptMap(ClusterMap map) {
-    if (!fence.admitMap(map)) {
+    if (!mapFilter.test(map)) {
       return;
     }
     copy.setMap(map);

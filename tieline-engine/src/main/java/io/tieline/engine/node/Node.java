@@ -13,6 +13,7 @@ import io.tieline.engine.partition.explain.PartitionQueries;
 import io.tieline.engine.query.ParentService;
 import io.tieline.engine.query.QueryService;
 import io.tieline.engine.query.ReadingService;
+import io.tieline.engine.recovery.EpochFence;
 import io.tieline.engine.recovery.RecoveryService;
 import io.tieline.engine.relay.FallbackService;
 import io.tieline.engine.relay.LinkService;
@@ -49,6 +50,7 @@ public final class Node {
   private final DetourRouter detourRouter;
   private final ControlClient controlClient;
   private final NodeDirectory directory;
+  private final EpochFence epochFence;
   private final PartitionHost partitionHost;
   private final VoterVersions voterVersions;
   private final ReplicationHost replicationHost;
@@ -75,6 +77,7 @@ public final class Node {
     EventLoop detourLoop = detourRouter.createLoop();
     controlClient = new ControlClient(detourLoop);
     directory = new NodeDirectory(loop, disk, self, application, controlServer, controlClient);
+    epochFence = new EpochFence(loop, disk, directory);
     directory.addMapListener(() -> detourRouter.setMap(Objects.requireNonNull(directory.getMap())));
     directory.addMapListener(this::startReplication);
     // With its own connections, no chunk of a segment queues in front of another request.
@@ -120,7 +123,6 @@ public final class Node {
     catalogService =
         new CatalogService(
             loop,
-            disk,
             directory,
             controlServer,
             controlClient,
@@ -129,7 +131,15 @@ public final class Node {
             topologyService::splitPartition);
     recoveryService =
         new RecoveryService(
-            loop, directory, controlServer, controlClient, catalogService, replicationHost);
+            loop,
+            disk,
+            epochFence,
+            directory,
+            controlServer,
+            controlClient,
+            catalogService,
+            replicationHost,
+            partitionHost);
     topologyService.setRegistrationCheck(recoveryService::isRegistrationPending);
     linkService = new LinkService(detourLoop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
@@ -217,6 +227,10 @@ public final class Node {
 
   public ReplicationHost getReplicationHost() {
     return replicationHost;
+  }
+
+  public EpochFence getEpochFence() {
+    return epochFence;
   }
 
   public RecoveryService getRecoveryService() {

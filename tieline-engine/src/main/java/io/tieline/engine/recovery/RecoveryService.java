@@ -2,6 +2,8 @@ package io.tieline.engine.recovery;
 
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -18,6 +20,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashSet;
@@ -26,7 +29,10 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the answers that the {@link RestartFence} of this process needs, and gives its own. */
+/**
+ * Collects the answers that the {@link RestartFence} of this process needs, and gives its own. It
+ * also starts the {@link RegisterExchange} and the {@link ServiceRecorder}.
+ */
 public final class RecoveryService {
   /**
    * Request: the node's name, the requester's site, its {@link MapVersions}. Reply: a map update,
@@ -54,16 +60,26 @@ public final class RecoveryService {
 
   public RecoveryService(
       EventLoop loop,
+      Disk disk,
+      EpochFence epochFence,
       NodeDirectory directory,
       ControlServer server,
       ControlClient control,
       CatalogService catalogs,
-      ReplicationHost replication) {
+      ReplicationHost replication,
+      PartitionHost partitions) {
     this.loop = loop;
     this.directory = directory;
     this.control = control;
     this.catalogs = catalogs;
     this.replication = replication;
+    epochFence.setServiceRecorder(
+        new ServiceRecorder(
+            disk,
+            directory,
+            new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS),
+            replication,
+            partitions));
     new RegisterExchange(loop, directory, server, control, catalogs, replication);
     self = directory.getSelf();
     fence = new RestartFence(self.site());

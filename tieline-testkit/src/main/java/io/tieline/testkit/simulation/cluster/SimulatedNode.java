@@ -104,7 +104,7 @@ public final class SimulatedNode extends SimulatedHost {
       node = new Node(process, disk.attach(process), info, application, limits);
       archivedVersions.put(application.getVersion(), application);
       node.getPartitionHost().setApplicationArchive(archivedVersions::get);
-      node.getDirectory().setStopHandler(process::stopAfterFailure);
+      node.getEpochFence().setStopHandler(process::stopAfterFailure);
       if (application instanceof GridApplication) {
         // The grid's types never throw, so a stopped replica is a defect that must end the
         // simulation.

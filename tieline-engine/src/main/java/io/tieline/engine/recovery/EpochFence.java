@@ -1,8 +1,8 @@
-package io.tieline.engine.catalog;
+package io.tieline.engine.recovery;
 
+import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.MapCopy;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.link.RelayLayout;
@@ -24,35 +24,37 @@ import org.jspecify.annotations.Nullable;
  * Stops a node that was declared lost with its site, and keeps it from starting again. Its data
  * stay as they are.
  */
-final class EpochFence implements EpochCheck {
+public final class EpochFence implements EpochCheck {
   private static final String FILE_NAME = "site-taken-over";
   private static final int FILE_VERSION = 1;
   private static final long REPORT_TIMEOUT_NS = 1_000_000_000;
 
   private final EventLoop loop;
   private final String siteName;
-  private final MapCopy copy;
+  private final NodeDirectory directory;
   private final AtomicFile marker;
   private Consumer<StorageException> stopHandler =
       failure -> {
         throw failure;
       };
   private @Nullable ServiceRecorder recorder;
-  private boolean stopping;
   private boolean refused;
 
   /** Throws {@link StorageException} if the node has been stopped before. */
-  EpochFence(EventLoop loop, Disk disk, String siteName, MapCopy copy) {
+  public EpochFence(EventLoop loop, Disk disk, NodeDirectory directory) {
     this.loop = loop;
-    this.siteName = siteName;
-    this.copy = copy;
+    this.directory = directory;
+    siteName = directory.getSelf().site();
     marker = new AtomicFile(loop, disk, FILE_NAME, FILE_VERSION);
     if (disk.getBlockingOperations().listFiles().contains(FILE_NAME)) {
       throw createFailure();
     }
+    directory.setMapFilter(this::admitMap);
+    loop.setEpochCheck(this);
   }
 
-  void setStopHandler(Consumer<StorageException> handler) {
+  /** Sets what ends the process once this node learns that its site has been taken over. */
+  public void setStopHandler(Consumer<StorageException> handler) {
     stopHandler = handler;
   }
 
@@ -60,25 +62,21 @@ final class EpochFence implements EpochCheck {
     this.recorder = recorder;
   }
 
-  boolean isStopping() {
-    return stopping;
-  }
-
   /** Returns whether the node may adopt {@code map}, and otherwise stops it. */
-  boolean admitMap(ClusterMap map) {
-    if (!stopping && isObsoleteIn(map, siteName, getOwnEpoch())) {
+  private boolean admitMap(ClusterMap map) {
+    if (!directory.isObsolete() && isObsoleteIn(map, siteName, getOwnEpoch())) {
       if (listServedSites().isEmpty()) {
         onOwnEpochRefused();
       } else {
         reportAndStop(Objects.requireNonNull(map.findSite(siteName)));
       }
     }
-    return !stopping;
+    return !directory.isObsolete();
   }
 
   /** The handshake of a new connection carries the served sites, and its refusal stops the node. */
   private void reportAndStop(SiteMap successor) {
-    stopping = true;
+    directory.markObsolete();
     ControlClient control = new ControlClient(loop);
     for (NodeInfo node : RelayLayout.selectNodes(successor, 0)) {
       control.call(
@@ -105,14 +103,14 @@ final class EpochFence implements EpochCheck {
 
   @Override
   public long getOwnEpoch() {
-    ClusterMap map = copy.getMap();
+    ClusterMap map = directory.getStoredMap();
     SiteMap site = map == null ? null : map.findSite(siteName);
     return site == null ? UNKNOWN_EPOCH : site.epoch().number();
   }
 
   @Override
   public boolean isObsolete(String site, long epoch) {
-    ClusterMap map = copy.getMap();
+    ClusterMap map = directory.getStoredMap();
     return map != null && isObsoleteIn(map, site, epoch);
   }
 
@@ -125,7 +123,7 @@ final class EpochFence implements EpochCheck {
   public void onOwnEpochRefused() {
     if (!refused) {
       refused = true;
-      stopping = true;
+      directory.markObsolete();
       marker.write(new WireWriter(0), () -> stopHandler.accept(createFailure()));
     }
   }
