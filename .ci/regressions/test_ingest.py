@@ -11,19 +11,19 @@ STEP_MS = 2000
 
 
 class IngestTest(ClusterTest):
-    def check_shown_or_rejected(self, *meters):
+    def list_hidden_indexes(self, *meters):
         """Each meter is a list of (sequence, timestamp relative to now in ms)."""
         self.start_cluster(("a", range(20)))
         hidden_indexes = [[] for _ in meters]
         for meter, readings in enumerate(meters):
             for index, (sequence, offset_ms) in enumerate(readings):
-                errors = post_readings(self.url, [(meter, sequence, get_time_ms() + offset_ms, index)])["errors"]
+                reply = post_readings(self.url, [(meter, sequence, get_time_ms() + offset_ms, index)])
                 time.sleep(0.3)
-                if errors:
-                    self.assertEqual((index > 0, errors[0]["reason"]), (True, "sequence_conflict"))
-                elif self.read_power(f"meter/M{meter}")[1] != index:
+                self.assertEqual(reply["errors"], [])
+                if self.read_power(f"meter/M{meter}")[1] != index:
                     hidden_indexes[meter].append(index)
-        self.assertEqual(hidden_indexes, [[] for _ in meters], "acknowledged readings that were not shown")
+                self.assertEqual(reply["not_shown_count"], hidden_indexes[meter].count(index))
+        return hidden_indexes
 
     def check_late_readings_are_saved(self, *meters):
         """Each meter is (timely steps, late steps), without sequences."""
@@ -37,19 +37,19 @@ class IngestTest(ClusterTest):
         self.assertEqual(refused_counts, [0] * len(refused_counts))
 
     def test_counter_continues_after_a_reading_without_a_sequence(self):
-        self.check_shown_or_rejected([(sequence, 0) for sequence in (1, None, *range(2, 10))])
+        self.assertEqual(self.list_hidden_indexes([(sequence, 0) for sequence in (1, None, *range(2, 10))]), [[]])
 
     def test_wrapped_or_far_future_sequence(self):
-        self.check_shown_or_rejected(
-            [(sequence, 0) for sequence in (65534, 65535, 0, 1)], [(sequence, 0) for sequence in (1, 2, 10**12, 3, 4)]
-        )
+        meters = [[(sequence, 0) for sequence in sequences] for sequences in ((65534, 65535, 0, 1), (1, 2, 10**12, 3, 4))]
+        self.assertEqual(self.list_hidden_indexes(*meters), [[], []])
 
     def test_reset_of_counter_and_clock(self):
         reset_ms = 100_000 - get_time_ms()
-        self.check_shown_or_rejected(
+        hidden_indexes = self.list_hidden_indexes(
             [(1, 0), (2, 0), (3, 0), (4, 0), (1, reset_ms), (2, reset_ms)],
             [(1, 0), (2, 0), (3, 0), (4, 10**10), (1, 0), (2, 0)],
         )
+        self.assertEqual(hidden_indexes, [[], []])
 
     def test_backfill_of_thirty_outages(self):
         steps = range(30 * 60 + 30)

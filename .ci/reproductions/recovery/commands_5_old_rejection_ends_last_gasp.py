@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""P7, RULE-1: a rejected reading from before a last gasp makes the meter held, which blocks a justified shed indefinitely.
+"""P7, RULE-1: a late reading from before a last gasp makes the meter held, which blocks a justified shed indefinitely.
 
-Three of four meters send a last gasp through a healthy feed. The gateway then delivers one reading of each from 30 s before it,
-which gets `expired`. The fourth meter then reports 200 kW against a threshold of 100 kW. --control omits those readings.
+Three of four meters send a last gasp through a healthy feed. The gateway then delivers one reading of each from 30 s before it.
+The fourth meter then reports 200 kW against a threshold of 100 kW. --control omits those readings.
 """
 import random
 import time
@@ -32,7 +32,7 @@ def run_test(cluster, is_control):
     if not is_control:
         late_readings = [{**reading, "timestamp_ms": reading["timestamp_ms"] + 500} for reading in history[60:63]]
         results = node.post_readings(late_readings, "?feed=gateway")
-        require(results == ["expired"] * 3, f"expected expired, got {results}")
+        require(results == ["acknowledged"] * 3, f"expected no rejection, got {results}")
     post_rounds(12, meter_ids[3:], 200000)
     rule = node.send_request("GET", "/v1/rules")[1]["rules"][0]
     log(rule)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""P7: a rule sends `restore` on last gasps although the owner has since rejected later readings of those meters.
+"""P7: a rule sends `restore` on last gasps although the owner has since received later readings of those meters.
 
 A rule has shed. The supply is interrupted for 1 s, and the four meters send a last gasp through a healthy feed. They reboot, count from 1 again,
-and report 160 kW twice a second; these readings get sequence_conflict. The hold is 10 s.
+and report 160 kW twice a second. The hold is 10 s.
 --control: the 0 W readings have 230 V, so they are no last gasps.
 """
 import time
@@ -32,7 +32,7 @@ def run_test(cluster, is_control):
     post_rounds(2, 0, 230000 if is_control else 0)
     gateway.sequences.clear()
     results = post_rounds(30, 40000, 230000)
-    require(results == {"sequence_conflict"}, f"expected only sequence_conflict, got {results}")
+    require(results == {"acknowledged"}, f"expected no rejection, got {results}")
     log(node.send_request("GET", "/v1/rules")[1])
     return [f"while the meters reported 160000 W, the webhook got {command}" for command in receiver.commands[1:]]
 

@@ -13,6 +13,7 @@ CASES = {"M0": (3_000, 2_000), "M1": (1_500, 1_000), "M2": (2_000, 1_400)}
 STEP_BACK_MS = 600_123
 FIRST_SET_BACK_INDEX = 4
 READING_COUNT = 18
+PROBATION_MS = 6_000
 
 
 def count_hidden_readings(cluster, meter, is_control):
@@ -33,8 +34,8 @@ def run_test(is_control):
     with Cluster([(meter, "T0", "S1", "R1", "site-a", "") for meter in CASES]) as cluster, ThreadPoolExecutor() as executor:
         hidden_counts = list(executor.map(lambda meter: count_hidden_readings(cluster, meter, is_control), CASES))
         log_message(hidden_counts)
-        if max(hidden_counts) > 3:
-            return "expected at most 3 of %d readings per meter to get 200 without being shown, got %s" % (READING_COUNT - FIRST_SET_BACK_INDEX, hidden_counts)
+        if any(count * period_ms > PROBATION_MS + period_ms for count, (period_ms, _) in zip(hidden_counts, CASES.values())):
+            return "expected each meter to be shown after its probation, got %s hidden readings" % hidden_counts
         return None
 
 

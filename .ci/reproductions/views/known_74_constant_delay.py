@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P7: rules shed load on readings that all arrive 50 s or an hour late, with or without a feed, with or without a hold.
 
-Each view also has a rule whose `max_clock_lag_ms` covers the age, which must shed.
+Each view also has a rule whose `max_clock_lag_ms` covers the age, which must shed after the probation of 30 s.
 """
 import time
 
@@ -18,7 +18,7 @@ def run_test(unused_is_control):
                       mode="armed", webhook=webhook.url) for index in range(len(CASES)) for kind, keys in RULE_KINDS.items()]
         cluster.apply_rules(rules)
         gateways = [Gateway(cluster.list_urls(), feed, {}) for feed, _ in CASES]
-        for sequence in range(1, 13):
+        for sequence in range(1, 43):
             for index, (_, delay_ms) in enumerate(CASES):
                 gateways[index].add_reading({"meter_id": "M%d" % index, "sequence": sequence, "timestamp_ms": get_unix_ms() - delay_ms, "power_w": 160_000})
             time.sleep(1)

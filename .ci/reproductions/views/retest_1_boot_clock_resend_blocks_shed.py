@@ -28,7 +28,7 @@ def run_test(is_control):
             for start in range(4, METER_COUNT, 5000):
                 post_readings(cluster, [create_reading(row[0], sequence) for row in rows[start:start + 5000]])
         cluster.apply_rules([{"name": "overload", "view": "transformer/T0", "field": "power_w", "shed_above": 100_000,
-                              "restore_below": 50_000, "hold_ms": 2000, "mode": "armed", "webhook": webhook.url}])
+                              "restore_below": 50_000, "hold_ms": 2000, "mode": "armed", "accept_unproven": True, "webhook": webhook.url}])
         gateway, sent_readings = Gateway(cluster.list_urls(), "gateway", {"M0": {"power_w": 1000, "voltage_mv": 230_000}}), []
         for sequence in range(1, 41):
             for meter_id in ("M1", "M2", "M3"):

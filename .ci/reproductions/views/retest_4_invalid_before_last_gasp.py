@@ -16,7 +16,7 @@ def run_test(is_control):
     webhook, token, start_ms = Webhook(), None, get_unix_ms()
     with Cluster(rows, nodes_per_site=1) as cluster:
         cluster.apply_rules([{"name": kind.replace("_", "-"), "view": "transformer/" + kind, "field": "power_w", "shed_above": 100_000,
-                              "restore_below": 50_000, "hold_ms": 2000, "mode": "armed", "webhook": webhook.url} for kind in KINDS])
+                              "restore_below": 50_000, "hold_ms": 2000, "mode": "armed", "accept_unproven": kind == "boot_clock", "webhook": webhook.url} for kind in KINDS])
 
         def create_readings(indexes, sequence, power_w, is_invalid=False):
             now_ms = get_unix_ms() - 20 * is_invalid

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""ID-2: a counter and its clock step back onto saved readings whose digests are gone, and every later reading gets 200 as a duplicate.
+"""ID-2: a counter and its clock step back onto saved readings, and every later reading gets 200 as a duplicate.
 
-The meter reports every 2 s, and its gateway posts every 3 s. Expected: at most three such requests. --control posts every 2 s.
+The meter reports every 2 s, and its gateway posts every 3 s. Expected: each is saved and shown. --control posts every 2 s.
 """
 import time
 
@@ -28,7 +28,11 @@ def run_test(is_control):
             first, end = (FIRST_REUSED_SEQUENCE + count * posting_ms // INTERVAL_MS for count in (index, index + 1))
             statuses.append(post_readings(range(first, end), 2_000))
         log_message(statuses)
-        return None if statuses[3:] == [422] * (REQUEST_COUNT - 3) else "expected 422 from the fourth request on, got %s" % statuses
+        time.sleep(1)
+        value = cluster.get_view("meter/M0")["value"]
+        actual = (set(statuses), value["sequence"], value["reading_count"])
+        expected = ({200}, end - 1, SAVED_COUNT + end - FIRST_REUSED_SEQUENCE)
+        return None if actual == expected else "expected the statuses, sequence and reading_count %s, got %s" % (expected, actual)
 
 
 run_main(run_test)

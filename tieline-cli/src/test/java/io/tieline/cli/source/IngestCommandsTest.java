@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Runs {@code source} and {@code ingest} with their default options. The brokers are mocks. */
 class IngestCommandsTest {
@@ -131,6 +132,14 @@ class IngestCommandsTest {
     String text = "meter_id,sequence,timestamp_ms,power_w,voltage_mv\nM3,1,1800000000000,5,22980";
     assertThat(ingestText(text).errors()).contains("the last line has no line break");
     assertThat(ingestText(text + "0\r\n").errors()).doesNotContain("line break");
+  }
+
+  @Test
+  void ingestPassesMeasuredTimesAndCountsReadingsThatAreNotShown() throws Exception {
+    String header = "meter_id,sequence,timestamp_ms,Measured (ms),power_w\n";
+    JsonNode result = ingestText(header + "M4,1,1,9000,5\nM4,2,2,1000,6\n").parseLastLine();
+    assertThat(result.get("saved_count").asInt()).isEqualTo(2);
+    assertThat(result.get("not_shown_count").asInt()).isOne();
   }
 
   private CommandResult ingestText(String text) throws Exception {

@@ -8,7 +8,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.client.ClientOptions;
+import io.tieline.client.Event;
+import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
+import io.tieline.client.WriterOptions;
 import io.tieline.connectors.MessageSink;
 import io.tieline.connectors.MqttSource;
 import io.tieline.connectors.MqttTls;
@@ -16,7 +19,7 @@ import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.local.LocalClusterOptions;
 import io.tieline.devtools.process.PortAllocator;
 import io.tieline.formats.EventFormat;
-import io.tieline.testkit.issue.KnownIssue;
+import io.tieline.protocol.ingest.EventResult;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -39,7 +42,7 @@ final class UndatedReadingTest {
   @TempDir Path directory;
 
   @Test
-  void aReaddedMeterGetsNoUndatedReadingOfItsFormerDevice() throws Exception {
+  void anUndatedReadingOfAFormerDeviceHidesNoneOfTheNewOne() throws Exception {
     Path topology =
         Files.writeString(
             directory.resolve("topology.csv"),
@@ -59,10 +62,16 @@ final class UndatedReadingTest {
       assertThat(applyChange(cluster, "M1,T1")).contains("1 meter added", "is in force");
       consumeReading(client, port);
 
-      long readingCount = client.get(ActorAddress.parse("meter/M1")).getField("reading_count");
-      KnownIssue.expectFailure(
-          "reading_count of the re-added meter",
-          () -> assertThat(readingCount).as("reading_count of the re-added meter").isZero());
+      // The new device could have sent that reading, so it is kept. It must not hide the next one.
+      try (EventWriter writer = client.openWriter(WriterOptions.forType("meter"))) {
+        Event reading =
+            Event.of("M1", System.currentTimeMillis())
+                .withSequence(1)
+                .withField("power_w", 8)
+                .withMeasuredMs(System.currentTimeMillis());
+        assertThat(writer.send(reading)).succeedsWithin(TIMEOUT).isEqualTo(EventResult.SAVED);
+        assertThat(writer.getNotShownCount()).isZero();
+      }
     } finally {
       broker.destroyForcibly().waitFor();
     }

@@ -23,7 +23,7 @@ public final class EventBatchCodec {
 
   /**
    * The limit on a router's unanswered current events of one source, and on its unanswered
-   * backfill. The owner recognizes a resend of that many.
+   * backfill.
    */
   public static final int MAX_UNANSWERED_EVENTS_PER_SOURCE = 4096;
 
@@ -32,7 +32,7 @@ public final class EventBatchCodec {
 
   static final int VERSION = 3;
 
-  /** In the first byte; see {@link #markIncomplete}. */
+  /** In the first byte of version 2; see {@link EventBatchReader#isIncomplete}. */
   static final int INCOMPLETE = 0x80;
 
   /** Two such values fit in eight bytes at any bit offset. Wider ones have whole bytes. */
@@ -76,15 +76,6 @@ public final class EventBatchCodec {
     }
     output.writeRaw(PADDING, 0, PADDING_BYTES);
     return end - start <= MAX_EVENT_COUNT;
-  }
-
-  /** Declares that events between those of {@code batch} were refused, and may be sent later. */
-  static void markIncomplete(byte[] batch) {
-    batch[0] |= (byte) INCOMPLETE;
-  }
-
-  static boolean isIncomplete(byte[] batch) {
-    return (batch[0] & INCOMPLETE) != 0;
   }
 
   private static void encodeColumn(long[] values, int start, int end, WireWriter output) {

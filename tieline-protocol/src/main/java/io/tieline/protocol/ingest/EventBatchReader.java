@@ -113,7 +113,7 @@ public final class EventBatchReader {
     return typeIndex;
   }
 
-  /** See {@link EventBatchCodec#markIncomplete}. */
+  /** Returns whether the client of a version 2 batch had refused events between these. */
   public boolean isIncomplete() {
     return incomplete;
   }

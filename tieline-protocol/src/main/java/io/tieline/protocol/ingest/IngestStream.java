@@ -181,7 +181,7 @@ public final class IngestStream {
     if (!lane.queue.route.isStalled()) {
       return Admission.BUSY;
     }
-    lane.recordRefusal(source, nowNs);
+    lane.refusalNs = nowNs;
     return Admission.REFUSED;
   }
 
@@ -327,7 +327,7 @@ public final class IngestStream {
     }
     if (deferredEvents.refusedSources.get(source) && route != SourceTable.NO_ROUTE) {
       deferredEvents.refusedSources.clear(source);
-      getLane((int) (route >>> 32)).recordRefusal(source, router.loop.getNowNs());
+      getLane((int) (route >>> 32)).refusalNs = router.loop.getNowNs();
     }
   }
 

@@ -14,7 +14,6 @@ final class Lane {
   final IngestStream stream;
   final PartitionQueue queue;
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
-  private final RefusedSources refusedSources = new RefusedSources();
   private @Nullable BatchBuilder builder;
   private long oldestNs = Long.MAX_VALUE;
   private long feedNs = Long.MAX_VALUE;
@@ -67,22 +66,13 @@ final class Lane {
     }
   }
 
-  void recordRefusal(int source, long nowNs) {
-    refusalNs = nowNs;
-    if (builder != null) {
-      refusedSources.checkEvents(builder);
-    }
-    refusedSources.addSource(source);
-  }
-
   /** Encodes the batch being filled, if there is one, and queues it. */
   void sealBatch() {
     if (builder != null) {
-      boolean incomplete = refusedSources.finishBatch(builder);
       builder
           .buildBatches(
               this, queue.reservePositions(builder.getCount()), oldestNs, feedNs, Integer.MAX_VALUE)
-          .forEach(batch -> addBatch(batch, incomplete));
+          .forEach(this::addBatch);
       stream.router.builders.releaseBuilder(builder);
       builder = null;
       feedNs = Long.MAX_VALUE;
@@ -136,15 +126,12 @@ final class Lane {
     if (remainder.getCount() > 0) {
       remainder
           .buildBatches(this, batch.position(), batch.oldestNs(), batch.feedNs(), maxEventCount)
-          .forEach(part -> addBatch(part, EventBatchCodec.isIncomplete(batch.bytes())));
+          .forEach(this::addBatch);
     }
     stream.router.builders.releaseBuilder(remainder);
   }
 
-  private void addBatch(Batch batch, boolean incomplete) {
-    if (incomplete || queue.mayFollowUnsentEvents(batch)) {
-      EventBatchCodec.markIncomplete(batch.bytes());
-    }
+  private void addBatch(Batch batch) {
     batches.put(batch.number(), batch);
     queue.addBatch(batch);
   }
@@ -224,7 +211,7 @@ final class Lane {
     queue.removeBatch(batch);
     for (int index = 0; index < batch.getCount() && !stream.isClosed(); index++) {
       if (batch.sources()[index] != Batch.REDIRECTED) {
-        recordRefusal(batch.sources()[index], stream.router.loop.getNowNs());
+        refusalNs = stream.router.loop.getNowNs();
         reportResult(batch, index, EventResult.OVERLOADED);
       }
     }
@@ -303,9 +290,6 @@ final class Lane {
           tagConsumer.accept(batch.tags()[index]);
         }
       }
-    }
-    if (!batches.isEmpty() || !refusedSources.isEmpty()) {
-      queue.recordUnsentEvents();
     }
     queue.removeLane(this, !batches.isEmpty());
     batches.clear();

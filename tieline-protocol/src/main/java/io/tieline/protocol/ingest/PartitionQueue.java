@@ -41,9 +41,6 @@ final class PartitionQueue {
    */
   private static final long MAX_CONFIRMATION_RESEND_AGE_NS = 300_000_000L;
 
-  /** After unsent events, this covers the next event of each source whose jitter can hide a gap. */
-  private static final long INCOMPLETE_NS = 1_000_000_000L;
-
   private record SentConfirmation(long token, long sendTimeNs) {}
 
   private static final EventResult[] RESULTS = EventResult.values();
@@ -73,7 +70,6 @@ final class PartitionQueue {
   private long currentResumeNs;
   private long backfillResumeNs;
   private long activeUntilNs;
-  private long incompleteUntilNs = Long.MIN_VALUE;
   private long nextSealNs;
 
   /** The feed that the queries of a search name. */
@@ -126,15 +122,6 @@ final class PartitionQueue {
     bufferedCount += count;
     bufferedBackfillCount += backfill ? count : 0;
     router.addBufferedEvents(count);
-  }
-
-  /** Call this when a stream closes with unsent events, which another may send after newer ones. */
-  void recordUnsentEvents() {
-    incompleteUntilNs = router.loop.getNowNs() + INCOMPLETE_NS;
-  }
-
-  boolean mayFollowUnsentEvents(Batch batch) {
-    return batch.oldestNs() < incompleteUntilNs;
   }
 
   long createBatchNumber() {

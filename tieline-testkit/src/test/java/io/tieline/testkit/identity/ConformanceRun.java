@@ -26,6 +26,7 @@ import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.ReadBackChecker;
+import io.tieline.testkit.simulation.oracle.ReadingHistory;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -242,7 +243,7 @@ final class ConformanceRun {
     EventColumns events = new EventColumns().reset(0, fields.length, 0);
     events.addEvent(
         graph.findHandle(0, meter.id),
-        reading.generation(),
+        ReadingHistory.encodeGeneration(reading.generation(), world.getTimeNs()),
         reading.sequence(),
         reading.timestampMs(),
         delivery.measuredMs(),

@@ -27,6 +27,7 @@ final class ReferenceDisplay {
    *
    * @param restartMs when a lower key was last shown
    * @param offsetMs the usual arrival time minus timestamp; {@link #NEVER_MS} if unknown
+   * @param isProven whether the last current reading was timely
    */
   record State(
       @Nullable Delivery shown,
@@ -34,9 +35,10 @@ final class ReferenceDisplay {
       long liveUntilMs,
       long offsetMs,
       boolean isOffsetConfirmed,
+      boolean isProven,
       Probation probation) {
     static final State INITIAL =
-        new State(null, NEVER_MS, NEVER_MS, NEVER_MS, false, Probation.NONE);
+        new State(null, NEVER_MS, NEVER_MS, NEVER_MS, false, false, Probation.NONE);
 
     State skipTime(long elapsedMs) {
       return new State(
@@ -45,6 +47,7 @@ final class ReferenceDisplay {
           liveUntilMs - elapsedMs,
           offsetMs,
           isOffsetConfirmed,
+          isProven,
           new Probation(
               probation.firstTimestampMs(),
               probation.firstArrivalMs() - elapsedMs,
@@ -122,6 +125,7 @@ final class ReferenceDisplay {
         contradictsShown ? NEVER_MS : state.liveUntilMs(),
         usualOffsetMs,
         state.isOffsetConfirmed(),
+        state.isProven(),
         probation);
   }
 
@@ -129,11 +133,7 @@ final class ReferenceDisplay {
     if (reading.generation() != shown.generation()) {
       return reading.generation() > shown.generation();
     }
-    Delivery previous = state.shown();
-    boolean hasProvenRestart =
-        state.restartMs() != NEVER_MS
-            && previous != null
-            && isAtMost(previous.getClockLagMs(), LIVE_MS);
+    boolean hasProvenRestart = state.restartMs() != NEVER_MS && state.isProven();
     if ((mayPrecedeRestart || hasProvenRestart) && stepMs < 0 && isFarBelow(shown, reading)) {
       return false;
     }
@@ -180,6 +180,7 @@ final class ReferenceDisplay {
           staysLive ? state.liveUntilMs() : NEVER_MS,
           usualOffsetMs,
           state.isOffsetConfirmed(),
+          state.isProven(),
           probation);
     }
     boolean isOffsetConfirmed = state.isOffsetConfirmed() || isSteady || isTimely();
@@ -187,7 +188,13 @@ final class ReferenceDisplay {
       adoptOffset(isSteady, elapsedMs);
     }
     return new State(
-        delivery, restartMs, nowMs + LIVE_MS, usualOffsetMs, isOffsetConfirmed, probation);
+        delivery,
+        restartMs,
+        nowMs + LIVE_MS,
+        usualOffsetMs,
+        isOffsetConfirmed,
+        isTimely(),
+        probation);
   }
 
   /** A slightly higher offset is jitter, so the usual offset follows it at only 3% of real time. */

@@ -105,23 +105,6 @@ class IngestRouterTest {
   }
 
   @Test
-  void marksTheBatchesAroundARefusedEventAsIncomplete() {
-    IngestRouter small = cluster.createRouter(client, new RouterOptions(200, 4 * MS, 1500));
-    ScriptedGateway limited = new ScriptedGateway(cluster, small, "", false);
-    limited.writeFor(500, "a1", "b1");
-    PathConditions healthy = cluster.crossSiteConditions;
-    cluster.crossSiteConditions = PathConditions.BLOCKED;
-    limited.writeFor(3000, "a1", "b1");
-    cluster.crossSiteConditions = healthy;
-    limited.writeFor(3000, "a1", "b1");
-    assertThat(remote.incompleteBatchCount).isPositive();
-    assertThat(local.incompleteBatchCount).isZero();
-    remote.incompleteBatchCount = 0;
-    limited.writeFor(6000, "a1", "b1");
-    assertThat(remote.incompleteBatchCount).isZero();
-  }
-
-  @Test
   void splitsLargeBatchesWhenTheLinkBecomesSlow() {
     for (int count = 4_000; count <= 64_000; count *= 2) {
       IntStream.range(0, count).forEach(index -> gateway.writeEvent("b" + index % 1000));

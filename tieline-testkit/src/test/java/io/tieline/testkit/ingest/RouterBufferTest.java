@@ -41,7 +41,6 @@ final class RouterBufferTest {
     gateway.writeFor(1000);
     gateway.writeFor(10, "a2");
     gateway.writeFor(100);
-    assertThat(local.incompleteBatchCount).as("batches that follow a refused event").isOne();
     checkResults(gateway);
     assertThat(
             local.savedEvents.stream()

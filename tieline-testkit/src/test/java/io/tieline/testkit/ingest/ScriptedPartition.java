@@ -32,7 +32,6 @@ final class ScriptedPartition {
   String owner;
   long commitDelayNs = ScriptedCluster.MS;
   boolean refusesBackfill;
-  int incompleteBatchCount;
   int maxBatchEventCount;
   int maxUnansweredCountPerSource;
   long feedProofNs = Long.MIN_VALUE / 2;
@@ -54,7 +53,6 @@ final class ScriptedPartition {
     return new IngestTarget() {
       @Override
       public void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
-        incompleteBatchCount += new EventBatchReader().openBatch(batch).isIncomplete() ? 1 : 0;
         if (backfill && refusesBackfill) {
           callback.onRefused(EventResult.OVERLOADED);
           return;

@@ -83,7 +83,7 @@ final class MeterTruth implements ReadingHistory {
     long[] fields = reading.listFields().stream().mapToLong(Long::longValue).toArray();
     events.addEvent(
         id,
-        reading.generation,
+        ReadingHistory.encodeGeneration(reading.generation, nowNs),
         reading.sequence,
         reading.timestampMs,
         reading.measuredMs,

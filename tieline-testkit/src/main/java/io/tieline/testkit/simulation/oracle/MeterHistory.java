@@ -190,7 +190,7 @@ public final class MeterHistory implements ReadingHistory {
     long[] fields = reading.fields().stream().mapToLong(Long::longValue).toArray();
     events.addEvent(
         id,
-        reading.generation(),
+        ReadingHistory.encodeGeneration(reading.generation(), nowNs),
         reading.sequence(),
         reading.timestampMs(),
         reading.measuredMs(),

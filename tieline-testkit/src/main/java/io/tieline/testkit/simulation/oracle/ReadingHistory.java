@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation.oracle;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.engine.query.StoredReading;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
@@ -7,6 +8,11 @@ import java.util.stream.IntStream;
 
 /** The numbered readings of one meter, as a writer sees them. Times are true times. */
 public interface ReadingHistory {
+  /** Omits the default generation from about half of the attempts. */
+  static long encodeGeneration(long generation, long nowNs) {
+    return generation == 0 && Long.bitCount(nowNs) % 2 == 0 ? ActorSchema.NULL : generation;
+  }
+
   String getId();
 
   /** Records that the gateway has a reading from {@code nowNs} on, which it sends later. */
