@@ -97,6 +97,18 @@ final class ProvenValueTest {
     assertThat(fixture.waitForCommand()).isBetween(1_000L, 2_500L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20000, 0, true", "-20000, 0, true", "0, 20000, false", "0, -20000, false"})
+  void theMeasuredTimeReplacesTheTimestampAsProof(
+      long timestampAgeMs, long measuredAgeMs, boolean proven) {
+    Gateway gateway = fixture.startGateway(0, 40, 10, "", true, timestampAgeMs);
+    gateway.measuredAgeMs = measuredAgeMs;
+    fixture.applyPowerRule(REGION, 1_000);
+    gateway.powerW = 200;
+    fixture.runFor(2_500);
+    assertThat(fixture.commands).hasSize(proven ? 1 : 0);
+  }
+
   @Test
   void anIdleRuleCountsItsUnprovenSources() {
     fixture.startGateway(0, 37, 10, "");

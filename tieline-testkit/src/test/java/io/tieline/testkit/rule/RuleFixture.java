@@ -79,6 +79,10 @@ final class RuleFixture {
     long periodMs = 200;
     long sequence;
     long timestampAgeMs;
+
+    /** The age of {@code measured_ms}; {@code NULL} omits it. */
+    long measuredAgeMs = ActorSchema.NULL;
+
     boolean hasSequences = true;
     boolean running = true;
     boolean backfill;
@@ -97,7 +101,7 @@ final class RuleFixture {
       this.firstMeter = firstMeter;
       this.endMeter = endMeter;
       this.feed = feed;
-      client = cluster.addClient(sites[firstMeter / 10]);
+      client = cluster.addClient(sites[firstMeter < 40 ? firstMeter / 10 : 0]);
       cluster.waitUntil("the map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
     }
 
@@ -127,6 +131,9 @@ final class RuleFixture {
             0,
             hasSequences ? sequence : ActorSchema.NULL,
             (client.getLoop().getWallClockMs() - timestampAgeMs) / clockTickMs * clockTickMs,
+            measuredAgeMs == ActorSchema.NULL
+                ? ActorSchema.NULL
+                : client.getLoop().getWallClockMs() - measuredAgeMs,
             new long[] {
               powerW, sequence % voltageStride == 0 ? voltageMv : ActorSchema.NULL, energyWh
             },

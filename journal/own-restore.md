@@ -1,0 +1,36 @@
+# A shed and its restore
+
+**Problem.** A shed that de-energized its rule's meters read 0 W, and the rule restored: 17 breaker cycles in 180 s. With few last gasps it stayed
+blocked for ever instead. Disarming, renaming or removing the rule discarded its state. No workload let a command change the load, so no oracle saw any of it.
+
+## Where the former power is kept
+
+| Option | Verdict |
+|---|---|
+| A field of each meter | 16 bytes in the hottest row, only for power, and "since the shed" needs the meter's clock |
+| Totals at the shed: the dark count and a histogram | A vacant house that starts to draw power cancels a factory that went dark |
+| In the sources' partitions | Needs its own log entries, expiry and transfer in moves |
+| Read it from the store at each scan | A look-up per dark meter per second, and history can be missing |
+| Every source in the rule's state | 5 MB for 500,000 meters, above the limit of a log entry |
+| **A priority sample of 4,096 sources in the rule's state** | Chosen. Exact for transformers and most substations, 45 KB at most, mergeable across partitions, and independent of owners and moves |
+
+Only the last was built. The estimate gets a margin of four standard deviations. In `ShedBaselineTest`, with 200,000 log-normal loads, none of 60
+estimates is too low. They are too high by less than 0.5%, 3.5% and 9% of the whole load, with 0.01%, 5% and 50% of the meters off.
+
+After a lost history the record is discarded, because a later shed may be lost with it. One meter at 0 W then delays the restore until `restore_after_ms`.
+
+## The timeout
+
+It counts from the start of the wait, which is logged, and not from the shed. Otherwise a gateway that stops for 7 s, an hour into a justified
+shed, would restore the load at once. It does not run while the meters that still report exceed the shed threshold.
+
+## Edits
+
+Refusing to remove a rule that has shed would break `rules: []`, which is how an operator stops all commands. Letting the removed rule send its restore
+later would surprise that operator. So its state stays listed and alerts, and sends nothing unasked. States are keyed by rule and view, as a receiver keys them.
+
+## Late answers
+
+A receiver that answered after 1.3 s never confirmed anything, because each attempt ended after 1 s. One long attempt would let a single lost
+connection use up the command, so attempts overlap. An answer counts only until 1 s after the expiry: a receiver that was paused
+may ignore the expired command and still answer 204. The JDK's HTTP client connects only to a name's first address, so the sender now uses Vert.x's.
