@@ -101,7 +101,7 @@ final class RuleFixture {
       this.firstMeter = firstMeter;
       this.endMeter = endMeter;
       this.feed = feed;
-      client = cluster.addClient(sites[firstMeter < 40 ? firstMeter / 10 : 0]);
+      client = cluster.addClient(sites[firstMeter / 10]);
       cluster.waitUntil("the map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
     }
 

@@ -36,7 +36,10 @@ final class SwitchedGrid {
   private static final long HIGH_DEMAND_W = 1_000;
   private static final long LOW_DEMAND_W = 100;
   private static final long MAX_DELAYED_POWER_W = 30_000;
-  private static final long DELAY_MS = 600_000;
+
+  /** Unproven, but too little to hold a meter. */
+  private static final long DELAY_MS = 30_000;
+
   private static final long REPORT_INTERVAL_NS = 300_000_000;
   private static final long REQUEST_TIMEOUT_NS = 1_000_000_000;
 
