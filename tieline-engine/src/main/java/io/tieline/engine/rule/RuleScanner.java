@@ -21,11 +21,14 @@ final class RuleScanner {
 
   private static final int COUNTED_SOURCES_PER_MS = 50;
 
+  /** A scan fails once for each change of an owner, so this many failures are retried urgently. */
+  private static final int MAX_URGENT_RETRY_COUNT = 5;
+
   /** The last complete scan; null before the first. */
   @Nullable ScanResult lastResult;
 
-  /** Whether a partition did not answer the last scan. */
-  boolean failed;
+  /** The number of consecutive scans, up to the last, that a partition did not answer. */
+  int failureCount;
 
   private final RuleContext context;
   private final Rule rule;
@@ -60,7 +63,7 @@ final class RuleScanner {
     }
     return running == null
         && nowMs >= lastEndMs + intervalMs
-        && (urgent || nowMs >= lastStartMs + periodMs);
+        && (urgent || (failureCount > 0 && failureCount <= MAX_URGENT_RETRY_COUNT) || nowMs >= lastStartMs + periodMs);
   }
 
   /**
@@ -79,8 +82,8 @@ final class RuleScanner {
       }
       running = null;
       lastEndMs = context.owner().getTimeMs();
-      failed = failure != null;
-      if (failed
+      failureCount = failure == null ? 0 : failureCount + 1;
+      if (failure != null
           || view.withheld
           || reply.proven().sourceCount != view.row[RowLayout.SOURCE_COUNT]) {
         callback.accept(null);

@@ -347,7 +347,7 @@ final class RuleWatch {
     if (scan != null && scan.reply().proven().unverifiedCount > 0 && !scan.justifiesAction()) {
       return Reason.DEPENDS_ON_OLD;
     }
-    return scanner.failed ? Reason.SCAN_FAILED : Reason.NONE;
+    return scanner.failureCount > 0 ? Reason.SCAN_FAILED : Reason.NONE;
   }
 
   private void updatePhase(long nowMs) {

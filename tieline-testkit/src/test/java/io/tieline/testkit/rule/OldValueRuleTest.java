@@ -402,10 +402,11 @@ final class OldValueRuleTest {
     fixture.runFor(5_000);
     assertThat(fixture.listActions()).containsOnly(Action.SHED);
 
-    // A rollback may have lost a later shed, at which the dark meters had any power.
+    // Lost entries may have had a later shed, at which the dark meters had any power.
+    boolean lostEntries = rollsBack && fixture.getStatus().command().state() == Action.NONE;
     fixture.runFor(2_500);
-    assertThat(fixture.listActions()).endsWith(rollsBack ? Action.SHED : Action.RESTORE);
-    assertThat(fixture.getStatus().command().awaitingRestore()).isEqualTo(rollsBack);
+    assertThat(fixture.listActions()).endsWith(lostEntries ? Action.SHED : Action.RESTORE);
+    assertThat(fixture.getStatus().command().awaitingRestore()).isEqualTo(lostEntries);
   }
 
   /** The cluster receives the same requests from timely meters whose clocks are behind. */

@@ -199,6 +199,20 @@ final class OwnRestoreTest {
     assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
   }
 
+  @Test
+  void aShedThatARollbackLosesDoesNotJustifyItsRestore() {
+    Gateway gateway = fixture.startGateway(0, 40, 10, "");
+    fixture.applyPowerRule(REGION, 1_000);
+    var images = fixture.captureImages("a");
+    gateway.powerW = 200;
+    fixture.waitForCommand();
+    gateway.powerW = 0;
+    fixture.runFor(3_000);
+    fixture.rollBackSite("a", images);
+    fixture.runFor(15_000);
+    assertAwaitingRestore(true);
+  }
+
   /** The receiver executes both sheds, but the first expires unconfirmed. */
   @Test
   void aRepeatedShedKeepsThePowerOfTheFirst() {

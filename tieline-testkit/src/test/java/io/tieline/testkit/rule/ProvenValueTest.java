@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command needs a proven value, which each partition computes from one of its versions. */
 final class ProvenValueTest {
-  private static final long DELAY_MS = 600_000;
+  /** Unproven, but too little to hold a meter. */
+  private static final long DELAY_MS = 30_000;
 
   private final RuleFixture fixture = new RuleFixture();
 
