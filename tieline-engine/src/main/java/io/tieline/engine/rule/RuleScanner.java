@@ -63,7 +63,9 @@ final class RuleScanner {
     }
     return running == null
         && nowMs >= lastEndMs + intervalMs
-        && (urgent || (failureCount > 0 && failureCount <= MAX_URGENT_RETRY_COUNT) || nowMs >= lastStartMs + periodMs);
+        && (urgent
+            || (failureCount > 0 && failureCount <= MAX_URGENT_RETRY_COUNT)
+            || nowMs >= lastStartMs + periodMs);
   }
 
   /**
