@@ -196,8 +196,9 @@ final class OldValueRuleTest {
     RuleFixture.Gateway gateway =
         fixture.startGateway(0, 40, 10, feed, true, firstAgeHours * DAY_MS / 24);
     fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    fixture.runFor(RuleFixture.PROBATION_MS);
     gateway.timestampAgeMs = laterAgeHours * DAY_MS / 24;
-    fixture.runFor(RuleFixture.PROBATION_MS + 3_000);
+    fixture.runFor(15_000);
     assertThat(fixture.getStatus().unprovenSourceCount()).isEqualTo(40);
     assertThat(fixture.listStatusProblems())
         .singleElement()
