@@ -113,7 +113,7 @@ public final class EventBatchReader {
     return typeIndex;
   }
 
-  /** See {@link EventBatchCodec#markIncomplete}. */
+  /** Returns whether the client of a version 2 batch had refused events between these. */
   public boolean isIncomplete() {
     return incomplete;
   }
@@ -142,6 +142,11 @@ public final class EventBatchReader {
   /** Decodes only the handles, into the start of {@code handles}. They are not checked. */
   public void decodeHandles(long[] handles) {
     decodeColumn(EventColumns.HANDLE, null, 0, count, handles, 0);
+  }
+
+  /** Like {@link #decodeHandles}, for the timestamps. */
+  public void decodeTimestamps(long[] timestampsMs) {
+    decodeColumn(EventColumns.TIMESTAMP, null, 0, count, timestampsMs, 0);
   }
 
   /** {@code words} is the result of {@link #sortColumns}; null keeps the order of the batch. */

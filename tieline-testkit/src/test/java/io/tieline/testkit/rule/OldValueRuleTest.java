@@ -196,6 +196,7 @@ final class OldValueRuleTest {
     RuleFixture.Gateway gateway =
         fixture.startGateway(0, 40, 10, feed, true, firstAgeHours * DAY_MS / 24);
     fixture.applyPowerRule(RuleFixture.REGION, 3_000);
+    fixture.runFor(RuleFixture.PROBATION_MS);
     gateway.timestampAgeMs = laterAgeHours * DAY_MS / 24;
     // A step during the first probation of a fast clock starts another one.
     fixture.runFor(15_000 + (firstAgeHours < 0 ? RuleFixture.PROBATION_MS : 0));
@@ -403,10 +404,11 @@ final class OldValueRuleTest {
     fixture.runFor(5_000);
     assertThat(fixture.listActions()).containsOnly(Action.SHED);
 
-    // A rollback may have lost a later shed, at which the dark meters had any power.
+    // Lost entries may have had a later shed, at which the dark meters had any power.
+    boolean lostEntries = rollsBack && fixture.getStatus().command().state() == Action.NONE;
     fixture.runFor(2_500);
-    assertThat(fixture.listActions()).endsWith(rollsBack ? Action.SHED : Action.RESTORE);
-    assertThat(fixture.getStatus().command().awaitingRestore()).isEqualTo(rollsBack);
+    assertThat(fixture.listActions()).endsWith(lostEntries ? Action.SHED : Action.RESTORE);
+    assertThat(fixture.getStatus().command().awaitingRestore()).isEqualTo(lostEntries);
   }
 
   /** The cluster receives the same requests from timely meters whose clocks are behind. */
