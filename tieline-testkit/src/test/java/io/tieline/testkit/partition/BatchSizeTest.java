@@ -54,6 +54,16 @@ class BatchSizeTest {
             EventResult.IMPLAUSIBLE_VALUE);
   }
 
+  /** Late events may be applied in another order, on which the other fields of the views depend. */
+  @ParameterizedTest
+  @ValueSource(ints = {VIEW_COUNT - 1, 6_000})
+  void lookupsWithinABatchChangeNoResult(int batchSize) {
+    List<Reading> readings = createReadings();
+
+    assertThat(applyReadings(readings, batchSize).subList(0, readings.size()))
+        .isEqualTo(applyReadings(readings, 1).subList(0, readings.size()));
+  }
+
   /** The values need six bytes, and some are absent, invalid, implausible, late or repeated. */
   private static List<Reading> createReadings() {
     SplittableRandom random = new SplittableRandom(1);
