@@ -62,13 +62,12 @@ final class UndatedReadingTest {
       assertThat(applyChange(cluster, "M1,T1")).contains("1 meter added", "is in force");
       consumeReading(client, port);
 
-      // The new device could have sent that reading, so it is kept. It must not hide the next one.
+      // The new device could have sent that reading, so it is held. It must not hide the next one.
+      assertThat(client.get(ActorAddress.parse("transformer/T1")).getField("held_meter_count"))
+          .isEqualTo(2);
       try (EventWriter writer = client.openWriter(WriterOptions.forType("meter"))) {
         Event reading =
-            Event.of("M1", System.currentTimeMillis())
-                .withSequence(1)
-                .withField("power_w", 8)
-                .withMeasuredMs(System.currentTimeMillis());
+            Event.of("M1", System.currentTimeMillis()).withSequence(1).withField("power_w", 8);
         assertThat(writer.send(reading)).succeedsWithin(TIMEOUT).isEqualTo(EventResult.SAVED);
         assertThat(writer.getNotShownCount()).isZero();
       }

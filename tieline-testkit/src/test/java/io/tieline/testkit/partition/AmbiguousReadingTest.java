@@ -125,6 +125,28 @@ class AmbiguousReadingTest {
     assertLiveOrHeld(30, 30, 30);
   }
 
+  /** The second history replays old readings in bursts. */
+  @Test
+  void holdsACoarseClockThatIsFarBehind() {
+    for (long sequence = 1; sequence <= 60; sequence++) {
+      meter.clockErrorMs = -24 * HOUR_MS - sequence * INTERVAL_MS % 15_000;
+      meter.reportReadings(sequence, sequence, true);
+    }
+    assertLiveOrHeld(60, 60, 60);
+    assertThat(meter.readTransformer()).containsEntry("dark_meter_count", 0L);
+  }
+
+  /**
+   * The first reading is from the meter's former device, or in the second history from this one.
+   */
+  @Test
+  void showsANewDeviceAfterAReadingOfItsPredecessor() {
+    meter.sendReadings(true, meter.measureReadings(500, 500, true));
+    meter.assertHeld(500, 1);
+    meter.reportReadings(1, 1, true);
+    meter.assertLive(1, 2);
+  }
+
   @Test
   void countsOnlyOverloadsOfTheShownSum() {
     meter.reportReadings(1, 1, true);

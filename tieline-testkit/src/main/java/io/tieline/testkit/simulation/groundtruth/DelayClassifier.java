@@ -4,6 +4,7 @@ import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 import static io.tieline.testkit.simulation.groundtruth.MeterTruth.MAX_CLOCK_ERROR_NS;
 import static io.tieline.testkit.simulation.groundtruth.MeterTruth.TIMELY_NS;
 
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class DelayClassifier {
 
   private final boolean hasRunningClock;
 
+  /** A restart of the site counts as a gap. */
+  private final LongPredicate mayHaveRestartedSince;
+
   /** An offset that differs by less from the usual one, or from 0, needs no probation. */
   private final long toleranceNs;
 
@@ -32,7 +36,9 @@ final class DelayClassifier {
 
   private long settledNs = -1;
 
-  DelayClassifier(boolean hasRunningClock, long silentAfterNs) {
+  DelayClassifier(
+      boolean hasRunningClock, long silentAfterNs, LongPredicate mayHaveRestartedSince) {
+    this.mayHaveRestartedSince = mayHaveRestartedSince;
     this.hasRunningClock = hasRunningClock;
     toleranceNs = silentAfterNs - TIMELY_NS;
   }
@@ -93,7 +99,8 @@ final class DelayClassifier {
         ? reading.getClockErrorNs() < TIMELY_NS - MAX_CLOCK_ERROR_NS
         : (!hasRunningClock || reading.measuredNs <= settledNs)
             && (reading.measuredNs - previous.measuredNs > toleranceNs
-                || reading.number > previous.number + 1);
+                || reading.number > previous.number + 1
+                || mayHaveRestartedSince.test(previous.sentNs));
   }
 
   /** A constant delay cannot be distinguished from a clock that was set back. */

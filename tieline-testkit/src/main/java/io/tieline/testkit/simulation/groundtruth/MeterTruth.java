@@ -209,7 +209,7 @@ final class MeterTruth implements ReadingHistory {
     if (!bounds.mustBeUnreachable
         && !hasStoppedWriter
         && !reading.gateway.wasRetiredBetween(reading.acknowledgedNs, fromNs)
-        && mayPreventSilence(reading, fromNs)) {
+        && mayBeLive(reading, fromNs)) {
       bounds.mayBeLive |= reading.powerW != Measurement.NO_DATA_POWER_W;
       long powerW = reading.powerW == Measurement.NO_DATA_POWER_W ? 0 : reading.powerW;
       bounds.minLivePowerW = Math.min(bounds.minLivePowerW, powerW);
@@ -291,6 +291,14 @@ final class MeterTruth implements ReadingHistory {
     }
   }
 
+  /** A newer reading that is not current, and not backfill, leaves a live meter live. */
+  private boolean mayBeLive(Measurement reading, long timeNs) {
+    return mayPreventSilence(reading, timeNs)
+        || (reading.isSentAsCurrent
+            && measurements.subList(0, reading.number - 1).stream()
+                .anyMatch(earlier -> mayPreventSilence(earlier, timeNs)));
+  }
+
   private boolean mayPreventSilence(Measurement reading, long timeNs) {
     long appliedNs =
         Math.max(
@@ -353,7 +361,12 @@ final class MeterTruth implements ReadingHistory {
   private void classifyReadings() {
     if (!isClassified) {
       isClassified = true;
-      measurements.forEach(new DelayClassifier(hasRunningClock, silentAfterNs)::classifyReading);
+      measurements.forEach(
+          new DelayClassifier(
+                  hasRunningClock,
+                  silentAfterNs,
+                  timeNs -> disruptions.mayHaveLostOwnerTime(site, timeNs))
+              ::classifyReading);
       ReadingOrder.orderReadings(measurements);
       findJoinTimes();
     }
@@ -361,15 +374,18 @@ final class MeterTruth implements ReadingHistory {
 
   /** A meter has joined a feed, at the latest, with its first reading that must be current. */
   private void findJoinTimes() {
-    Gateway gateway = null;
+    Measurement lastCurrent = null;
     long joinedNs = NEVER;
     for (Measurement reading : measurements) {
-      // A retired feed is a new one when it writes again.
-      if (reading.gateway != gateway
-          || reading.gateway.wasRetiredBetween(joinedNs, reading.sentNs)) {
+      // After a retirement or an adoption, the meter joins its feed again.
+      if (lastCurrent == null
+          || reading.gateway != lastCurrent.gateway
+          || reading.gateway.wasRetiredBetween(joinedNs, reading.sentNs)
+          || (reading.sentNs != NEVER
+              && instances.mayBeAdoptedByPeer(lastCurrent, reading.sentNs))) {
         joinedNs = NEVER;
       }
-      gateway = reading.gateway;
+      lastCurrent = mustBeCurrent(reading, NEVER) ? reading : lastCurrent;
       joinedNs = Math.min(joinedNs, mustBeCurrent(reading, NEVER) ? reading.acknowledgedNs : NEVER);
       reading.joinedNs = joinedNs;
     }

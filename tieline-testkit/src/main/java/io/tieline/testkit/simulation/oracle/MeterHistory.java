@@ -232,11 +232,26 @@ public final class MeterHistory implements ReadingHistory {
     if (result.isRetryable()) {
       return;
     }
-    // Such a reading must still count once, as if it were acknowledged.
+    if (result == EventResult.EXPIRED && isBackfillIntoLostHistory(number)) {
+      sentNumbers.clear(number);
+      sendTimesNs[number] = NEVER;
+      return;
+    }
+    // A reading that was lost in a move must still count once, as if it were acknowledged.
     if (!result.isAcknowledged()
         && !(result == EventResult.EXPIRED && mayBeLostInMove(number, nowNs))) {
       throw new Violation(
-          "P5", "valid reading " + number + " of " + id + " was rejected as " + result);
+          "P5",
+          "valid reading "
+              + number
+              + " of "
+              + id
+              + ", which was measured at "
+              + creationTimesNs[number] / 1_000_000
+              + " ms and sent at "
+              + sendTimesNs[number] / 1_000_000
+              + " ms, was rejected as "
+              + result);
     }
     if (number <= lastUndecidedNumber) {
       return;
@@ -255,6 +270,14 @@ public final class MeterHistory implements ReadingHistory {
   public boolean mayBeLostInMove(int number, long timeNs) {
     return loss != null
         && sendTimesNs[number] < Math.min(timeNs, Math.min(moveEndNs, loss.timeNs()));
+  }
+
+  /** No owner can tell that such a reading is new, so it must not count. */
+  private boolean isBackfillIntoLostHistory(int number) {
+    return loss != null
+        && withheldNumbers.get(number)
+        && creationTimesNs[number] < Math.min(moveEndNs, loss.timeNs())
+        && sendTimesNs[number] > loss.timeNs();
   }
 
   /** Withdraws every acknowledgement, if one of {@code lostSites} has owned the meter. */
