@@ -48,6 +48,11 @@ public final class ReadingLookup {
     int end;
     boolean hasSequences;
 
+    /** The lowest timestamp of the probes, and the highest one that is near them. */
+    long minTimestampMs = Long.MAX_VALUE;
+
+    long maxNearTimestampMs = Long.MIN_VALUE;
+
     /** The number of probes without {@link Fact#EQUAL}. */
     int openCount;
 
@@ -204,6 +209,8 @@ public final class ReadingLookup {
       SeriesProbes group = seriesList.getLast();
       group.end = index + 1;
       group.openCount++;
+      group.minTimestampMs = Math.min(group.minTimestampMs, getTimestampMs(probe));
+      group.maxNearTimestampMs = Math.max(group.maxNearTimestampMs, addSkew(getTimestampMs(probe)));
       group.hasSequences |= hasSequence(probes, probe);
       boolean repeatsKey =
           index > group.start && compareKey(probe, probes, keyOrder[index - 1]) == 0;
@@ -375,6 +382,9 @@ public final class ReadingLookup {
    * probes without sequences.
    */
   boolean addStoredTimestamp(SeriesProbes group, long storedMs) {
+    if (storedMs < group.minTimestampMs || storedMs > group.maxNearTimestampMs) {
+      return false;
+    }
     int end =
         findFirstIndex(
             group.start, group.end, index -> getTimestampMs(timeOrder[index]) >= storedMs);
