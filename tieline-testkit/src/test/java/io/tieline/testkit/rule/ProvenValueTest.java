@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command needs a proven value, which each partition computes from one of its versions. */
 final class ProvenValueTest {
-  private static final long DELAY_MS = 600_000;
+  /** Unproven, but too little to hold a meter. */
+  private static final long DELAY_MS = 30_000;
 
   private final RuleFixture fixture = new RuleFixture();
 
@@ -95,6 +96,18 @@ final class ProvenValueTest {
     assertThat(fixture.listActions()).containsExactly(Action.SHED);
     delayed.voltageMv = 220_000;
     assertThat(fixture.waitForCommand()).isBetween(1_000L, 2_500L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 0, true", "-20000, 0, true", "0, 20000, false", "0, -20000, false"})
+  void theMeasuredTimeReplacesTheTimestampAsProof(
+      long timestampAgeMs, long measuredAgeMs, boolean proven) {
+    Gateway gateway = fixture.startGateway(0, 40, 10, "", true, timestampAgeMs);
+    gateway.measuredAgeMs = measuredAgeMs;
+    fixture.applyPowerRule(REGION, 1_000);
+    gateway.powerW = 200;
+    fixture.runFor(2_500);
+    assertThat(fixture.commands).hasSize(proven ? 1 : 0);
   }
 
   @Test

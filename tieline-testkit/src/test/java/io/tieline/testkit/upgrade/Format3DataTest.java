@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -38,12 +39,24 @@ final class Format3DataTest extends FormatDataChecks {
     checkResults("unsent_readings", maxRound, EventResult.DUPLICATE);
   }
 
+  /** Format 3 kept no values, so such a reading may be taken for a copy with another timestamp. */
+  private boolean reusesSavedKey(JsonNode reading) {
+    return reading.has("sequence")
+        && answers
+            .get("readings")
+            .valueStream()
+            .anyMatch(saved ->
+                !saved.equals(reading)
+                    && Stream.of("meter_id", "generation", "sequence")
+                        .allMatch(key -> saved.path(key).equals(reading.path(key))));
+  }
+
   /** A reading's power is the number of its round. */
   private void checkResults(String member, long maxRound, EventResult expected) {
     BlockingClient client = new BlockingClient(cluster, "a");
     for (JsonNode reading : answers.get(member)) {
       long powerW = reading.get("power_w").asLong();
-      if (powerW <= maxRound) {
+      if (powerW <= maxRound && !reusesSavedKey(reading)) {
         EventResult result =
             client.writeEvent(
                 reading.get("meter_id").asString(),
