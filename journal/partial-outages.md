@@ -12,6 +12,8 @@ transformer that delivered 10.8 kW, because its meters' voltage sensors read 0. 
 **0 V with power** is two cases: a faulty sensor, or a last gasp that carries its last interval's mean power. Treating it as never dark would leave the second
 unconfirmed. It counts once the meter stops reporting, which costs such meters 6 s. `deenergized_meter_count` still depends on the newest reading alone.
 
+A tester, a model, then showed de-energized meters with a backup supply that report 0 V and 1 W. They were in no list, so a last gasp may now have up to 10 W.
+
 `is_confirmed` has its own sum. Deriving it from `deenergized_meter_count` would let a faulty sensor confirm its neighbours' silence.
 
 A partial outage has its own start time, because programs read `outage_detection_unix_ms` as "all meters are dark".

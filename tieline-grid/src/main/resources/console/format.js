@@ -2,6 +2,9 @@
 
 export const NO_VALUE = "–";
 
+/** The most power that a last gasp can have. */
+const MAX_NOISE_POWER_W = 10;
+
 /** @param {number | null | undefined} value @param {string} unit */
 export function formatQuantity(value, unit) {
   if (value == null) return NO_VALUE;
@@ -83,7 +86,7 @@ export function formatAge(view) {
 /** Returns the view's status, or "out" if it is not stale and no meter of it has supply. @param {View} view */
 export function getDisplayStatus({ status, value }) {
   const out =
-    (value?.voltage_mv === 0 && value.power_w === 0) ||
+    (value?.voltage_mv === 0 && Math.abs(value.power_w ?? 0) <= MAX_NOISE_POWER_W) ||
     (Boolean(value?.meter_count) && value?.dark_meter_count === value?.meter_count);
   return out && status !== "stale" ? "out" : status;
 }

@@ -36,6 +36,9 @@ final class MeterType implements SourceType {
   /** The voltage that a meter reports when it loses supply. */
   static final long LAST_GASP_VOLTAGE_MV = 0;
 
+  /** A meter with a backup supply can measure this much on a de-energized line. */
+  static final long MAX_NOISE_POWER_W = 10;
+
   private static final int EVENT_POWER_W = 0;
   private static final int EVENT_VOLTAGE_MV = 1;
   private static final int EVENT_ENERGY_WH = 2;
@@ -141,7 +144,8 @@ final class MeterType implements SourceType {
 
   @Override
   public boolean isKnownZero(Row row) {
-    return row.get(VOLTAGE_MV) == LAST_GASP_VOLTAGE_MV && row.get(POWER_W) == 0;
+    return row.get(VOLTAGE_MV) == LAST_GASP_VOLTAGE_MV
+        && Math.abs(row.get(POWER_W)) <= MAX_NOISE_POWER_W;
   }
 
   /** A reading after a last gasp shows that the supply is back, even if it has no voltage. */

@@ -89,7 +89,7 @@ final class TransformerType extends GridViewType {
     boolean stopped = !meter.isReporting();
     // Without a lost feed, a reporting meter is held because of readings that may follow its 0 V.
     boolean dark =
-        powerW == 0
+        Math.abs(powerW) <= MeterType.MAX_NOISE_POWER_W
             ? stopped || !meter.isHeld() || meter.isUnreachable()
             : stopped && !meter.isUnreachable();
     accumulator.addToSum(DEENERGIZED_METER_COUNT, 1);

@@ -24,7 +24,12 @@ final class NaiveGrid {
     long activityMs = Long.MIN_VALUE / 2;
     long reportedMs = Long.MIN_VALUE / 2;
     String feed = "";
+    boolean rejectedInBatch;
     boolean rejectedAfterLastGasp;
+
+    boolean showsLastGasp() {
+      return voltageMv == 0 && Math.abs(powerW) <= 10;
+    }
 
     long findNewestValue(int field, long defaultValue) {
       return readingsBySequence.values().stream()
@@ -60,8 +65,7 @@ final class NaiveGrid {
     Meter meter = getMeter(reading.id());
     Reading saved = meter.readingsBySequence.putIfAbsent(reading.sequence(), reading);
     if (saved != null) {
-      meter.rejectedAfterLastGasp |=
-          !saved.equals(reading) && meter.voltageMv == 0 && meter.powerW == 0;
+      meter.rejectedInBatch |= !saved.equals(reading);
       return saved.equals(reading) ? EventResult.DUPLICATE : EventResult.INVALID_FIELD;
     }
     boolean shown = reading.sequence() > meter.sequence;
@@ -79,10 +83,18 @@ final class NaiveGrid {
     meter.voltageMv = meter.findNewestValue(1, NULL);
     meter.voltageMv = meter.voltageMv == 0 && !meter.hasCurrentVoltage() ? NULL : meter.voltageMv;
     meter.energyWh = meter.findNewestValue(2, 0);
-    if (shown || meter.voltageMv != 0 || meter.powerW != 0) {
+    if (shown || !meter.showsLastGasp()) {
       meter.reportedMs = nowMs;
     }
     return shown ? EventResult.SAVED : EventResult.SAVED_NOT_SHOWN;
+  }
+
+  /** A rejected reading counts as the last of its batch. */
+  void finishBatch() {
+    for (Meter meter : meters.values()) {
+      meter.rejectedAfterLastGasp |= meter.rejectedInBatch && meter.showsLastGasp();
+      meter.rejectedInBatch = false;
+    }
   }
 
   Map<String, Long> computeValue(
@@ -109,7 +121,7 @@ final class NaiveGrid {
         inputs.stream()
             .filter(input -> 10 * input.stream().filter(feedLost).count() > input.size())
             .toList();
-    Predicate<Meter> lastGasp = meter -> meter.voltageMv == 0 && meter.powerW == 0;
+    Predicate<Meter> lastGasp = Meter::showsLastGasp;
     Predicate<Meter> dark =
         notReporting
             .and(feedLost.negate())

@@ -115,6 +115,7 @@ class PartitionPropertyTest {
             readings.add(createReading(view, round));
             expected.add(grid.save(readings.getLast(), feed, cluster.loop.getWallClockMs()));
           }
+          grid.finishBatch();
           assertThat(cluster.save(feed, readings)).isEqualTo(expected);
         }
       }
