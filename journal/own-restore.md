@@ -17,6 +17,9 @@ blocked for ever instead. Disarming, renaming or removing the rule discarded its
 Only the last was built. The estimate gets a margin of four standard deviations. In `ShedBaselineTest`, with 200,000 log-normal loads, none of 60
 estimates is too low. They are too high by less than 0.5%, 3.5% and 9% of the whole load, with 0.01%, 5% and 50% of the meters off.
 
+Counting a meter as off below 5% of its former power was rejected: a spike that ends looks the same, and its restore would wait 15 minutes. So a
+disconnected load that still reports 2 W at 230 V can cause a restore.
+
 After a lost history the record is discarded, because a later shed may be lost with it. One meter at 0 W then delays the restore until `restore_after_ms`.
 
 ## The timeout

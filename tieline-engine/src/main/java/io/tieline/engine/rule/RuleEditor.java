@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>a rule that is changed, disarmed or armed again keeps it;
  *   <li>a rule that is removed, or given another view, stays as a {@linkplain RuleState#removed
  *       removed} state;
- *   <li>a new rule with the view of such a state, and its name or its field and webhook, continues
- *       it.
+ *   <li>a new rule continues such a state if it has its name and view, or is its only renaming.
  * </ul>
  *
  * @param keepsSheds false for the entries of formats 1 to 3, which discard the state instead
@@ -37,6 +36,8 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
   void applyEdit(RuleEdit edit, Set<ActorAddress> removedActors, Set<ActorAddress> movingActors) {
     validateEdit(edit, removedActors);
     long unrestoredCount = book.countUnrestoredRules();
+    List<Rule> addedRules =
+        edit.rules().stream().filter(rule -> !book.rules.containsKey(rule.getKey())).toList();
     List<Rule> deferredRules = removeRules(edit);
     for (Rule rule : edit.rules()) {
       RuleState state = book.rules.get(rule.getKey());
@@ -55,7 +56,7 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
           || deferredRules.stream().anyMatch(other -> other.name().equals(rule.name()))) {
         deferredRules.add(rule);
       } else {
-        putRule(rule, state, clusterId);
+        putRule(rule, state == null ? takeRenamedState(rule, addedRules) : state, clusterId);
       }
     }
     if (keepsSheds && book.countUnrestoredRules() != unrestoredCount) {
@@ -129,8 +130,7 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
     return keepsSheds && state.isUnrestored();
   }
 
-  private void putRule(Rule rule, @Nullable RuleState present, long clusterId) {
-    RuleState state = present == null ? takeRenamedState(rule) : present;
+  private void putRule(Rule rule, @Nullable RuleState state, long clusterId) {
     if (state != null && (state.rule.armed() != rule.armed() || state.clusterId != clusterId)) {
       supersedeCommand(state, book.findPendingCommand(state));
     }
@@ -151,18 +151,39 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
     book.rules.put(rule.getKey(), state);
   }
 
-  /** Takes the removed state that {@code rule} continues under another name out of the book. */
-  private @Nullable RuleState takeRenamedState(Rule rule) {
-    for (RuleState state : book.rules.values()) {
-      if (state.removed
-          && state.rule.view().equals(rule.view())
-          && state.rule.field().equals(rule.field())
-          && state.getCommandRule().webhookUrl().equals(rule.webhookUrl())) {
-        supersedeCommand(state, book.findPendingCommand(state));
-        return book.rules.remove(state.getKey());
-      }
+  /**
+   * Takes the removed state that {@code rule} continues under another name out of the book. Returns
+   * null if there is none, or if {@code addedRules} has more such rules than there are such states.
+   */
+  private @Nullable RuleState takeRenamedState(Rule rule, List<Rule> addedRules) {
+    List<RuleState> states =
+        book.rules.values().stream()
+            .filter(state -> state.removed && isRenaming(rule, state.getCommandRule()))
+            .toList();
+    if (states.isEmpty()
+        || addedRules.stream()
+                .filter(other -> isRenaming(rule, other) && !isUnrestored(other))
+                .count()
+            > states.size()) {
+      return null;
     }
-    return null;
+    supersedeCommand(states.getFirst(), book.findPendingCommand(states.getFirst()));
+    return book.rules.remove(states.getFirst().getKey());
+  }
+
+  private boolean isUnrestored(Rule rule) {
+    RuleState state = book.rules.get(rule.getKey());
+    return state != null && state.isUnrestored();
+  }
+
+  /** Returns whether both rules send commands for the same conditions to the same receiver. */
+  private static boolean isRenaming(Rule rule, Rule other) {
+    return rule.view().equals(other.view())
+        && rule.field().equals(other.field())
+        && rule.threshold() == other.threshold()
+        && rule.restoreThreshold() == other.restoreThreshold()
+        && rule.holdMs() == other.holdMs()
+        && rule.webhookUrl().equals(other.webhookUrl());
   }
 
   /** Ends the retries of {@code command}, which the receiver may or may not have executed. */

@@ -86,6 +86,34 @@ final class ShedStateTest {
     assertThat(fixture.commands).map(Decision::rule).containsExactly("rule", "rule-1500");
   }
 
+  private static Rule createStage(String name, long threshold) {
+    return new Rule(
+        name,
+        ActorAddress.parse(VIEW),
+        "power_w",
+        threshold,
+        threshold - 200,
+        1_000,
+        true,
+        "http://receiver",
+        5_000);
+  }
+
+  @Test
+  void onlyItsOwnRenamingContinuesAShed() {
+    shedLoad();
+    replaceRules(List.of(createStage("emergency", 5_000), createStage("warning", 1_000)));
+    assertThat(fixture.listRules().rules())
+        .map(status -> status.command().state())
+        .containsExactly(Action.RESTORE, Action.SHED);
+    replaceRules(List.of(createStage("unrelated", 9_000)));
+    assertThat(fixture.listRules().removedRules()).hasSize(1);
+    replaceRules(List.of(createStage("first", 1_000), createStage("second", 1_000)));
+    assertThat(fixture.listRules().removedRules())
+        .map(status -> status.rule().name())
+        .containsExactly("warning");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aRemovedRuleIsListedUntilAnOperatorRestoresIt(boolean sendsCommand) {

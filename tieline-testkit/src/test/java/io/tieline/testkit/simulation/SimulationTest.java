@@ -28,7 +28,9 @@ class SimulationTest {
             });
     assertThat(failures).isEmpty();
     assertThat(summary.faultCount()).isGreaterThan(100);
-    assertThat(summary.checkedOperationCount()).isGreaterThan(100_000);
+    // The closed-loop workload checks rule states and commands, and no reads.
+    assertThat(summary.checkedOperationCount())
+        .isGreaterThan(workload == WorkloadKind.CLOSED_LOOP ? 4_000 : 100_000);
   }
 
   @ParameterizedTest

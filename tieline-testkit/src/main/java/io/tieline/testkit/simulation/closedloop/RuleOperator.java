@@ -66,7 +66,7 @@ final class RuleOperator {
     return new RuleAdministration(admin, map);
   }
 
-  /** Each call also changes the rule's threshold slightly. */
+  /** Each call also changes the rule's expiry slightly. */
   CompletableFuture<?> applyRule(boolean arms) {
     armed = arms;
     int scale = watchesRegion ? SwitchedGrid.TRANSFORMER_COUNT : 1;
@@ -75,12 +75,12 @@ final class RuleOperator {
             "rule-" + nameIndex,
             ActorAddress.parse(watchesRegion ? "region/R1" : "transformer/T0"),
             "power_w",
-            scale * SwitchedGrid.SHED_ABOVE_W + random.nextInt(100),
+            scale * SwitchedGrid.SHED_ABOVE_W,
             scale * SwitchedGrid.RESTORE_BELOW_W,
             holdMs,
             arms,
             arms ? "http://breaker" : "",
-            EXPIRY_MS,
+            EXPIRY_MS + random.nextInt(100),
             maxHeldPercent,
             Rule.DEFAULT_MAX_CLOCK_LAG_MS,
             "",
