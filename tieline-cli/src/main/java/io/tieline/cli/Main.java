@@ -19,6 +19,8 @@ import io.tieline.cli.view.QueryCommand;
 import io.tieline.cli.view.ReadingsCommand;
 import io.tieline.cli.view.WatchCommand;
 import java.io.PrintWriter;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -105,6 +107,7 @@ public final class Main {
     subcommands.forEach(parser::addSubcommand);
     return parser
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .registerConverter(URI.class, Main::parseUrl)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
@@ -114,6 +117,17 @@ public final class Main {
           }
           return 1;
         });
+  }
+
+  /** The default converter's message quotes {@code text}, which may hold a password. */
+  @SuppressWarnings("UnusedException")
+  private static URI parseUrl(String text) {
+    try {
+      return new URI(text);
+    } catch (URISyntaxException exception) {
+      throw new CommandLine.TypeConversionException(
+          "not a URL: " + exception.getReason() + " at index " + exception.getIndex());
+    }
   }
 
   private static String describeFailure(Throwable failure) {

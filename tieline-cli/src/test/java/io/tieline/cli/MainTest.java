@@ -2,6 +2,7 @@ package io.tieline.cli;
 
 import static io.tieline.cli.http.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,6 +27,15 @@ class MainTest {
                 directory.resolve("grid.csv"),
                 "meter_id,transformer_id,substation_id,region_id,site\nM1,T1,S1,R1,a\n")
             .toString();
+  }
+
+  @Test
+  void anInvalidUrlIsRefusedWithoutItsPassword() {
+    assertThatThrownBy(() ->
+            Main.createCommandLine()
+                .parseArgs("source", "mqtt", "--broker", "mqtt://user:pa^ss@127.0.0.1"))
+        .hasMessageContaining("not a URL")
+        .hasMessageNotContaining("pa^ss");
   }
 
   @Test
