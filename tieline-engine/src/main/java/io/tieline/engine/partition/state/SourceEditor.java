@@ -190,9 +190,7 @@ final class SourceEditor {
     SourceTable sources = graph.getSources();
     graph.statuses.setStatus(handle, SourceTable.SILENT | SourceTable.FROZEN | SourceTable.REMOVED);
     sources.setView(handle, 0);
-    sources.identities.clearSource(handle);
-    sources.legacy.removeSource(handle);
-    sources.removalListener.accept(handle);
+    sources.removeIdentity(handle);
     sources.tombstoneCount++;
   }
 

@@ -317,6 +317,12 @@ public final class SourceTable {
     return identities.getKeyBounds(handle);
   }
 
+  void removeIdentity(int handle) {
+    identities.clearSource(handle);
+    legacy.removeSource(handle);
+    removalListener.accept(handle);
+  }
+
   void setView(int handle, int view) {
     rows[handle * stride + METADATA] = getMetadata(handle) & -(1L << TYPE_SHIFT) | view;
   }
