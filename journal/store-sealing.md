@@ -39,12 +39,13 @@ The generator's voltage is uniform over 14 bits and its power over 9, so with bo
 
 Looking up 1.5% of 200,000 readings/s took 0.6 cores, about 200 µs each. Reading the file was 4% of that. The rest walked the parameters of up to 255 earlier blocks, with a linear
 search for each exception. With the bit length of each 16 blocks, which costs 0.08 B per reading before the first merge, and a binary search, one series in one segment takes 3 µs, or 11 µs
-with 256 readings.
+with 256 readings. In the first 76 s of a cluster at 250,000 readings/s, the search thread then took 0.08 cores.
 
 ## Shuffled backfill
 
 `bench backfill` sends an hour of readings without sequences in random order, so each overlaps every segment of its meter. With 100,000 meters it saved about 10,000 readings/s,
-against 146,000 before look-ups, and ended with 38% unsaved. Decoding only timestamps, unless one equals the reading's, gave 53,000/s and a correct run with 40,000 meters. The work per
+against 146,000 before look-ups, and ended with 38% unsaved. Decoding only timestamps, unless one equals the reading's, gave 53,000/s and a correct run with 40,000 meters.
+With 100,000 meters, beside another cluster, it had not finished after four minutes. The work per
 reading still grows with the meter's stored readings in that range; backfill in order of time overlaps few segments.
 
 ## What remains
