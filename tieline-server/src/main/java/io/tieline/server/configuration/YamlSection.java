@@ -96,7 +96,10 @@ public final class YamlSection {
   public void checkKeys(String... knownKeys) {
     for (String key : entries.keySet()) {
       if (!List.of(knownKeys).contains(key)) {
-        throw createError(key, "unknown key; the keys are " + String.join(", ", knownKeys));
+        // Without a space after its colon, a key includes its value, which may be a secret.
+        throw createError(
+            key.split(":", 2)[0] + (key.contains(":") ? ":..." : ""),
+            "unknown key; the keys are " + String.join(", ", knownKeys));
       }
     }
   }

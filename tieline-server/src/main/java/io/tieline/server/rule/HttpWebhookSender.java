@@ -215,6 +215,11 @@ public final class HttpWebhookSender implements WebhookSender {
   /** Other messages can quote the URL or the response, which can repeat the URL and its secret. */
   private static Result createFailure(Delivery delivery, Throwable wrapped) {
     Throwable failure = AdminClient.unwrapFailure(wrapped);
+    if (failure instanceof SSLHandshakeException
+        && failure.getCause() instanceof SSLHandshakeException cause) {
+      // The message of Vert.x does not say what is wrong with the certificate.
+      failure = cause;
+    }
     boolean precedesRequest =
         failure instanceof SSLHandshakeException
             || failure instanceof ConnectException

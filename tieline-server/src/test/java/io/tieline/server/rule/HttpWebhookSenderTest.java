@@ -3,6 +3,7 @@ package io.tieline.server.rule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.admin.security.CertificateAuthority;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
@@ -10,15 +11,23 @@ import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.WebhookSender;
 import io.tieline.protocol.link.ViewStatus;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -119,6 +128,57 @@ class HttpWebhookSenderTest {
     assertThat(results.poll(10, TimeUnit.SECONDS))
         .startsWith("NOT_DELIVERED")
         .doesNotContain("secret");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "localhost, localhost, CONFIRMED",
+    "other.test, localhost, NOT_DELIVERED",
+    "127.0.0.1, localhost, NOT_DELIVERED",
+    "other.test, 127.0.0.1, NOT_DELIVERED"
+  })
+  void theCertificateMustNameTheHostOfTheUrl(
+      String certifiedHost, String host, Delivery expected, @TempDir Path directory)
+      throws Exception {
+    Path certificateFile = directory.resolve("webhook.pem");
+    Path keyFile = directory.resolve("webhook.key");
+    CertificateAuthority.open(directory)
+        .issueCertificate(
+            "webhook", List.of(certifiedHost), Duration.ofDays(3), certificateFile, keyFile);
+    PemKeyCertOptions key =
+        new PemKeyCertOptions()
+            .setCertPath(certificateFile.toString())
+            .setKeyPath(keyFile.toString());
+    Vertx vertx = Vertx.vertx();
+    try {
+      int port =
+          vertx
+              .createHttpServer(new HttpServerOptions().setSsl(true).setKeyCertOptions(key))
+              .requestHandler(request -> request.response().end())
+              .listen(0, "127.0.0.1")
+              .await()
+              .actualPort();
+      Rule rule =
+          new Rule(
+              "rule",
+              COMMAND.evidence().view(),
+              "power_w",
+              1,
+              0,
+              0,
+              true,
+              "https://" + host + ":" + port,
+              5_000,
+              Rule.DEFAULT_MAX_HELD_PERCENT,
+              Rule.DEFAULT_MAX_CLOCK_LAG_MS,
+              Files.readString(directory.resolve("ca.pem")));
+      CompletableFuture<Delivery> result = new CompletableFuture<>();
+      new HttpWebhookSender(Runnable::run)
+          .send(rule, COMMAND, (delivery, failure, delayMs) -> result.complete(delivery));
+      assertThat(result.get(10, TimeUnit.SECONDS)).isEqualTo(expected);
+    } finally {
+      vertx.close().await();
+    }
   }
 
   private static Rule createRule(ServerSocket webhook) {
