@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P7, docs/rules.md: a change of owner lets an outdated last gasp confirm a restore right after its lost feed returns.
 
-The meters of Ta0 send last gasps, their feed is lost for 8 s, and it returns. The owner then gets SIGTERM (--control omits that).
+Three meters of Ta0 send last gasps, their feed is lost for 8 s, and it returns. The owner then gets SIGTERM (--control omits that).
 With --move, Ta0 moves to site b instead. Expected: no restore within the silence timeout of 6 s after the return.
 """
 import re
@@ -22,16 +22,19 @@ def run_test(cluster, is_control):
     owner_name = re.search(r"partition 1 +owner (\w+)", cluster.get_status())[1]
     node = next(node for node in cluster.nodes.values() if node.name != owner_name)
 
+    has_overload_ended = threading.Event()
+
     def run_feed():
         while is_connected.wait():
             batch = list(readings)
-            for reading, result in zip(batch, node.post_readings(batch, "?feed=gateway")):
+            load = {**gateway.create_reading("Ma00"), "power_w": 1000 if has_overload_ended.is_set() else 160000}
+            for reading, result in zip(batch, node.post_readings([*batch, load], "?feed=gateway")):
                 if result != "retry":
                     readings.remove(reading)
             time.sleep(0.1)
 
     def send_round(**fields):
-        readings.extend({**gateway.create_reading(f"Ma0{index}"), **fields} for index in range(4))
+        readings.extend({**gateway.create_reading(f"Ma0{index}"), **fields} for index in range(1, 4))
         require(wait_until(lambda: not readings, 10, 0.01), "the readings were not acknowledged")
         return receiver.commands
 
@@ -42,6 +45,7 @@ def run_test(cluster, is_control):
     is_connected.clear()
     time.sleep(8)
     require(len(receiver.commands) == 1, "the rule restored before its feed returned")
+    has_overload_ended.set()
     is_connected.set()
     return_time = time.time()
     time.sleep(0.5)

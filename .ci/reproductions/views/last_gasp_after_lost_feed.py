@@ -14,16 +14,17 @@ def run_test(unused_is_control):
     rows = [("M%d" % index, "T0", "S1", "R1", "site-a", "") for index in range(4)]
     webhook = Webhook()
     with Cluster(rows) as cluster:
-        gateway = Gateway(cluster.list_urls(), "gateway", {row[0]: {"power_w": 40_000, "voltage_mv": 230_000} for row in rows})
+        gateway = Gateway(cluster.list_urls(), "gateway", {row[0]: {"power_w": 160_000 if row is rows[0] else 1_000, "voltage_mv": 230_000} for row in rows})
         cluster.apply_rules([{"name": "overload", "view": "transformer/T0", "shed_above": 100_000, "restore_below": 50_000,
                               "hold_ms": 2_000, "mode": "armed", "webhook": webhook.url}])
         wait_until(lambda: webhook.commands, 30, "the rule sheds")
-        gateway.values = {}
+        gateway.values = {"M0": gateway.values["M0"]}
         time.sleep(0.3)
-        for row in rows:
+        for row in rows[1:]:
             gateway.add_reading({"meter_id": row[0], "timestamp_ms": get_unix_ms(), "power_w": 0, "voltage_mv": 0})
         wait_until(lambda: not gateway.pending, 5, "the last gasps are saved")
         gateway.paused = True
+        gateway.values = {"M0": {"power_w": 1_000, "voltage_mv": 230_000}}
         time.sleep(8)
         owner = next(group["owner"] for group in cluster.get_status()["sites"][0]["groups"] if not group["catalog"])
         gateway.paused = False

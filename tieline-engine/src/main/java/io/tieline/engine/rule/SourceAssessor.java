@@ -71,13 +71,12 @@ final class SourceAssessor {
         !held
             && type.isHeldWhileSilent()
             && sources.getClockLagMs(handle) > request.condition().maxClockLagMs();
-    boolean old =
-        (unproven && !request.condition().acceptsUnproven())
-            || (knownZero && mayHaveLostEvents(handle, nowMs));
+    boolean old = knownZero && mayHaveLostEvents(handle, nowMs);
     if (request.scope() != ScanRequest.Scope.COUNTS) {
       weight = weigher.computeWeight(type, row, sources.isSilent(handle));
       old |= assessCarriedFields(type, weigher);
     }
+    old |= unproven && !request.condition().acceptsUnproven() && !(knownZero && opposesCondition());
     if (held) {
       status = Status.HELD;
     } else if (old) {
@@ -85,6 +84,15 @@ final class SourceAssessor {
     } else {
       status = knownZero && mayReportAgain(handle, nowMs) ? Status.UNVERIFIED : Status.PROVEN;
     }
+  }
+
+  /**
+   * Returns whether a known zero opposes the condition, and so needs no proof. No later reading
+   * replaces a late last gasp, which would otherwise block its rule throughout the outage.
+   */
+  private boolean opposesCondition() {
+    Condition condition = request.condition();
+    return condition.kind() == Condition.Kind.HELD_SUMS && weight == 0 && !condition.isMetBy(0);
   }
 
   /** Returns whether the condition is favored by a carried value that is not current. */

@@ -111,6 +111,25 @@ final class ProvenValueTest {
   }
 
   @Test
+  void lateLastGaspsDoNotBlockAShedThatProvenValuesJustify() {
+    Gateway dark = fixture.startGateway(0, 30, 10, "feed");
+    Gateway others = fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule(REGION, 1_000);
+    dark.heartbeatsOnly = true;
+    fixture.runFor(9_000);
+    dark.timestampAgeMs = 8_000;
+    dark.voltageMv = 0;
+    dark.heartbeatsOnly = false;
+    dark.stopAfterReading(0);
+    dark.heartbeatsOnly = true;
+    dark.running = true;
+    fixture.runFor(7_000);
+    assertThat(fixture.getStatus().unprovenSourceCount()).isEqualTo(30);
+    others.powerW = 200;
+    assertThat(fixture.waitForCommand()).isBetween(1_000L, 2_500L);
+  }
+
+  @Test
   void anIdleRuleCountsItsUnprovenSources() {
     fixture.startGateway(0, 37, 10, "");
     Gateway delayed = fixture.startGateway(37, 40, 10, "", true, DELAY_MS);
