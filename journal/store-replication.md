@@ -48,6 +48,9 @@ The smallest limit among the voters would let one full disk erase every replica'
 The first threshold was 85%, and tiny limits still allowed merges of 4 KiB. In a test with 20,000 bytes, one merge's output pushed all replicas over the limit, each
 evicted the same segment, and it was lost. The threshold is now 80%, and a merge takes at most an eighth. A small node also fetched again what it had just evicted.
 
+A margin was not enough. With a limit of 1 MiB one seal crossed it on every voter, as a lowered limit does, and new readings in the lost range got `expired`. A node now evicts only
+once its excess has not fallen for 30 s, or when the disk itself runs short.
+
 ## Wrong clocks
 
 A descriptor has four timestamp ranges, so that one unset clock does not cover 56 years. A few clocks that are days or years ahead still make every old segment overlap

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Knows a node's segment files, and is the only class that deletes them.
  *
  * <p>A file is deleted when no retainer or pin has needed it for a grace period. When the files
- * approach their limit, {@link #getExpiryCutoffMs} asks the owners to expire the oldest ones. At
- * the limit the node evicts those by itself, so history never fills a disk.
+ * approach their limit, {@link #getExpiryCutoffMs} asks the owners to expire the oldest ones. If
+ * they do not, the node evicts those by itself at the limit, so history never fills a disk.
  */
 public final class SegmentInventory {
   /** The value of {@link #getExpiryCutoffMs} while there is room. */
@@ -34,6 +34,11 @@ public final class SegmentInventory {
   private static final int MAX_FILES_PER_SWEEP = 512;
   private static final int GRACE_PERIOD_MS = 10_000;
   private static final long PIN_DURATION_NS = 30_000_000_000L;
+
+  /**
+   * An expiry needs the files. If every voter evicted them first, their ranges would be unknown.
+   */
+  private static final long EXPIRY_TIMEOUT_NS = 30_000_000_000L;
 
   /**
    * The rest of the limit holds the outputs of merges, and what is sealed until an expiry is
@@ -76,6 +81,12 @@ public final class SegmentInventory {
   private long totalBytes;
   private long unneededBytes;
   private long expiryCutoffMs = NO_CUTOFF;
+  private long progressDeadlineNs;
+  private long previousExcessBytes = Long.MAX_VALUE;
+
+  /** Whether the excess has failed to fall for a whole timeout, since there last was none. */
+  private boolean expiryOverdue;
+
   private long corruptionCount;
   private long evictionCount;
 
@@ -233,6 +244,7 @@ public final class SegmentInventory {
           sweepFiles();
           enforceLimit();
           updateExpiryCutoff();
+          checkExpiryProgress();
           scheduleSweep();
         });
   }
@@ -276,14 +288,29 @@ public final class SegmentInventory {
         deleteFile(name);
       }
     }
+    // While owners expire, the files may exceed the limit, up to half of the reserved space.
+    long maxBytes =
+        expiryOverdue ? limitBytes : Math.max(usableBytes / 2, usableBytes - RESERVED_BYTES / 2);
     for (Map.Entry<SegmentName, LocalFile> entry = files.firstEntry();
-        totalBytes > limitBytes && entry != null && isExpirable(entry.getKey()) && remaining > 0;
+        totalBytes > maxBytes && entry != null && isExpirable(entry.getKey()) && remaining > 0;
         entry = files.higherEntry(entry.getKey()), remaining--) {
       if (loop.getNowNs() >= entry.getValue().pinEndNs) {
         evictionCount++;
         expiryCutoffMs = Math.max(expiryCutoffMs, entry.getKey().maxSavedMs());
         deleteFile(entry.getKey());
       }
+    }
+  }
+
+  private void checkExpiryProgress() {
+    if (expiryCutoffMs == NO_CUTOFF) {
+      expiryOverdue = false;
+      previousExcessBytes = Long.MAX_VALUE;
+      progressDeadlineNs = 0;
+    } else if (loop.getNowNs() >= progressDeadlineNs) {
+      expiryOverdue |= computeExcessBytes() >= previousExcessBytes;
+      previousExcessBytes = computeExcessBytes();
+      progressDeadlineNs = loop.getNowNs() + EXPIRY_TIMEOUT_NS;
     }
   }
 

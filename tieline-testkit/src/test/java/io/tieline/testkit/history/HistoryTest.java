@@ -274,6 +274,31 @@ class HistoryTest {
   }
 
   @Test
+  void expiresBeforeItEvictsWhenEveryLimitIsLowered() {
+    for (int round = 0; round < 6; round++) {
+      site.sendAndSeal(3 * SECOND);
+    }
+
+    site.listVoters().forEach(node -> getFiles(node).getInventory().setMaxBytes(2_000));
+
+    site.waitUntil(
+        "every voter is within its limit",
+        () -> site.listVoters().stream().allMatch(node -> countSegmentBytes(node) <= 2_000));
+    Reading first = site.getFirstReading();
+    assertThat(site.lookUpReading(first)).containsExactly(DELETED);
+    assertThat(
+            site.lookUpReading(
+                new Reading(
+                    first.meterId(),
+                    HistoryFixture.SKIPPED_SEQUENCE,
+                    first.timestampMs() + 400,
+                    0)))
+        .isEmpty();
+    assertThat(site.listVoters())
+        .allMatch(node -> getFiles(node).getInventory().getEvictionCount() == 0);
+  }
+
+  @Test
   void expiresNothingForOneSmallDisk() {
     SimulatedNode owner = site.waitForOwner();
     getFiles(owner).getInventory().setMaxBytes(6_000);
