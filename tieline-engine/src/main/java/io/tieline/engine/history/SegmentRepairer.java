@@ -172,6 +172,11 @@ final class SegmentRepairer {
     missingSinceNs = lastMissingBytes == 0 ? loop.getNowNs() : missingSinceNs;
     lastMissingBytes = countMissingBytes();
     failures.keySet().removeIf(name -> !catalog.containsFile(name));
+    // The loss timeout also runs without attempts, so that a change of owner does not restart it.
+    catalog.segments().stream()
+        .filter(segment -> !files.hasFile(segment) && !hasRoom(segment))
+        .forEach(
+            segment -> failures.putIfAbsent(segment.getName(), new Failure(0, loop.getNowNs())));
     List<Segment> dueSegments =
         catalog.segments().reversed().stream()
             .filter(segment -> isFetchDue(segment) && hasRoom(segment))
