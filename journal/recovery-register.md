@@ -31,7 +31,7 @@ A site's own catalog keeps no register for it. Catalogs and clusters of one site
 A history's first term is a random step of up to 2^22 above the registered term. It only has to be unique, which fails about once in 2^22 per pair of terms, and only after a rollback.
 
 **Cost.** Clocks resolved two cases that now wait for a choice unless the register orders them: a whole group restarts with one disk of a lost history, or with the disk of an abandoned recovery.
-With wrong clocks both were resolved wrongly. In the other direction, a returning disk no longer stops a running group of three, and no wait requires emptying a directory.
+With wrong clocks both were resolved wrongly. In the other direction, a returning disk no longer stops a running group of three.
 
 **The standby assignment is still derived from the map.** A stored one would be changed by the site's own catalog. If the site died right after that commit, the former standby would take it over
 while its disks name the new one, so it needs a two-phase handover, and a site that is down cannot do either phase. Instead every catalog copies the register, a move reads the standby's map, and a takeover
@@ -47,6 +47,7 @@ nothing else lets a running recovered node speak first. No promise rests on it. 
 - The leader omitted its lineage once a member had an entry of its term. A member that restarted with another history then saw an ordinary leader, and the leader ignored its conflicting answers, for ever.
   Only an idle catalog showed it, in `SalvageTest`. The leader now sends its lineage to each member with a conflict.
 - With a register, the restart quorum of former voters seemed unnecessary. But the image of a just-recovered single voter would then elect itself if the group's growth was not yet registered. It is dropped only from three voters on.
+- At first every replica without a leader gave way to a running one. Without a standby, an earlier recovery then set a later one aside, which 0.2.0 did not. A model that reviewed the changed tests found it.
 - The first model let two learners of a recovery elect a leader, and reported two owners. That was the model's error.
 
 ## The model

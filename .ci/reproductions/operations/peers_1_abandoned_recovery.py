@@ -47,6 +47,8 @@ def run_test(is_control):
         cluster.stop_node(name)
     cluster.start_nodes(list(cluster.nodes))
     time.sleep(10)
+    # Without a standby nothing orders the two histories, so the operator chooses.
+    cluster.stop_node(recovered_name)
     problems = check_counts(load, urls[:1], topology, ["site-a"])
     log_message(cluster.run_command("cluster", "status", "--url", urls[0])[1])
     for name in other_names:

@@ -129,7 +129,7 @@ record Configuration(LogPosition position, List<Member> members, Lineage lineage
         members,
         switch (flaggedCount / COUNT_LIMIT) {
           case 0 -> Lineage.NONE;
-          case 1 -> new Lineage(0, 0, Lineage.readForks(input));
+          case 1 -> new Lineage(0, 0, 0, Lineage.readForks(input));
           default -> Lineage.read(input);
         });
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>the one that does not continue the {@link RegisteredHistory};
- *   <li>the one without a leader, if the other has one;
+ *   <li>the one without a leader, if the other has one and no forced recovery separates them;
  *   <li>the one with the lower {@link Lineage#recoveryNumber}. If neither has a leader, it must
  *       also have nothing to lose, or its node must have joined that recovery before.
  * </ol>
@@ -202,7 +202,10 @@ final class HistoryArbiter {
         message instanceof Message.Append
             || message instanceof Message.SnapshotChunk
             || (message instanceof Message.HistoryConflict notice && notice.led());
-    if (peerIsLed && (order > 0 || (registerOrder == 0 && !isLed() && !forbidsLeading()))) {
+    boolean sharesRecovery =
+        lineage.recoveryTerm() == log.getConfiguration().lineage().recoveryTerm();
+    if (peerIsLed
+        && (order > 0 || (order == 0 && sharesRecovery && !isLed() && !forbidsLeading()))) {
       return Verdict.YIELD;
     }
     if (peerIsLed && order == 0 && !isMember) {

@@ -15,10 +15,11 @@ import java.util.stream.Stream;
  * @param registerNumber the log includes or replaces each {@link RegisteredHistory} up to this
  *     number
  * @param recoveryNumber exceeds that of every log to which an operator has preferred this one
+ * @param recoveryTerm the first term of the latest forced recovery, which identifies it; or 0
  * @param forks the starts of the latest histories, newest first
  */
-record Lineage(long registerNumber, long recoveryNumber, List<Fork> forks) {
-  static final Lineage NONE = new Lineage(0, 0, List.of());
+record Lineage(long registerNumber, long recoveryNumber, long recoveryTerm, List<Fork> forks) {
+  static final Lineage NONE = new Lineage(0, 0, 0, List.of());
 
   private static final int MAX_FORK_COUNT = 16;
 
@@ -29,13 +30,15 @@ record Lineage(long registerNumber, long recoveryNumber, List<Fork> forks) {
     return new Lineage(
         Math.max(registerNumber, knownRegisterNumber),
         recoveryNumber,
+        recoveryTerm,
         Stream.concat(Stream.of(new Fork(lastEntry, firstTerm)), forks.stream())
             .limit(MAX_FORK_COUNT)
             .toList());
   }
 
+  /** Marks the newest history as a forced recovery. */
   Lineage withRecoveryNumber(long number) {
-    return new Lineage(registerNumber, number, forks);
+    return new Lineage(registerNumber, number, forks.getFirst().firstTerm(), forks);
   }
 
   /** Returns this lineage without the histories that start after {@code position}. */
@@ -43,6 +46,7 @@ record Lineage(long registerNumber, long recoveryNumber, List<Fork> forks) {
     return new Lineage(
         registerNumber,
         recoveryNumber,
+        recoveryTerm,
         forks.stream().filter(fork -> fork.firstTerm() <= position.term()).toList());
   }
 
@@ -66,7 +70,7 @@ record Lineage(long registerNumber, long recoveryNumber, List<Fork> forks) {
   boolean conflictsWith(
       LogPosition committedEntry, Lineage other, LogPosition otherCommittedEntry) {
     return !equals(other)
-        && (recoveryNumber != other.recoveryNumber
+        && (recoveryTerm != other.recoveryTerm
             || truncateAfter(committedEntry).skipsPosition(otherCommittedEntry)
             || other.truncateAfter(otherCommittedEntry).skipsPosition(committedEntry));
   }
@@ -92,6 +96,7 @@ record Lineage(long registerNumber, long recoveryNumber, List<Fork> forks) {
     output
         .writeVarLong(registerNumber)
         .writeVarLong(recoveryNumber)
+        .writeVarLong(recoveryTerm)
         .writeList(
             forks,
             (writer, fork) -> {
@@ -101,7 +106,8 @@ record Lineage(long registerNumber, long recoveryNumber, List<Fork> forks) {
   }
 
   static Lineage read(WireReader input) {
-    return new Lineage(input.readVarLong(), input.readVarLong(), readForks(input));
+    return new Lineage(
+        input.readVarLong(), input.readVarLong(), input.readVarLong(), readForks(input));
   }
 
   static List<Fork> readForks(WireReader input) {

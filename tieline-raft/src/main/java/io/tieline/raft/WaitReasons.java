@@ -63,7 +63,7 @@ final class WaitReasons {
             + conflictingNames
             + " have another history than this replica; choose this one by "
             + choice
-            + ", or name one of them instead. The other history is kept for 'tieline cluster salvage'";
+            + ", or name one of them instead. The other history is kept for 'tieline cluster salvage'. If they have a leader, stop them first, or move this node's data directory aside for 'salvage --data-directory'";
   }
 
   private static String describeElection(RaftGroup group) {

@@ -9,6 +9,7 @@ import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.raft.GroupStatus;
 import io.tieline.runtime.Peer;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlClient;
@@ -121,8 +122,9 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 2", "1, 1"})
-  void laterRecoveryReplacesEarlierOnesThatItDoesNotKnow(long epoch, int earlierCount) {
+  @CsvSource({"0, 2, true", "1, 1, true", "0, 2, false", "1, 1, false"})
+  void laterRecoveryReplacesEarlierOnesThatItDoesNotKnow(
+      long epoch, int earlierCount, boolean hasStandby) {
     if (epoch > 0) {
       history.discardAfter(0);
       List.of(a, b, c).forEach(node -> node.getHost().createGroup(GROUP, VOTERS, epoch));
@@ -142,10 +144,22 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     recoverGroup();
 
     int leaderCount = history.getLeaderCount();
+    if (hasStandby) {
+      cluster.connectStandby();
+    }
+
     a.start();
-    cluster.waitForReplication(GROUP, VOTERS);
+
+    if (hasStandby) {
+      cluster.waitForReplication(GROUP, VOTERS);
+    } else {
+      // Nothing shows which recovery is the later one, so a keeps its log.
+      cluster.world.runFor(5 * SECOND);
+      assertThat(a.getStatus(GROUP).conflictingMembers()).containsExactly("b", "c");
+    }
     assertThat(history.getLeaderCount()).isEqualTo(leaderCount);
-    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
+    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount)
+        .isEqualTo(hasStandby ? 1 : 0);
   }
 
   @Test
@@ -175,6 +189,41 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     assertThat(cluster.waitForLeader(GROUP)).isSameAs(b);
     changeVoters(FIVE_VOTERS);
     cluster.waitForReplication(GROUP, FIVE_VOTERS);
+  }
+
+  @Test
+  void withoutAStandbyAnEarlierRecoveryDoesNotReplaceALaterOne() {
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    GroupHistory laterHistory = history.createCopy();
+    List.of(b, c, d, e).forEach(TestNode::kill);
+    a.restart();
+    a.getLoop().stepWallClock(30_000);
+    recoverGroup();
+    a.kill();
+    b.lostHistory = laterHistory;
+    b.start();
+    recoverGroup();
+    GroupStatus laterStatus = b.getStatus(GROUP);
+    b.kill();
+    cluster.world.runFor(30 * SECOND);
+    List.of(a, c, d, e).forEach(TestNode::start);
+    cluster.commitCommands(GROUP, 1);
+    changeVoters(List.of("a", "c", "d", "e"));
+    a.kill();
+    cluster.waitForLeader(GROUP).getMachine(GROUP).replica.changeVoters(FIVE_VOTERS);
+
+    b.lostHistory = laterHistory;
+    b.start();
+    cluster.world.runFor(5 * SECOND);
+
+    assertThat(b.getStatus(GROUP).lastEntryTerm()).isEqualTo(laterStatus.lastEntryTerm());
+    assertThat(b.getStatus(GROUP).lastIndex()).isEqualTo(laterStatus.lastIndex());
+    assertThat(b.getStatus(GROUP).waitReason()).contains("stop them first");
+    cluster.commitCommands(GROUP, 1);
+    List.of(c, d, e).forEach(TestNode::kill);
+    recoverGroup();
+    assertThat(cluster.waitForLeader(GROUP)).isSameAs(b);
   }
 
   @Test
@@ -336,9 +385,16 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 0", "true, 0", "true, 600000"})
+  @CsvSource({
+    "false, 0, true",
+    "true, 0, true",
+    "true, 600000, true",
+    "false, 0, false",
+    "true, 0, false",
+    "true, 600000, false"
+  })
   void abandonedRecoveryDoesNotReplaceRestartedVotersThatContinuedWithoutIt(
-      boolean othersWereStopped, long clockErrorMs) {
+      boolean othersWereStopped, long clockErrorMs, boolean hasStandby) {
     changeVoters(FIVE_VOTERS);
     cluster.waitForReplication(GROUP, FIVE_VOTERS);
     List<TestNode> others = List.of(a, b, c, d);
@@ -361,13 +417,15 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
     cluster.commitCommands(GROUP, 3);
     cluster.world.runFor(2 * SECOND);
 
-    cluster.connectStandby();
+    if (hasStandby) {
+      cluster.connectStandby();
+    }
     e.lostHistory = abandonedHistory;
     e.start();
     others.forEach(TestNode::restart);
     cluster.world.runFor(5 * SECOND);
-    if (!othersWereStopped) {
-      // Both logs continue the registered history, so the operator chooses by stopping e.
+    if (!othersWereStopped || !hasStandby) {
+      // No register orders the two histories, so the operator chooses by stopping e.
       assertThat(e.getStatus(GROUP).conflictingMembers()).containsExactly("a", "b", "c", "d");
       assertThat(abandonedHistory.getLeaderCount()).isZero();
       e.kill();
@@ -376,7 +434,12 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
       e.start();
     }
     cluster.commitCommands(GROUP, 1);
-    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    if (hasStandby) {
+      cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    } else {
+      cluster.world.runFor(5 * SECOND);
+      assertThat(e.getStatus(GROUP).waitReason()).contains("move this node's data directory aside");
+    }
   }
 
   @ParameterizedTest

@@ -18,8 +18,9 @@ class RollbackTest extends ThreeVoterFixture {
   private List<TestNode> voters = List.of(a, b, c);
 
   @ParameterizedTest
-  @CsvSource({"1, false", "4, false", "4, true"})
-  void diskOfTheLostHistoryIsReplacedAndReported(int lostRestartCount, boolean restartsAll) {
+  @CsvSource({"1, false, false", "4, false, false", "4, true, true", "4, true, false"})
+  void diskOfTheLostHistoryIsReplacedAndReported(
+      int lostRestartCount, boolean restartsAll, boolean hasStandby) {
     List<Map<String, byte[]>> oldImages =
         voters.stream().map(node -> node.disk.captureImage()).toList();
     long keptIndex = history.getLastIndex();
@@ -43,8 +44,15 @@ class RollbackTest extends ThreeVoterFixture {
     c.lostHistory = lostHistory;
     c.start();
     if (restartsAll) {
-      cluster.connectStandby();
+      if (hasStandby) {
+        cluster.connectStandby();
+      }
       List.of(a, b).forEach(TestNode::restart);
+      if (!hasStandby) {
+        assertStaysLeaderless();
+        assertThat(a.getStatus(GROUP).conflictingMembers()).containsExactly("c");
+        chooseHistory(a);
+      }
     }
     cluster.world.runFor(3 * SECOND);
     cluster.commitCommands(GROUP, 1);
