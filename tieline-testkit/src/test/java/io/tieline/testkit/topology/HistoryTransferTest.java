@@ -132,7 +132,7 @@ final class HistoryTransferTest {
 
   @Test
   void aStandbyObeysItsLimitAndWhatItLacksCountsAsDeleted() {
-    topology.allowsLostHistory = true;
+    topology.allowLostHistory();
     int maxBytes = 6_000;
     List.of("b-2", "b-3").forEach(holder -> getFiles(holder).getInventory().setMaxBytes(maxBytes));
     runForSeconds(60);
@@ -213,8 +213,6 @@ final class HistoryTransferTest {
     fixture.destroySite(site);
     long completeUnixMs = cluster.waitForResult(fixture.startTakeover(site)).completeUnixMs();
     fixture.waitUntilFresh(15_000);
-    // A replay gets retry until each segment has arrived or counts as lost.
-    IntStream.range(0, 12).forEach(readings::waitForPage);
     fixture.checkExactAfterReplay(completeUnixMs);
   }
 

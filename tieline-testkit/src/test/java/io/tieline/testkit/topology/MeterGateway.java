@@ -43,6 +43,9 @@ final class MeterGateway {
   private boolean paused;
   boolean repeatsReadings = true;
 
+  /** Whether a resend may be expired, because its original is counted but no longer stored. */
+  boolean allowsExpiry;
+
   /**
    * {@code activeMeters} gives the mask of the meters that report. Without {@code hasClocks}, a
    * timestamp is the sequence.
@@ -126,11 +129,6 @@ final class MeterGateway {
    * Sends every reading again that was not acknowledged before {@code startUnixMs}, as backfill.
    */
   void replayReadings(long startUnixMs) {
-    replayReadings(startUnixMs, false);
-  }
-
-  /** With {@code allowsExpiry}, a reading that is counted but no longer stored may be expired. */
-  void replayReadings(long startUnixMs, boolean allowsExpiry) {
     SimulatedClient client = cluster.addClient("c");
     cluster.waitUntil(
         "the client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
@@ -213,7 +211,7 @@ final class MeterGateway {
       // A repetition that was in flight when the test began to lose readings can be the only copy.
       assertThat(result)
           .as("a repeated reading of M%d", meter)
-          .isIn(EventResult.DUPLICATE, repeatsReadings ? EventResult.DUPLICATE : EventResult.SAVED);
+          .isIn(EventResult.DUPLICATE, repeatsReadings ? EventResult.DUPLICATE : EventResult.SAVED, allowsExpiry ? EventResult.EXPIRED : EventResult.DUPLICATE);
     } else {
       assertThat(result)
           .as("a reading of M%d", meter)

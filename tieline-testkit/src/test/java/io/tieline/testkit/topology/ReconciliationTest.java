@@ -191,7 +191,7 @@ final class ReconciliationTest {
 
   @Test
   void aTakeoverRecreatesAPartitionThatOnlyAnUnreachableSiteKnew() {
-    topology.allowsLostHistory = true;
+    topology.allowLostHistory();
     cluster.getNetwork().isolate("b");
     splitPartition();
     topology.draft.transformers[0] = 6;
@@ -247,7 +247,7 @@ final class ReconciliationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLostMoveWhoseVersionWasUsedAgainIsReplayed(boolean movesTransformer) {
-    topology.allowsLostHistory = true;
+    topology.allowLostHistory();
     topology.draft.transformers[0] = 6;
     topology.draft.transformers[21] = 2;
     topology.draft.sites[1] = movesTransformer ? "c" : "a";
@@ -284,7 +284,7 @@ final class ReconciliationTest {
 
   @Test
   void aMovedMeterKeepsItsStateIfBothSitesAreTakenOverFromOneBackup() {
-    topology.allowsLostHistory = true;
+    topology.allowLostHistory();
     topology.draft.transformers[12] = 0;
     topology.applyDraft();
     fixture.world.runFor(1_000 * MS);

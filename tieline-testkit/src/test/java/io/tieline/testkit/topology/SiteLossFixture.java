@@ -157,7 +157,7 @@ final class SiteLossFixture {
    */
   void checkExactAfterReplay(long completeUnixMs) {
     GridDraft.SITES.forEach(site ->
-        topology.getGateway(site).replayReadings(completeUnixMs, topology.allowsLostHistory));
+        topology.getGateway(site).replayReadings(completeUnixMs));
     topology.checkConvergence();
     assertThat(topology.planDraft(topology.createEditor("c")).edits()).isEmpty();
   }

@@ -53,10 +53,9 @@ final class TopologyFixture {
   /** False while lost readings have not been sent again. Versions are still checked. */
   boolean checksCounts = true;
 
-  /** True in a test that destroys the only copy of some stored readings whose meter survives. */
-  boolean allowsLostHistory;
+  private boolean allowsLostHistory;
 
-  /** The number of updates that were stale because their inputs disagreed. */
+/** The number of updates that were stale because their inputs disagreed. */
   int mixedUpdateCount;
 
   private final Map<String, String> settings;
@@ -135,7 +134,13 @@ final class TopologyFixture {
     world.runFor(2_000 * MS);
   }
 
-  void stopRepeatedReadings() {
+  /** Call in a test that destroys the only copy of some stored readings whose meter survives. */
+ void allowLostHistory() {
+ allowsLostHistory = true;
+ gateways.forEach(gateway -> gateway.allowsExpiry = true);
+}
+
+ void stopRepeatedReadings() {
     gateways.forEach(gateway -> gateway.repeatsReadings = false);
   }
 
