@@ -124,7 +124,7 @@ final class SegmentRepairer {
   /** Adds a node without a replica to the sources, unless {@code nodeName} is empty. */
   void addOffer(String nodeName) {
     if (!nodeName.isEmpty() && offerTimesNs.putLast(nodeName, loop.getNowNs()) == null) {
-      failures.clear();
+      failures.replaceAll((_, failure) -> new Failure(0, failure.nowhereSinceNs()));
       scheduleScan();
     }
   }
