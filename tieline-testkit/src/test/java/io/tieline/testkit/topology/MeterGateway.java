@@ -211,7 +211,10 @@ final class MeterGateway {
       // A repetition that was in flight when the test began to lose readings can be the only copy.
       assertThat(result)
           .as("a repeated reading of M%d", meter)
-          .isIn(EventResult.DUPLICATE, repeatsReadings ? EventResult.DUPLICATE : EventResult.SAVED, allowsExpiry ? EventResult.EXPIRED : EventResult.DUPLICATE);
+          .isIn(
+              EventResult.DUPLICATE,
+              repeatsReadings ? EventResult.DUPLICATE : EventResult.SAVED,
+              allowsExpiry ? EventResult.EXPIRED : EventResult.DUPLICATE);
     } else {
       assertThat(result)
           .as("a reading of M%d", meter)

@@ -156,8 +156,7 @@ final class SiteLossFixture {
    * left.
    */
   void checkExactAfterReplay(long completeUnixMs) {
-    GridDraft.SITES.forEach(site ->
-        topology.getGateway(site).replayReadings(completeUnixMs));
+    GridDraft.SITES.forEach(site -> topology.getGateway(site).replayReadings(completeUnixMs));
     topology.checkConvergence();
     assertThat(topology.planDraft(topology.createEditor("c")).edits()).isEmpty();
   }

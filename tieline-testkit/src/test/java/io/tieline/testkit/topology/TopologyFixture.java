@@ -55,7 +55,7 @@ final class TopologyFixture {
 
   private boolean allowsLostHistory;
 
-/** The number of updates that were stale because their inputs disagreed. */
+  /** The number of updates that were stale because their inputs disagreed. */
   int mixedUpdateCount;
 
   private final Map<String, String> settings;
@@ -135,12 +135,12 @@ final class TopologyFixture {
   }
 
   /** Call in a test that destroys the only copy of some stored readings whose meter survives. */
- void allowLostHistory() {
- allowsLostHistory = true;
- gateways.forEach(gateway -> gateway.allowsExpiry = true);
-}
+  void allowLostHistory() {
+    allowsLostHistory = true;
+    gateways.forEach(gateway -> gateway.allowsExpiry = true);
+  }
 
- void stopRepeatedReadings() {
+  void stopRepeatedReadings() {
     gateways.forEach(gateway -> gateway.repeatsReadings = false);
   }
 
