@@ -22,22 +22,33 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Frames](frames.md) | The fixed cost of a round: wake-ups, TLS, huge pages and an AOT cache |
 | | [The log in place](log-in-place.md) | Off-heap blocks, direct I/O, one read per round, and two collapses under overload |
 | | [Catalog](catalog.md) | Map distribution, look-ups, balancing and splits |
+| | [The register](recovery-register.md) | The restart fence, ordering histories without clocks, and its model |
+| | [Salvage](salvage.md) | Setting a deposed history aside with hard links |
+| | [Hosts](hosts.md) | Placement by host, and the limit that no placement removes |
 | Writing | [Ingest path](ingest-path.md) | The batch format, routing, and isolation from a cut site |
 | | [Old routes](old-routes.md) | Finding a moved meter whose former owner is cut off |
 | | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence were kept in 0.1.0 |
 | | [Event identity](event-identity.md) | Timestamps as sequences, gaps by age, and contradictions |
 | | [The cost of event identity](sequence-speed.md) | Late events without decoding, fleets that change their rate, and paced backfill |
+| | [Exact identity](exact-identity.md) | Verdicts before logging, and deviations from the model |
+| | [Replicating the store](store-replication.md) | Where unsealed readings live, and when a segment counts |
+| | [Sealing](store-sealing.md) | Encoding, sealing and merging segments |
+| | [History transfer](history-transfer.md) | Stored readings for standbys, backups and moved meters |
+| | [Retained exports](retained-exports.md) | A moved meter's state outlives its destination |
 | | [JVM options](jvm-options.md) | Huge pages and compiler thresholds for the rebuilt data path |
 | | [Held values](held-values.md) | Telling a delay from a wrong clock, no-data values, and the cost of losing a feed |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
 | | [Queries](queries.md) | Listing outages, overloads and missing meters, and dating them |
 | | [Lost feeds](lost-feeds.md) | Two times in a proof, and a status by share |
+| | [Feed instances](feed-instances.md) | Processes of one feed, pipelined gateways, and confirmations that wait for a quorum |
+| | [Partial outages](partial-outages.md) | What `outages` lists, and 0 V with power |
 | | [Moving sources](moving-sources.md) | A transit feed holds the proof of a frozen source |
 | | [Edits in place](edits-in-place.md) | Deltas on a serving owner, and withheld mixed rows |
 | | [Reconciliation](reconciliation.md) | Catalogs archive changes, and a partition that lost one gets it again |
 | | [Losing a site](site-loss.md) | A standby copies checkpoints, which seed the site's next epoch |
 | | [First split](first-split.md) | Open: a split is slow on a saturated machine; suspending parent look-ups did not fix it |
 | | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
+| | [The broker's queue](broker-queue-bound.md) | Confirming only what an MQTT broker cannot have dropped |
 | | [Alerts](alerts.md) | Metrics for feeds and rules, checked in Prometheus |
 | | [Modules](module-layout.md) | The split by layer, and what has not moved |
 | | [Pages](page-isolation.md) | Keeping listings from making regions stale |
@@ -60,6 +71,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Slow subscribers](slow-subscribers.md) | How stalled subscribers delay the others, and a flaw in measuring it |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
 | | [Confirming a hold](rule-confirmation.md) | Frozen values in a hold, pauses, and rules that move |
+| | [Proven values](proven-values.md) | Deciding from one version of each partition |
+| | [Own restores](own-restore.md) | A shed that cannot justify its own restore |
 | | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |
 | | [Cold start](cold-start.md) | Why twelve new nodes on eight cores fall behind, and the compiler options that were tried |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |
