@@ -12,7 +12,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.node.Node;
 import io.tieline.formats.EventErrors;
-import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.raft.GroupStatus;
 import io.tieline.server.configuration.ServerConfiguration;
@@ -22,6 +21,7 @@ import io.tieline.transport.NettyLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -235,9 +235,11 @@ public final class ServerMetrics {
         "tieline.site.unconfirmed",
         "1 while this node waits for the confirmation of a site that has restarted",
         "owner_site",
-        state ->
-            state.confirmationWaits().stream()
-                .collect(Collectors.toMap(ConfirmationWait::site, wait -> 1.0)));
+        state -> {
+          Map<String, Double> values = new HashMap<>(Map.of(configuration.self().site(), 0.0));
+          state.confirmationWaits().forEach(wait -> values.put(wait.site(), 1.0));
+          return values;
+        });
     NodeSecurity security = configuration.security();
     if (security != null) {
       addGauge(

@@ -16,6 +16,11 @@ record SourceMetrics(MeterRegistry registry) {
     for (SourceReport.Warning warning : SourceReport.Warning.values()) {
       countWarnings(warning, 0);
     }
+    for (EventResult result : EventResult.values()) {
+      if (!result.isAcknowledged() && !result.isRetryable()) {
+        countRejections(result, 0);
+      }
+    }
     control.register(
         SourceReport.METHOD,
         Role.INGEST,
