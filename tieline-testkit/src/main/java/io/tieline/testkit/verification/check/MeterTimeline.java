@@ -80,7 +80,17 @@ final class MeterTimeline {
         && meter.device() != DeviceKind.OLD_TIMESTAMP
         && getMeasurement(sequence).hasFlag(Flag.SENT_AS_CURRENT)
         && (meter.device() == DeviceKind.COUNTER_WITH_STOPPED_CLOCK
-            || sentMs[sequence] - measuredMs[sequence] <= MAX_CURRENT_DELAY_MS);
+            || sentMs[sequence] - measuredMs[sequence] - getInitialDelayMs(sequence)
+                <= MAX_CURRENT_DELAY_MS);
+  }
+
+  /** Until its probation ends, a wrong clock's usual offset includes its first reading's delay. */
+  private int getInitialDelayMs(int sequence) {
+    boolean isInProbation =
+        meter.device() == DeviceKind.COUNTER_WITH_WRONG_CLOCK
+            && acknowledgedMs[1] != History.NEVER
+            && sentMs[sequence] - acknowledgedMs[1] < MAX_PROBATION_MS;
+    return isInProbation ? acknowledgedMs[1] - measuredMs[1] : 0;
   }
 
   /** After an interruption, a stopped clock needs a probation. */
@@ -93,7 +103,7 @@ final class MeterTimeline {
         return false;
       }
     }
-    return isPrompt(sequence);
+    return isPrompt(sequence) && getInitialDelayMs(sequence) <= PROMPT_DELAY_MS;
   }
 
   private boolean isPrompt(int sequence) {
