@@ -237,8 +237,7 @@ public final class Display {
       return Effect.HELD;
     }
     if (attested ? !timely : !isCurrent(timely) || (!numbered && isOld())) {
-      // Without silence, nothing would hold a source that reports only changes.
-      return periodic && isInOrder() && hasFlag(CONFIRMED_OFFSET) ? Effect.DELAYED : Effect.HELD;
+      return Effect.HELD;
     }
     rows[offset + ACTIVITY_MS] = timeMs;
     rows[offset + REPORT_MS] = 0;
@@ -255,7 +254,9 @@ public final class Display {
 
   /** Judges an event without {@code measured_ms} by the clock of its source. */
   private boolean isCurrent(boolean timely) {
-    if (steady || (Math.abs(delayMs) <= liveMs && (higher || stepMs > 0))) {
+    // After a pause or a restart, a change of the clock can hide a part of the delay.
+    long maxDelayMs = higher && live ? liveMs : liveMs / 2;
+    if (steady || (Math.abs(delayMs) <= maxDelayMs && (higher || stepMs > 0))) {
       return true;
     }
     boolean corrected = timely && ((higher && live) || delayMs < 0);

@@ -5,9 +5,6 @@ public enum Effect {
   /** Shown, and live for the silence timeout. */
   CURRENT,
 
-  /** Shown, and live only as long as the event before it would have been. */
-  DELAYED,
-
   /** Shown, and held. */
   HELD,
 
@@ -21,6 +18,6 @@ public enum Effect {
   CONTRADICTORY;
 
   public boolean isShown() {
-    return this == CURRENT || this == DELAYED || this == HELD;
+    return this == CURRENT || this == HELD;
   }
 }

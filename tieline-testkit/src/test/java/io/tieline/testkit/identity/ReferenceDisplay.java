@@ -173,11 +173,10 @@ final class ReferenceDisplay {
                     || (isInOrder && hasClockJumpedOrStopped(elapsedMs)))
                 && (reading.hasSequence() || isAtMost(offsetMs, MAX_SKEW_MS));
     if (delivery.isBackfill() || !isCurrent) {
-      boolean staysLive = !delivery.isBackfill() && isInOrder && state.isOffsetConfirmed();
       return new State(
           delivery,
           restartMs,
-          staysLive ? state.liveUntilMs() : NEVER_MS,
+          NEVER_MS,
           usualOffsetMs,
           state.isOffsetConfirmed(),
           state.isProven(),

@@ -129,8 +129,7 @@ class CurrentEventTest {
     long timestampMs = reportLive(3, timeMs -> timeMs);
     for (int index = 0; index < 40; index++) {
       timestampMs += INTERVAL_MS;
-      // Reading 9 is the last current one, and keeps the meter live for 6 s.
-      assertThat(report(timestampMs, false)).isEqualTo(index > 11 ? DEGRADED : FRESH);
+      assertThat(report(timestampMs, false)).isEqualTo(index > 9 ? DEGRADED : FRESH);
       cluster.runForMs(INTERVAL_MS + 700);
     }
   }
@@ -344,8 +343,7 @@ class CurrentEventTest {
     for (long delayMs = 2_200; delayMs < 12_000; delayMs += 2_200) {
       cluster.runForMs(2_200);
       timestampMs += INTERVAL_MS;
-      // The last current reading keeps the meter live for one more.
-      assertThat(report(timestampMs, false)).isEqualTo(delayMs > 6_600 ? DEGRADED : FRESH);
+      assertThat(report(timestampMs, false)).isEqualTo(delayMs > 6_000 ? DEGRADED : FRESH);
       partition.restartFollowerFromSnapshot();
       partition.failOver();
       cluster.runForMs(INTERVAL_MS);

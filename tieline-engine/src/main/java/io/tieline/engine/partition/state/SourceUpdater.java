@@ -346,7 +346,7 @@ final class SourceUpdater {
   /** Returns the status that an event with {@code effect} gives to the cursor's source. */
   private long selectStatus(int handle, Effect effect) {
     long oldStatus = source.getMetadata() & STATUS_MASK;
-    if (effect == Effect.CURRENT || (effect == Effect.DELAYED && source.isLive())) {
+    if (effect == Effect.CURRENT) {
       return graph.statuses.selectActiveStatus(handle, status);
     }
     if (effect == Effect.LATE || effect == Effect.AMBIGUOUS) {
