@@ -43,6 +43,9 @@ public final class Display {
   /** An unset clock with steps up to this counts events or seconds, and so can show no delay. */
   private static final long MAX_COUNTER_STEP = 8;
 
+  /** A clock from this value on counts microseconds or less, and so can show no delay. */
+  private static final long MIN_MICROSECOND_TIMESTAMP = 900_000_000_000_000L;
+
   /** Offsets treat a later timestamp as this one, so that their differences cannot overflow. */
   private static final long MAX_TIMESTAMP_MS = 1L << 61;
 
@@ -254,9 +257,12 @@ public final class Display {
 
   /** Judges an event without {@code measured_ms} by the clock of its source. */
   private boolean isCurrent(boolean timely) {
-    // After a pause or a restart, a change of the clock can hide a part of the delay.
-    long maxDelayMs = higher && live ? liveMs : liveMs / 2;
+    // After a pause or a restart, a change of a wrong clock can hide a part of the delay.
+    long maxDelayMs = timely || (higher && live) ? liveMs : liveMs / 2;
     if (steady || (Math.abs(delayMs) <= maxDelayMs && (higher || stepMs > 0))) {
+      return true;
+    }
+    if (higher && delayMs < 0 && timestampMs >= MIN_MICROSECOND_TIMESTAMP) {
       return true;
     }
     boolean corrected = timely && ((higher && live) || delayMs < 0);

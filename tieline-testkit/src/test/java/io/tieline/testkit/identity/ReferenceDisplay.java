@@ -205,7 +205,10 @@ final class ReferenceDisplay {
 
   /** Returns whether the offset is the usual one, or that of a clock which has been corrected. */
   private boolean hasExpectedOffset(boolean isHigher) {
-    return (isAtMost(Math.abs(lagMs), LIVE_MS) && (isHigher || stepMs > 0))
+    long maxLagMs = isTimely() || (isHigher && wasLive) ? LIVE_MS : LIVE_MS / 2;
+    boolean countsMicroseconds = reading.timestampMs() >= 900_000_000_000_000L;
+    return (isAtMost(Math.abs(lagMs), maxLagMs) && (isHigher || stepMs > 0))
+        || (countsMicroseconds && isHigher && lagMs < 0)
         || (isTimely() && ((isHigher && wasLive) || lagMs < 0));
   }
 

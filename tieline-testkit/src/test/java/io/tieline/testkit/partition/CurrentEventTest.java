@@ -175,6 +175,7 @@ class CurrentEventTest {
         Named.of("stopped", timeMs -> 1_000),
         Named.of("stopped at 0", timeMs -> 0),
         Named.of("in seconds", timeMs -> timeMs / 1_000),
+        Named.of("in microseconds", timeMs -> timeMs * 1_000),
         Named.of("with jitter", timeMs -> timeMs - random.nextLong(4_000)),
         Named.of("in steps of 10 s", timeMs -> timeMs - timeMs % 10_000),
         Named.of("in steps of 1 min", timeMs -> timeMs - timeMs % 60_000),

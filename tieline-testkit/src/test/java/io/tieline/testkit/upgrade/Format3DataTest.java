@@ -56,7 +56,7 @@ final class Format3DataTest extends FormatDataChecks {
     BlockingClient client = new BlockingClient(cluster, "a");
     for (JsonNode reading : answers.get(member)) {
       long powerW = reading.get("power_w").asLong();
-      if (powerW <= maxRound && !reusesSavedKey(reading)) {
+      if (powerW <= maxRound) {
         EventResult result =
             client.writeEvent(
                 reading.get("meter_id").asString(),
@@ -66,7 +66,10 @@ final class Format3DataTest extends FormatDataChecks {
                 powerW,
                 NULL,
                 NULL);
-        assertThat(result).as("%s", reading).isEqualTo(expected);
+        boolean mayConflict = member.equals("unsent_readings") && reusesSavedKey(reading);
+        assertThat(result)
+            .as("%s", reading)
+            .isIn(expected, mayConflict ? EventResult.SEQUENCE_CONFLICT : expected);
       }
     }
   }

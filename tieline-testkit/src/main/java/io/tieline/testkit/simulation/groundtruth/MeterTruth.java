@@ -209,7 +209,7 @@ final class MeterTruth implements ReadingHistory {
     if (!bounds.mustBeUnreachable
         && !hasStoppedWriter
         && !reading.gateway.wasRetiredBetween(reading.acknowledgedNs, fromNs)
-        && mayBeLive(reading, fromNs)) {
+        && mayPreventSilence(reading, fromNs)) {
       bounds.mayBeLive |= reading.powerW != Measurement.NO_DATA_POWER_W;
       long powerW = reading.powerW == Measurement.NO_DATA_POWER_W ? 0 : reading.powerW;
       bounds.minLivePowerW = Math.min(bounds.minLivePowerW, powerW);
@@ -289,14 +289,6 @@ final class MeterTruth implements ReadingHistory {
         }
       }
     }
-  }
-
-  /** A newer reading that is not current, and not backfill, leaves a live meter live. */
-  private boolean mayBeLive(Measurement reading, long timeNs) {
-    return mayPreventSilence(reading, timeNs)
-        || (reading.isSentAsCurrent
-            && measurements.subList(0, reading.number - 1).stream()
-                .anyMatch(earlier -> mayPreventSilence(earlier, timeNs)));
   }
 
   private boolean mayPreventSilence(Measurement reading, long timeNs) {
