@@ -124,7 +124,7 @@ final class SegmentRepairer {
   /** Adds a node without a replica to the sources, unless {@code nodeName} is empty. */
   void addOffer(String nodeName) {
     if (!nodeName.isEmpty() && offerTimesNs.putLast(nodeName, loop.getNowNs()) == null) {
-      failures.clear();
+      failures.replaceAll((_, failure) -> new Failure(0, failure.nowhereSinceNs()));
       scheduleScan();
     }
   }
@@ -172,6 +172,11 @@ final class SegmentRepairer {
     missingSinceNs = lastMissingBytes == 0 ? loop.getNowNs() : missingSinceNs;
     lastMissingBytes = countMissingBytes();
     failures.keySet().removeIf(name -> !catalog.containsFile(name));
+    // The loss timeout also runs without attempts, so that a change of owner does not restart it.
+    catalog.segments().stream()
+        .filter(segment -> !files.hasFile(segment) && !hasRoom(segment))
+        .forEach(
+            segment -> failures.putIfAbsent(segment.getName(), new Failure(0, loop.getNowNs())));
     List<Segment> dueSegments =
         catalog.segments().reversed().stream()
             .filter(segment -> isFetchDue(segment) && hasRoom(segment))

@@ -53,8 +53,7 @@ final class TopologyFixture {
   /** False while lost readings have not been sent again. Versions are still checked. */
   boolean checksCounts = true;
 
-  /** True in a test that destroys the only copy of some stored readings whose meter survives. */
-  boolean allowsLostHistory;
+  private boolean allowsLostHistory;
 
   /** The number of updates that were stale because their inputs disagreed. */
   int mixedUpdateCount;
@@ -133,6 +132,12 @@ final class TopologyFixture {
                       .subscribe(address, subscription -> checkUpdate(site, subscription))));
     }
     world.runFor(2_000 * MS);
+  }
+
+  /** Call in a test that destroys the only copy of some stored readings whose meter survives. */
+  void allowLostHistory() {
+    allowsLostHistory = true;
+    gateways.forEach(gateway -> gateway.allowsExpiry = true);
   }
 
   void stopRepeatedReadings() {
