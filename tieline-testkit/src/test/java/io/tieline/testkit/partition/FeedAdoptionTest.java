@@ -4,9 +4,13 @@ import static io.tieline.protocol.link.ViewStatus.DEGRADED;
 import static io.tieline.protocol.link.ViewStatus.STALE;
 import static io.tieline.testkit.partition.ScriptedCluster.createReading;
 import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.protocol.ingest.FeedKey;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +49,24 @@ class FeedAdoptionTest {
     confirmForMs(1_000);
     assertThat(cluster.read("meter/M1").status()).isEqualTo(DEGRADED);
     assertThat(cluster.read("meter/M2").status()).isEqualTo(STALE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway", "other"})
+  void aDelayedLastGaspIsAKnownZeroOnlyFromAnInstanceOfItsFeed(String name) {
+    cluster.save(FeedKey.createKey(name, 1), List.of(cluster.createCurrentReading("M1", 1, 100)));
+    long timestampMs = cluster.loop.getWallClockMs() + 500;
+    cluster.runForMs(10_000);
+
+    cluster.save(
+        FeedKey.createKey("gateway", Long.MAX_VALUE),
+        List.of(new Reading("M1", 0, 2, timestampMs, List.of(0L, 0L, ScriptedCluster.NULL))));
+    confirmForMs(7_000);
+
+    ActorGraph graph = requireNonNull(cluster.getPartition(0).getHost().findOwner(0)).getGraph();
+    long[] row = new long[RowLayout.MAX_LENGTH];
+    graph.readSourceRow(graph.findHandle(0, "M1"), row);
+    assertThat(row[RowLayout.HELD_COUNT]).isEqualTo(name.equals("gateway") ? 0 : 1);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tieline.engine.identity.Effect;
 import io.tieline.engine.identity.EntryReplay;
 import io.tieline.engine.identity.Timestamps;
 import io.tieline.engine.identity.Verdict;
+import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.engine.partition.state.Flyweights.StagedEvent;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventStage;
@@ -365,12 +366,18 @@ final class SourceUpdater {
     }
     // If the source's own feed delivers the announcement of its silence with a delay, no current
     // event can follow, and the feed's proof shows that none has.
-    int feedId = SourceTable.extractFeedId(status);
-    boolean announced =
-        effect.isShown()
-            && event.getTimestampMs() >= previousTimestampMs
-            && feedId != FeedTable.NO_FEED
-            && feedId == sources.getFeedId(handle);
-    return announced ? newStatus & ~NOT_CURRENT : newStatus;
+    Feed writer = graph.getFeeds().findFeed(SourceTable.extractFeedId(status));
+    Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
+    if (!effect.isShown()
+        || event.getTimestampMs() < previousTimestampMs
+        || writer == null
+        || feed == null) {
+      return newStatus;
+    }
+    if (replay == null && !feed.isTransitFeed() && writer.isOtherInstanceOf(feed)) {
+      // The announcement has waited for a restart of the feed's process.
+      return (newStatus & ~(NOT_CURRENT | SourceTable.FEED_MASK | SourceTable.FEED_LOST)) | status;
+    }
+    return writer == feed ? newStatus & ~NOT_CURRENT : newStatus;
   }
 }
