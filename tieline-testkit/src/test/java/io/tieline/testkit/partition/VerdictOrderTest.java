@@ -9,9 +9,11 @@ import static io.tieline.testkit.partition.ScriptedCluster.createReading;
 import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,28 @@ final class VerdictOrderTest {
     partition.commitProposals();
 
     assertThat(retry).containsExactly(SAVED);
+  }
+
+  @Test
+  void aDuplicateOfAReadingThatIsRefusedAtApplyGetsARetry() {
+    int meterCount = FeedTable.MAX_FEED_COUNT + 1;
+    String[] ids =
+        IntStream.range(0, meterCount).mapToObj(index -> "M" + index).toArray(String[]::new);
+    ScriptedCluster full = new ScriptedCluster(List.of(List.of(createTransformer("T", 0, ids))));
+    for (int index = 1; index < meterCount; index++) {
+      full.save("feed" + index, List.of(createReading(ids[index], 1, 1)));
+    }
+    Reading reading = createReading("M0", 1, 10);
+    full.getPartition(0).stalled = true;
+    List<EventResult> original = full.submit(0, "further", false, List.of(reading));
+    List<EventResult> resend = full.submit(0, "", false, List.of(reading));
+    full.runForMs(300);
+
+    full.getPartition(0).commitProposals();
+
+    assertThat(original).containsExactly(OVERLOADED);
+    assertThat(resend).containsExactly(OVERLOADED);
+    assertThat(full.save(reading)).containsExactly(SAVED);
   }
 
   @Test
