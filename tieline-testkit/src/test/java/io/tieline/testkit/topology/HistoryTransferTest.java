@@ -144,7 +144,7 @@ final class HistoryTransferTest {
     long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
     fixture.waitUntilFresh(15_000);
     // A replay gets retries until the search for the missing segments has ended.
-    IntStream.range(0, 12).forEach(readings::waitForPage);
+    runForSeconds(25);
     fixture.checkExactAfterReplay(completeUnixMs);
 
     assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.DELETED);
