@@ -40,7 +40,7 @@ def run_test(cluster, is_control):
 
     is_connected.set()
     threading.Thread(target=run_feed, daemon=True).start()
-    require(wait_until(lambda: send_round(power_w=40000, voltage_mv=230000), 20, 1), "the rule did not shed")
+    require(wait_until(lambda: send_round(power_w=1000, voltage_mv=230000), 20, 1), "the rule did not shed")
     send_round(power_w=0, voltage_mv=0)
     is_connected.clear()
     time.sleep(8)
