@@ -92,6 +92,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Gains](gains.md) | Each speed commit against its parent, and those that gained nothing |
 | | [Baseline](baseline.md) | The first complete version, against which later ones are measured |
 | | [Release comparison](release-comparison.md) | What the correctness work cost against 0.1.0, run by run |
+| | [Identity cost](identity-cost.md) | Stored readings and exact identity against 0.2.0, run by run |
 | | [Data path totals](data-path-totals.md) | The rebuilt path against `baseline`, 0.1.0 and Flink, and what remains |
 | | [Scale runs](scale-runs.md) | 12, 120 and 1,000 machines, frame budgets, and the long run |
 | | [The cost of the fixes](correctness-cost.md) | Lag, memory, traffic and moves against a99bac65 |
