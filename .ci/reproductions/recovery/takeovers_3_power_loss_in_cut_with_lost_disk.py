@@ -23,7 +23,7 @@ def run_power_loss(cluster, is_control):
         command = "tieline cluster confirm-site a"
         for text, expected in ((cluster.get_status(via=names), command),
                                (str(cluster.nodes["a2"].send_request("GET", "/v1/cluster")), command),
-                               (str(cluster.nodes["a2"].send_request("GET", "/metrics")), "tieline_site_unconfirmed{")):
+                               (str(cluster.nodes["a2"].send_request("GET", "/metrics")), 'tieline_site_unconfirmed{node="a2",owner_site="a",site="a"} 1')):
             if expected not in text:
                 return [f"expected {expected} in {text}"]
         log(cluster.run_command(*command.split()[1:], via=names)[1])
