@@ -103,7 +103,9 @@ class Client:
         # A node that is cut off from the owners answers "retry" for as long as it is used.
         needs_retry = any(error["result"] == "retry" for error in reply["errors"])
         self._post_url_index = next_index if needs_retry else index
-        return IngestResult(reply["saved_count"], reply["duplicate_count"], reply["errors"], reply.get("not_shown_count", 0))
+        return IngestResult(
+            reply["saved_count"], reply["duplicate_count"], reply["errors"], reply.get("not_shown_count", 0)
+        )
 
     async def _maintain_links(self) -> None:
         for url in itertools.cycle(self._urls):
