@@ -80,6 +80,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Upgrades](upgrades.md) | Changing an application's code and settings, and surviving its exceptions |
 | Evidence | [Simulation](simulation.md) | The simulator's oracle |
 | | [Ground truth](ground-truth.md) | Checking reads and commands against what the meters measured |
+| | [Identity oracles](identity-oracles.md) | How exact identity is checked, and what the checks missed |
 | | [Regression audit](regression-audit.md) | The test for each defect of 0.1.0, and the review of changed expectations |
 | | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
 | | [Scenario check](scenario-check.md) | Checking real processes against what the meters measured |
@@ -169,7 +170,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [endpoints-5](bugs/endpoints-5-retained-reading-saved-again.md): A restarted MQTT source saved a retained reading in a re-added meter
 - [endpoints-6](bugs/endpoints-6-restart-fires-election-alert.md): One restart of a site fired `TielineFrequentElections`
 - [followups-1](bugs/followups-1-restart-hides-former-owner.md): A restart hid that former replicas had served after a move
-- [followups-2](bugs/followups-2-recovery-with-fast-clock.md): Open: an abandoned recovery with a fast clock erases the other disks
+- [followups-2](bugs/followups-2-recovery-with-fast-clock.md): An abandoned recovery with a fast clock erased the other disks
 - [followups-3](bugs/followups-3-apply-returns-early.md): `topology apply` returned before an interrupted change took effect
 - [lead](bugs/followups-lead-clocks-choose-history.md): Wrong clocks chose between two histories
 - [lead](bugs/followups-lead-skipped-witness.md): `skip-verification` also covered other sites and later epochs
@@ -240,7 +241,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [migration-2](bugs/migration-2-removed-nodes-block-election.md): Nodes that a99bac65 had removed blocked every election after the upgrade
 - [migration-3](bugs/migration-3-old-disk-refuses-recovery.md): An old disk with a slow clock stopped a recovered site (migration-3)
 - [lead](bugs/mqtt-false-sequence-gap.md): The MQTT source warned of missing sequences, although none was lost
-- [lead](bugs/open-seeds.md): Five simulation seeds still fail
+- [lead](bugs/open-seeds.md): Simulation seeds that fail
 - [operations-2](bugs/operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
 - [operations-3](bugs/operations-3-duplicate-process.md): A second process with a member's name voted and led
 - [operations-4](bugs/operations-4-readdressed-site.md): A site whose nodes all had new addresses stayed down

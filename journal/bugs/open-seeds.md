@@ -1,18 +1,30 @@
-# Simulation seeds that still fail
+# Simulation seeds that fail
 
-**Found by** the simulator. A reviewer, a model, traced the first three. No fix was tried, and no oracle was changed.
+**Found by** the simulator. Any change of the protocol alters a seed's run, so a seed replays only on its commit, and passing later proves no fix.
 
-| Workload and seed | How it shows | Cause |
+## On 4b3d09e4
+
+| Workload and seed | How it shows | Cause | State |
+|---|---|---|---|
+| `rolled-back-commands` 600989 | A topology command fails with "in the phase LOCKED; expected PREPARED" | A site returns to disks from its preparation, and the command did not start again | [Fixed](../recovery-register.md) |
+| `ground-truth` 609668 | A fresh view understates its feed age | An isolated former owner accepted confirmations | [Fixed](../feed-instances.md) |
+| `ground-truth` 624811 | `REJECTED_READING` | A backlog at its original pace was taken for a clock step | [Fixed](../exact-identity.md) |
+| `ground-truth` 628549 | `FALSE_DEGRADED` | A second step back of a clock lengthened the wait for a steady offset | [Fixed](../exact-identity.md) |
+| `ground-truth` 631952 | `COMMAND_ON_HELD_VALUE` | A scan was compared with a row of another version | [Fixed](../proven-values.md) |
+| `ground-truth` 620693 | `UNFLAGGED_FEED_LOSS` | The oracle dated a change of feed from a delayed reading | Oracle corrected; no test of its own |
+| `site-loss` 602617 | A meter's newest reading is shown, and it counts as silent | Its timestamps count readings, and one overtakes a backlog of 11 s. That step looks like a delay | Ambiguous: now held for 30 s, and not dark. No test of its own |
+| `ground-truth` 602698 | A view behind a healthy feed is degraded | A rebuild of the partition makes every feed confirm again, and the owner changes 0.1 s later | Open |
+| `rolled-back-commands` 505929 | The same | A reconciliation starts after a heal, and a reading waits meanwhile | Open after `confirm-site`; otherwise fenced |
+| `site-loss` 500895 | Readings miss their deadline after a takeover | The seed reduces batches to two events and a few pending ones, so the backlog drains too slowly | Open |
+
+## With exact identity
+
+On 74cc2c36, 3 of 1,000 new seeds failed, 200 each of five workloads. On 8a838e99, 3 of 1,200 of `ground-truth` did.
+
+| Commit, workload and seed | How it shows | Cause |
 |---|---|---|
-| `rolled-back-commands` 600989 | A topology command fails with "in the phase LOCKED; expected PREPARED" | A site returns to disks from its preparation. The partition rightly refuses the commit, and the command does not start again. [Fixed](../recovery-register.md) |
-| `site-loss` 602617 | A meter's newest reading is shown, and it counts as silent | Its timestamps count readings, and one overtakes a backlog of 11 s. That step looks like a delay |
-| `ground-truth` 602698 | A view behind a healthy feed is degraded | A rebuild of the partition makes every feed confirm again, and the owner changes 0.1 s later |
-| `rolled-back-commands` 505929 | The same | A reconciliation starts after a heal, and a reading waits meanwhile. [Traced and fenced](../recovery-register.md) |
-| `site-loss` 500895 | Readings miss their deadline after a takeover | The seed reduces batches to two events and a few pending ones, so the backlog drains too slowly |
-| `ground-truth` 609668 | A fresh view with a feed age of 385 ms lacks a reading that its feed had by then | An isolated former owner accepted a confirmation. [Fixed](../feed-instances.md#confirmations) |
-| `ground-truth` 620693 | [`UNFLAGGED_FEED_LOSS`](../../docs/simulation.md#the-ground-truth-workload) | The oracle dated a change of feed from a delayed reading. Fixed in `MeterTruth` |
-| `ground-truth` 624811 | [`REJECTED_READING`](../../docs/simulation.md#the-ground-truth-workload) | Not traced |
-| `ground-truth` 628549 | [`FALSE_DEGRADED`](../../docs/simulation.md#the-ground-truth-workload) | Not traced |
-| `ground-truth` 631952 | [`COMMAND_ON_HELD_VALUE`](../../docs/simulation.md#the-ground-truth-workload) | Not traced |
-
-**Test.** `SimulationTest.formerlyFailingSeedsKeepEveryPromise`. Changes of the protocol have altered every run, so a passing seed does not show that its cause is fixed.
+| 74cc2c36, `triggered-faults` 8100089 | A site is destroyed 0.9 s into a move, and taken over from a backup. A fresh view has 155 of 156 acknowledged readings | Not traced |
+| 74cc2c36, `site-loss` 8100174 | A reading is not acknowledged 12 s after a takeover | Not traced |
+| 74cc2c36, `history` 8100026 | A meter is silent 2.6 s after its gateway's clock stepped 3.8 s ahead | Not traced |
+| 8a838e99, `ground-truth` 7000094, 7000297, 7000783 | `WRONG_HELD_POWER` twice, and `WRONG_HELD_COUNT` | Not traced. [Four bounds of the oracle](../identity-oracles.md) were corrected later |
+| f261feec, `site-loss` 101 | Two readings cannot be read back after a salvage. The site was destroyed 1 s into a move | Not traced; it resembles [the loss in a move](../history-transfer.md) |
