@@ -21,7 +21,7 @@ hide errors. The reference instead keeps every state that a bias of 3 ms allows,
 
 - A restart of a whole site does not only end liveness. Owner time skips ahead, which also restarts probations, so the reference skips the same time.
 - The reference first took "proven" from the shown reading when it guarded against readings from before a restart. The model takes it from the last current one. Three of nine takeover seeds showed that the engine was right.
-- The bounds held a meter as soon as a delayed reading was shown. The contract leaves it live until its last current reading expires.
+- The bounds held a meter as soon as a delayed reading was shown. The model left it live until its last current reading expired, so the bound was relaxed. That was the unsafe direction: the engine now holds it at once, and the bound is strict again.
 - Every simulated writer sent generation 0, and the text readers send none. The store kept the absent value, so on real processes every
   resend counted twice, while 150 simulated runs and the conformance test passed. Tests on real processes found it. Writers now omit the default in half of their attempts.
 
