@@ -220,13 +220,13 @@ public final class RecoveryPlanner {
     if (!unreachable.isEmpty() && silentNodes.size() >= MIN_RESTART_QUORUM_SIZE) {
       return " Make sure that "
           + silentNodes
-          + " are stopped and not only cut off. Together they could elect a second owner, so start one, and the others once it is ready. Their copies will be overwritten when they return.";
+          + " are stopped and not only cut off. Together they could elect a second owner, so start one, and the others once it is ready. Their histories will be set aside for cluster salvage when they return.";
     }
     return unreachable.isEmpty()
         ? ""
         : " Make sure that "
             + unreachable
             + " are stopped and not only cut off;"
-            + " keep them stopped until the reachable nodes are ready. Their copies will be overwritten when they return.";
+            + " keep them stopped until the reachable nodes are ready. Their histories will be set aside for cluster salvage when they return.";
   }
 }
