@@ -24,3 +24,39 @@ the virtual CPUs waited for the host during a run. A difference counts only if t
 - Lag, restart time, memory and traffic between sites are also lower.
 - **The median acknowledgement latency rose from 13 to 21 ms.** The cause was not investigated.
 - The median CPU use is 7.8 cores against 6.6, but the ranges overlap.
+
+## Site loss
+
+`timeout -k 2 194 bin/tieline bench site-loss --sequences mixed --seconds 8 --json`. **No run of 74cc2c36 succeeded.**
+Only the last 1,700 bytes of each run's output were kept; an empty cell is a figure that they lack.
+
+| Commit | CPU wait, s | Result | `lag_p99_ms` | `backup_ms` | `move_ms` | `move_back_ms` | `takeover_ms` | `return_ms` | `restore_ms` |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.2.0 | 11 | `correct`, in 173 s | 517 | 1,854 | 20,219 | 8,974 | 3,339 | 14,490 | 6,298 |
+| 74cc2c36 | 2 | Terminated at 194 s | 151 | 2,413 | 16,402 | 19,407 | 2,328 | **Timed out** | |
+| 0.2.0 | 2 | `correct`, in 157 s | 196 | 1,064 | 13,783 | 7,200 | 4,438 | 11,696 | 6,417 |
+| 74cc2c36 | 2 | Terminated at 194 s | 152 | | | | 2,508 | **Timed out** | |
+| 0.2.0 | 3 | `correct`, in 158 s | 173 | 960 | 11,795 | 6,953 | 3,794 | 13,865 | 6,781 |
+| 74cc2c36 | 11 | Terminated at 194 s | | | | | | | |
+
+- In the first two runs of 74cc2c36, the benchmark's own wait for fresh regions timed out after the site's return to empty nodes.
+  That was before the limit of 194 s, on a host with little contention. The cause is unknown.
+- Both runs were then terminated without a result of the check or of the restore, so it is unknown whether the views were correct.
+- The second run also printed `node site-a-1 has stopped`, probably because `timeout` signals the nodes too. That node's log ends
+  with its snapshots installed and three elections won, 36 s after it had started with an empty directory.
+- The third run's output has only a `NoSuchFileException` from `LocalTestbed.removeCluster`: a history file disappeared while the
+  cluster's directory was being deleted.
+
+## Steady load
+
+An earlier comparison with `bin/tieline bench steady`; its options and hardware are not recorded here. All six runs were `correct`.
+The host was heavily contended and all ranges overlap, so these runs show neither a gain nor a loss. They were not repeated on a later commit.
+
+| Commit | CPU wait, s | `lag_p99_ms` | `server_cpu_cores` | `cross_site_mbit_s` |
+|---|---|---|---|---|
+| 0.2.0 | 629 | 7,295 | 10.7 | 287 |
+| 547a8ed5 | 591 | 337 | 10.4 | 247 |
+| 0.2.0 | 101 | 1,929 | 9.8 | 215 |
+| 547a8ed5 | 560 | 1,048 | 14.5 | 228 |
+| 0.2.0 | 103 | 210 | 4.0 | 205 |
+| 547a8ed5 | 181 | 122 | 4.4 | 134 |
