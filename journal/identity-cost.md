@@ -33,14 +33,15 @@ Only the last 1,700 bytes of each run's output were kept; an empty cell is a fig
 | Commit | CPU wait, s | Result | `lag_p99_ms` | `backup_ms` | `move_ms` | `move_back_ms` | `takeover_ms` | `return_ms` | `restore_ms` |
 |---|---|---|---|---|---|---|---|---|---|
 | 0.2.0 | 11 | `correct`, in 173 s | 517 | 1,854 | 20,219 | 8,974 | 3,339 | 14,490 | 6,298 |
-| 74cc2c36 | 2 | Terminated at 194 s | 151 | 2,413 | 16,402 | 19,407 | 2,328 | **Timed out** | |
+| 74cc2c36 | 2 | Terminated at 194 s | 151 | 2,413 | 16,402 | 19,407 | 2,328 | **Over 30,000** | |
 | 0.2.0 | 2 | `correct`, in 157 s | 196 | 1,064 | 13,783 | 7,200 | 4,438 | 11,696 | 6,417 |
-| 74cc2c36 | 2 | Terminated at 194 s | 152 | | | | 2,508 | **Timed out** | |
+| 74cc2c36 | 2 | Terminated at 194 s | 152 | | | | 2,508 | **Over 30,000** | |
 | 0.2.0 | 3 | `correct`, in 158 s | 173 | 960 | 11,795 | 6,953 | 3,794 | 13,865 | 6,781 |
 | 74cc2c36 | 11 | Terminated at 194 s | | | | | | | |
 
-- In the first two runs of 74cc2c36, the benchmark's own wait for fresh regions timed out after the site's return to empty nodes.
-  That was before the limit of 194 s, on a host with little contention. The cause is unknown.
+- **The return to empty nodes took about 37 and 35 s** in the first two runs of 74cc2c36, against 12 to 14 s. These are estimates from the
+  progress lines, less 3 s for restarting the nodes. The move completed, but after the benchmark's limit of 30 s for a step, which
+  makes a run incorrect. The benchmark therefore did not wait for fresh regions. The host had little contention, and the cause is unknown.
 - Both runs were then terminated without a result of the check or of the restore, so it is unknown whether the views were correct.
 - The second run also printed `node site-a-1 has stopped`, probably because `timeout` signals the nodes too. That node's log ends
   with its snapshots installed and three elections won, 36 s after it had started with an empty directory.
