@@ -242,6 +242,7 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [migration-3](bugs/migration-3-old-disk-refuses-recovery.md): An old disk with a slow clock stopped a recovered site (migration-3)
 - [lead](bugs/mqtt-false-sequence-gap.md): The MQTT source warned of missing sequences, although none was lost
 - [lead](bugs/open-seeds.md): Simulation seeds that fail
+- [CI](bugs/stop-during-deferral.md): A stop during a deferral gave a re-added meter a former reading
 - [operations-2](bugs/operations-2-reset-after-upgrade.md): operations-2: after the upgrade from 0.1.0, a reset meter's readings were duplicates
 - [operations-3](bugs/operations-3-duplicate-process.md): A second process with a member's name voted and led
 - [operations-4](bugs/operations-4-readdressed-site.md): A site whose nodes all had new addresses stayed down

@@ -77,6 +77,16 @@ final class MqttDeferrer {
     }
   }
 
+  /**
+   * Acknowledges the messages of a transfer whose batches have all arrived. Call this before the
+   * source stops, or the broker sends those messages again without the proof of their arrival time.
+   */
+  void finishTransfer() {
+    if (transfer != null && transfer.unsentEvents().isEmpty()) {
+      continueTransfer(transfer);
+    }
+  }
+
   private void removeAcknowledgedEntries() {
     entries.removeIf(entry -> entry.message().isAcknowledged());
   }

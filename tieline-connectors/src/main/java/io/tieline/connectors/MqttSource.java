@@ -205,6 +205,7 @@ public final class MqttSource implements Source {
       }
     } finally {
       sink.flushEvents();
+      deferrer.finishTransfer();
       deferralSession.close();
       session.close();
     }
