@@ -34,6 +34,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +73,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private volatile boolean stopped;
   private final ClientConnections clientConnections = new ClientConnections(this);
   private long nowNs = readClockNs();
+  private @Nullable TaskTimer taskTimer;
   private final FrameBufferPool frameBuffers = new FrameBufferPool();
 
   @SuppressWarnings("NullAway.Init") // The constructor of the group calls createIoHandler.
@@ -139,6 +141,11 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     handshakePolicy.setTokenRefusalListener(listener);
   }
 
+  /** From the next task on, {@code listener} gets the results of a {@link TaskTimer}. */
+  public void setTaskListener(LongConsumer listener) {
+    taskTimer = new TaskTimer(listener);
+  }
+
   /** Runs {@code task} on the loop, later. After a close or failure the task is dropped. */
   @Override
   public void execute(Runnable task) {
@@ -154,14 +161,15 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     CompletableFuture<T> result = new CompletableFuture<>();
     try {
       thread.execute(() -> {
-        try {
-          if (stopped) {
-            throw new IllegalStateException("the event loop has stopped");
+        runCallback(() -> {
+          try {
+            result.complete(task.call());
+          } catch (Throwable failure) {
+            result.completeExceptionally(failure);
           }
-          nowNs = readClockNs();
-          result.complete(task.call());
-        } catch (Throwable failure) {
-          result.completeExceptionally(failure);
+        });
+        if (!result.isDone()) {
+          result.completeExceptionally(new IllegalStateException("the event loop has stopped"));
         }
       });
     } catch (RejectedExecutionException exception) {
@@ -321,8 +329,15 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
       return;
     }
     nowNs = readClockNs();
+    TaskTimer timer = taskTimer;
     try {
-      callback.run();
+      if (timer == null) {
+        callback.run();
+      } else {
+        timer.startTask(nowNs);
+        callback.run();
+        timer.finishTask(readClockNs());
+      }
     } catch (Throwable failure) {
       stopped = true;
       options.failureHandler().accept(failure);

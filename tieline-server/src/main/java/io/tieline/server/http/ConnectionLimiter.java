@@ -5,11 +5,15 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.tieline.transport.TimedEventLoop;
 import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.transport.Transport;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +40,11 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     return connectionCount.get();
   }
 
-  /** Returns a transport whose servers share the limit: epoll on Linux, and NIO elsewhere. */
-  Transport createTransport() {
+  /**
+   * Returns a transport whose servers share the limit: epoll on Linux, and NIO elsewhere. Its event
+   * loops report their long tasks to {@code taskListener}.
+   */
+  Transport createTransport(LongConsumer taskListener) {
     if (Transport.EPOLL != null && Transport.EPOLL.available()) {
       return new LimitedTransport(
           "epoll",
@@ -47,6 +54,13 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             @Override
             public ChannelFactory<ServerChannel> serverChannelFactory(boolean domainSocket) {
               return addLimiter(super.serverChannelFactory(domainSocket));
+            }
+
+            @Override
+            public EventLoopGroup eventLoopGroup(
+                int type, int threadCount, ThreadFactory factory, int ioRatio) {
+              return TimedEventLoop.createGroup(
+                  threadCount, factory, ioHandlerFactory(), taskListener);
             }
           });
     }
@@ -58,6 +72,13 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
           @Override
           public ChannelFactory<ServerChannel> serverChannelFactory(boolean domainSocket) {
             return addLimiter(super.serverChannelFactory(domainSocket));
+          }
+
+          @Override
+          public EventLoopGroup eventLoopGroup(
+              int type, int threadCount, ThreadFactory factory, int ioRatio) {
+            return TimedEventLoop.createGroup(
+                threadCount, factory, ioHandlerFactory(), taskListener);
           }
         });
   }

@@ -19,6 +19,7 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.transport.Transport;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -77,7 +78,7 @@ public final class HttpApi {
         .description("Open HTTP and WebSocket connections")
         .register(metrics.getRegistry());
     loadJsonClasses();
-    vertx = createVertx(limiter);
+    vertx = createVertx(limiter.createTransport(metrics.createTaskListener("http")));
     Router router = Router.router(vertx);
     Routes routes = new Routes(configuration.self(), node, bridge, metrics);
     for (Route route : routes.createRoutes(guard)) {
@@ -147,10 +148,10 @@ public final class HttpApi {
     }
   }
 
-  private static Vertx createVertx(ConnectionLimiter limiter) {
+  private static Vertx createVertx(Transport transport) {
     System.setProperty("vertx.disableDnsResolver", "true");
     return Vertx.builder()
-        .withTransport(limiter.createTransport())
+        .withTransport(transport)
         .with(
             new VertxOptions()
                 .setEventLoopPoolSize(1)

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -38,10 +39,9 @@ import org.jspecify.annotations.Nullable;
 /** The registry. The node's own state is sampled once per scrape, so its hot paths pay nothing. */
 public final class ServerMetrics {
   private static final long PROBE_INTERVAL_NS = 250_000_000;
-  private static final Duration[] BUCKETS =
-      LongStream.of(1, 5, 25, 100, 250, 1000, 1500)
-          .mapToObj(Duration::ofMillis)
-          .toArray(Duration[]::new);
+  private static final Duration[] BUCKETS = createBuckets(1, 5, 25, 100, 250, 1000, 1500);
+  private static final Duration[] TASK_BUCKETS =
+      createBuckets(2, 5, 10, 15, 25, 50, 100, 200, 500, 1000, 5000);
 
   private record RequestKind(String path, int status) {}
 
@@ -75,6 +75,23 @@ public final class ServerMetrics {
             .register(registry);
     loop.execute(() -> probeLoop(loopDelay));
     loop.execute(() -> new SourceMetrics(registry).acceptReports(node.getControlServer()));
+    LongConsumer taskListener = createTaskListener("node");
+    loop.execute(() -> loop.setTaskListener(taskListener));
+  }
+
+  private static Duration[] createBuckets(long... boundsMs) {
+    return LongStream.of(boundsMs).mapToObj(Duration::ofMillis).toArray(Duration[]::new);
+  }
+
+  /** Returns a listener for the CPU nanoseconds of the long tasks of one event loop. */
+  public LongConsumer createTaskListener(String loopName) {
+    Timer timer =
+        Timer.builder("tieline.loop.task")
+            .description("CPU time of an event loop's tasks that took over 1 ms")
+            .tag("loop", loopName)
+            .serviceLevelObjectives(TASK_BUCKETS)
+            .register(registry);
+    return cpuNs -> timer.record(cpuNs, TimeUnit.NANOSECONDS);
   }
 
   /** Returns the registry, for components with meters of their own. */

@@ -90,7 +90,10 @@ public final class Harness implements AutoCloseable {
     try (TielineClient client = access.connect(sites.getFirst())) {
       nodes = client.getMap().listNodes();
     }
-    metrics = new MetricsReader(nodes, access.credentials());
+    metrics =
+        new MetricsReader(load.shard().index() == 0 ? nodes : List.of(), access.credentials());
+    // A node's first scrape loads classes, which must not fall into a window.
+    metrics.readTexts((nodeName, text) -> {});
     check = new LoadCheck(access, load, CHECK_TIMEOUT);
     if (testbed == null) {
       check.readInitialCounts();
@@ -159,6 +162,7 @@ public final class Harness implements AutoCloseable {
         driver,
         observers,
         probe,
+        new LoopTaskProbe(metrics),
         () -> local == null ? Double.NaN : local.getCluster().getNetwork().getCrossSiteBytes());
   }
 

@@ -34,6 +34,7 @@ public final class Report {
     ServerUsage servers = measurement.servers();
     putNumber("server_cpu_cores", servers.sumCores());
     putNumber("compiler_cpu_cores", servers.compilerCores());
+    putNumber("max_loop_task_ms", servers.maxLoopTaskMs());
     putNumber("server_rss_mib", servers.sumRssMib());
     putNumber(
         "false_stale_fraction", (double) measurement.staleReadCount() / measurement.readCount());

@@ -8,15 +8,20 @@ import java.util.concurrent.atomic.DoubleAdder;
  * The CPU that each server used during a window, and its resident memory at the end.
  *
  * @param compilerCores the JIT compilers' part of all servers' CPU; NaN if unknown
+ * @param maxLoopTaskMs the CPU time of the longest task of any event loop; NaN if unknown
  */
 public record ServerUsage(
-    Map<String, Double> coresByNode, Map<String, Double> rssMibByNode, double compilerCores) {
+    Map<String, Double> coresByNode,
+    Map<String, Double> rssMibByNode,
+    double compilerCores,
+    double maxLoopTaskMs) {
   /** {@code last} has the latest sample of every process that ran between the two times. */
   static ServerUsage create(
       Map<String, ServerProbe.Sample> first,
       Map<String, ServerProbe.Sample> last,
       long startNs,
-      long endNs) {
+      long endNs,
+      double maxLoopTaskMs) {
     Map<String, Double> cores = new TreeMap<>();
     Map<String, Double> rssMib = new TreeMap<>();
     DoubleAdder compilerCores = new DoubleAdder();
@@ -34,7 +39,7 @@ public record ServerUsage(
               / elapsedNs);
       rssMib.merge(sample.nodeName(), sample.rssBytes() / (1 << 20), Math::max);
     });
-    return new ServerUsage(cores, rssMib, compilerCores.sum());
+    return new ServerUsage(cores, rssMib, compilerCores.sum(), maxLoopTaskMs);
   }
 
   public double sumCores() {

@@ -23,6 +23,7 @@ public final class Window {
   private final LoadDriver driver;
   private final RegionObservers observers;
   private final ServerProbe probe;
+  private final LoopTaskProbe taskProbe;
   private final DoubleSupplier crossSiteBytes;
   private final Map<String, ServerProbe.Sample> firstSamples;
   private final Map<String, ServerProbe.Sample> lastSamples = new HashMap<>();
@@ -32,11 +33,13 @@ public final class Window {
       LoadDriver driver,
       RegionObservers observers,
       ServerProbe probe,
+      LoopTaskProbe taskProbe,
       DoubleSupplier crossSiteBytes)
       throws IOException {
     this.driver = driver;
     this.observers = observers;
     this.probe = probe;
+    this.taskProbe = taskProbe;
     this.crossSiteBytes = crossSiteBytes;
     firstSamples = probe.readSamples();
     start = readCounters();
@@ -65,7 +68,8 @@ public final class Window {
   public ServerUsage readUsage() throws IOException {
     long nowNs = System.nanoTime();
     lastSamples.putAll(probe.readSamples());
-    return ServerUsage.create(firstSamples, lastSamples, start.timeNs(), nowNs);
+    return ServerUsage.create(
+        firstSamples, lastSamples, start.timeNs(), nowNs, taskProbe.readMaxTaskMs());
   }
 
   /**
