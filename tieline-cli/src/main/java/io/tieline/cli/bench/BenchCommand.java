@@ -10,6 +10,9 @@ import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.ShardResult;
 import io.tieline.testkit.bench.scenario.FaultScenario;
 import io.tieline.testkit.bench.scenario.Scenario;
+import io.tieline.testkit.bench.storm.StormOptions;
+import io.tieline.testkit.bench.storm.StormReport;
+import io.tieline.testkit.bench.storm.StormScenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,9 +64,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--seconds",
       paramLabel = "N",
-      defaultValue = "30",
-      description = "The measured time (default: ${DEFAULT-VALUE}).")
-  private int seconds;
+      description = "The measured time (default: 30; 120 for storm).")
+  private @Nullable Integer windowSeconds;
 
   @Option(
       names = "--warm-up-seconds",
@@ -79,7 +82,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--nodes-per-site",
       paramLabel = "N",
-      description = "For a local cluster (default: 3; 6 for faults).")
+      description = "For a local cluster (default: 3; 6 for faults; 5 for storm).")
   private @Nullable Integer nodesPerSite;
 
   @Option(
@@ -88,6 +91,23 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "FAULT[@NODE]",
       description = "For faults: run only these (default: all, on the regions' owners).")
   private List<String> faults = List.of();
+
+  @Option(
+      names = "--variant",
+      paramLabel = "NAME",
+      description = "For storm: standard, blackout or lost_gateways (default: standard).")
+  private StormOptions.Variant variant = StormOptions.Variant.STANDARD;
+
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "PART",
+      description =
+          "For storm: omit outage, backlog, undeclared, restarts, moves, kills, http or rules.")
+  private Set<StormOptions.Part> omittedParts = Set.of();
+
+  @Option(names = "--keep-logs", description = "Keep the nodes' logs of a correct run too.")
+  private boolean keepsLogs;
 
   @Option(
       names = "--directory",
@@ -128,6 +148,15 @@ public final class BenchCommand implements Callable<Integer> {
     } else if (!faults.isEmpty()) {
       throw new IllegalArgumentException("--faults needs the scenario faults, got " + scenarioName);
     }
+    StormOptions storm = new StormOptions(variant, omittedParts);
+    if (scenario instanceof StormScenario) {
+      traffic.requireDefaultTraffic(command, scenarioName);
+      scenario = new StormScenario(storm);
+    } else if (!storm.equals(StormOptions.DEFAULT)) {
+      throw new IllegalArgumentException(
+          "--variant and --without need the scenario storm, got " + scenarioName);
+    }
+    int seconds = Objects.requireNonNullElse(windowSeconds, scenario.getDefaultSeconds());
     GridShape shape = grid.createShape();
     long startNs = System.nanoTime();
     BenchOptions options =
@@ -168,7 +197,8 @@ public final class BenchCommand implements Callable<Integer> {
             settings,
             tls,
             List.of(),
-            false);
+            false,
+            keepsLogs);
   }
 
   @Command(
@@ -178,13 +208,29 @@ public final class BenchCommand implements Callable<Integer> {
   int mergeResults(
       @Parameters(arity = "1..*", paramLabel = "FILE", description = "Each shard's --json output.")
           List<Path> files,
+      @Option(
+              names = "--kill-unix-ms",
+              split = ",",
+              paramLabel = "TIME",
+              description = "For storm: when each node was stopped from outside.")
+          @Nullable List<Long> killTimesUnixMs,
       @Mixin ConnectionOptions cluster,
       @Mixin OutputOptions mergeOutput)
       throws IOException, InterruptedException {
-    return printReport(
-        ShardResult.mergeFiles(
-            files, new ClusterAccess(cluster.getUrls(), cluster.getCredentials())),
-        mergeOutput);
+    ClusterAccess access = new ClusterAccess(cluster.getUrls(), cluster.getCredentials());
+    if (StormReport.isStormFile(files.getFirst())) {
+      return printReport(
+          StormReport.mergeFiles(
+              files,
+              access,
+              Objects.requireNonNullElse(killTimesUnixMs, List.of()),
+              command.commandLine().getErr()::println),
+          mergeOutput);
+    }
+    if (killTimesUnixMs != null) {
+      throw new IllegalArgumentException("--kill-unix-ms needs the results of the scenario storm");
+    }
+    return printReport(ShardResult.mergeFiles(files, access), mergeOutput);
   }
 
   private static int printReport(Report report, OutputOptions output) {

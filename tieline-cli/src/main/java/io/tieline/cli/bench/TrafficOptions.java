@@ -4,7 +4,9 @@ import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.devtools.load.GatewayOptions;
 import io.tieline.devtools.load.SequenceMode;
 import io.tieline.devtools.load.Shard;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 
 /** The options that {@code load} and {@code bench} share. */
@@ -51,6 +53,23 @@ final class TrafficOptions {
       description =
           "With timestamp, readings have no sequence, their timestamps have jitter, and some are skipped. With mixed, about half of the gateways do that (default: counter).")
   private SequenceMode sequenceMode;
+
+  /** Refuses the options that {@code scenario}, which defines its own traffic, would ignore. */
+  void requireDefaultTraffic(CommandSpec command, String scenario) {
+    for (String name :
+        List.of(
+            "--rate",
+            "--gateways-per-site",
+            "--feeds-per-gateway",
+            "--gateway-lifetime-seconds",
+            "--sequences")) {
+      if (command.commandLine().getParseResult().hasMatchedOption(name)
+          && !(name.equals("--sequences") && sequenceMode == SequenceMode.MIXED)) {
+        throw new IllegalArgumentException(
+            scenario + " defines its traffic, so it cannot take " + name);
+      }
+    }
+  }
 
   SequenceMode getSequenceMode() {
     return sequenceMode;

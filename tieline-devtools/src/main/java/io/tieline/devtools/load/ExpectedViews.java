@@ -102,7 +102,7 @@ public final class ExpectedViews {
   }
 
   /** Returns the views that include {@code transformer}. */
-  static List<ActorAddress> listAncestors(Transformer transformer, List<String> sites) {
+  public static List<ActorAddress> listAncestors(Transformer transformer, List<String> sites) {
     return Stream.concat(
             Stream.of(
                 new ActorAddress(GridTypes.SUBSTATION, transformer.substationId()),

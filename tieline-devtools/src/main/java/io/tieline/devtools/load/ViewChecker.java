@@ -132,7 +132,7 @@ public final class ViewChecker implements AutoCloseable {
   }
 
   /** Returns one field of the first site's copy of each of {@code addresses} that has arrived. */
-  Map<ActorAddress, Long> readField(Collection<ActorAddress> addresses, String name) {
+  public Map<ActorAddress, Long> readField(Collection<ActorAddress> addresses, String name) {
     Map<ActorAddress, Long> values = new HashMap<>();
     for (ActorAddress address : addresses) {
       ViewSnapshot snapshot =

@@ -40,6 +40,7 @@ public record BenchOptions(
    *
    * @param directory kept afterwards; null for a temporary one
    * @param emulatedInSite whether traffic inside a site also passes the emulator
+   * @param keepsLogs whether a temporary directory keeps the logs of a correct run too
    */
   public record Local(
       int nodesPerSite,
@@ -47,14 +48,15 @@ public record BenchOptions(
       Map<String, String> settings,
       boolean tls,
       List<String> jvmOptions,
-      boolean emulatedInSite)
+      boolean emulatedInSite,
+      boolean keepsLogs)
       implements Target {
     public Local withJvmOptions(List<String> options) {
-      return new Local(nodesPerSite, directory, settings, tls, options, emulatedInSite);
+      return new Local(nodesPerSite, directory, settings, tls, options, emulatedInSite, keepsLogs);
     }
 
     public Local withInSiteEmulation() {
-      return new Local(nodesPerSite, directory, settings, tls, jvmOptions, true);
+      return new Local(nodesPerSite, directory, settings, tls, jvmOptions, true, keepsLogs);
     }
   }
 

@@ -193,12 +193,7 @@ public final class Harness implements AutoCloseable {
         .putNumber("refused_reading_count", driver.countRefusals())
         .putNumber("resent_reading_count", driver.countResults(EventResult.OVERLOADED));
     if (testbed != null) {
-      report
-          .addErrors(testbed.describeStoppedNodes())
-          .putNumber("cluster_start_s", testbed.getStartSeconds());
-      if (report.getErrors().isEmpty()) {
-        testbed.discardLogs();
-      }
+      testbed.completeReport(report);
     }
     if (options.getShard().count() > 1) {
       report.putValue(ShardResult.KEY, ShardResult.create(options, start, measurement, outcome));

@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A local cluster that exists for one benchmark. A failed run leaves the logs behind. */
-final class LocalTestbed implements AutoCloseable {
+public final class LocalTestbed implements AutoCloseable {
   private final LocalCluster cluster;
   private final boolean temporary;
   private final BenchOptions options;
@@ -31,7 +31,8 @@ final class LocalTestbed implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
-  static LocalTestbed start(BenchOptions options, BenchOptions.Local target, Topology topology)
+  public static LocalTestbed start(
+      BenchOptions options, BenchOptions.Local target, Topology topology)
       throws IOException, InterruptedException {
     Path directory =
         target.directory() == null
@@ -62,7 +63,7 @@ final class LocalTestbed implements AutoCloseable {
     return testbed;
   }
 
-  LocalCluster getCluster() {
+  public LocalCluster getCluster() {
     return cluster;
   }
 
@@ -71,12 +72,12 @@ final class LocalTestbed implements AutoCloseable {
     return startSeconds;
   }
 
-  ClusterAccess createAccess() throws IOException {
+  public ClusterAccess createAccess() throws IOException {
     return new ClusterAccess(
         cluster.getNodes().stream().map(LocalNode::httpUrl).toList(), cluster.getCredentials());
   }
 
-  List<String> describeStoppedNodes() throws IOException {
+  private List<String> describeStoppedNodes() throws IOException {
     List<String> descriptions = new ArrayList<>();
     for (LocalNode node : cluster.getNodes()) {
       if (!node.toProcess().isRunning()) {
@@ -86,8 +87,10 @@ final class LocalTestbed implements AutoCloseable {
     return descriptions;
   }
 
-  void discardLogs() {
-    keepsLogs = false;
+  /** Adds the stopped nodes and the start time. The logs of a correct run need not be kept. */
+  public void completeReport(Report report) throws IOException {
+    report.addErrors(describeStoppedNodes()).putNumber("cluster_start_s", startSeconds);
+    keepsLogs = !report.getErrors().isEmpty() || options.requireLocal("bench").keepsLogs();
   }
 
   @Override

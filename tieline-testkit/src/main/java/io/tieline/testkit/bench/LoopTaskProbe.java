@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.regex.Pattern;
 
 /** Finds the longest task of any server's event loops since its creation. */
-final class LoopTaskProbe {
+public final class LoopTaskProbe {
   private static final Pattern BUCKET =
       Pattern.compile("(?m)^tieline_loop_task_seconds_bucket\\{.*\\ble=\"([^\"]+)\".*\\} (\\d+)");
   private static final Pattern MAXIMUM =
@@ -21,7 +21,7 @@ final class LoopTaskProbe {
 
   private final DoubleAccumulator maxSeconds = new DoubleAccumulator(Math::max, -1);
 
-  LoopTaskProbe(MetricsReader reader) {
+  public LoopTaskProbe(MetricsReader reader) {
     this.reader = reader;
     readMaxTaskMs();
     maxSeconds.reset();
@@ -33,8 +33,11 @@ final class LoopTaskProbe {
     return maxSeconds.get() < 0 ? Double.NaN : maxSeconds.get() * 1e3;
   }
 
-  /** Uses the recent maximum if it is in the highest bucket with a new task, or else its bound. */
-  private void addSample(String nodeName, String text) {
+  /**
+   * Returns the seconds of the longest task since the previous sample of the node: the recent
+   * maximum if it is in the highest bucket with a new task, or else its bound.
+   */
+  public double addSample(String nodeName, String text) {
     NavigableMap<Double, Long> counts = new TreeMap<>(Map.of(0.0, 0L));
     BUCKET
         .matcher(text)
@@ -45,7 +48,7 @@ final class LoopTaskProbe {
                 Long.valueOf(bucket.group(2)),
                 Long::sum));
     if (counts.size() == 1) {
-      return;
+      return 0;
     }
     String process = nodeName + MetricsReader.findNumber(text, "process_start_time_seconds");
     Map<Double, Long> previous = previousCounts.getOrDefault(process, Map.of());
@@ -58,13 +61,15 @@ final class LoopTaskProbe {
             .findFirst()
             .orElseThrow()
             .getKey();
-    maxSeconds.accumulate(
+    double taskSeconds =
         MAXIMUM
             .matcher(text)
             .results()
             .mapToDouble(maximum -> Double.parseDouble(maximum.group(1)))
             .filter(seconds -> counts.tailMap(seconds).firstKey() == upperBound)
             .max()
-            .orElse(upperBound));
+            .orElse(upperBound);
+    maxSeconds.accumulate(taskSeconds);
+    return taskSeconds;
   }
 }

@@ -13,14 +13,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads {@code /metrics} of every node that can be reached. */
-final class MetricsReader {
+public final class MetricsReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final List<NodeInfo> nodes;
   private final Credentials credentials;
   private final HttpClient http;
 
-  MetricsReader(List<NodeInfo> nodes, Credentials credentials) {
+  public MetricsReader(List<NodeInfo> nodes, Credentials credentials) {
     this.nodes = nodes;
     this.credentials = credentials;
     http = credentials.createHttpClient();
@@ -31,23 +31,26 @@ final class MetricsReader {
    * returns.
    */
   void readTexts(BiConsumer<String, String> listener) {
-    List<CompletableFuture<Void>> requests =
-        nodes.stream()
-            .map(node ->
-                http.sendAsync(
-                        credentials
-                            .createRequest(URI.create(node.httpUrl() + "/metrics"))
-                            .timeout(TIMEOUT)
-                            .build(),
-                        HttpResponse.BodyHandlers.ofString())
-                    .thenAccept(response -> listener.accept(node.name(), response.body()))
-                    .exceptionally(failure -> null))
-            .toList();
-    requests.forEach(CompletableFuture::join);
+    requestTexts(listener).forEach(CompletableFuture::join);
+  }
+
+  /** Like {@link #readTexts}, without waiting. */
+  public List<CompletableFuture<Void>> requestTexts(BiConsumer<String, String> listener) {
+    return nodes.stream()
+        .map(node ->
+            http.sendAsync(
+                    credentials
+                        .createRequest(URI.create(node.httpUrl() + "/metrics"))
+                        .timeout(TIMEOUT)
+                        .build(),
+                    HttpResponse.BodyHandlers.ofString())
+                .thenAccept(response -> listener.accept(node.name(), response.body()))
+                .exceptionally(failure -> null))
+        .toList();
   }
 
   /** Returns the first value of {@code name}, after any labels in braces, or NaN. */
-  static double findNumber(String text, String name) {
+  public static double findNumber(String text, String name) {
     Matcher matcher =
         Pattern.compile("(?m)^" + name + "(?:\\{.*\\})?\\s+([0-9][0-9.eE+-]*)").matcher(text);
     return matcher.find() ? Double.parseDouble(matcher.group(1)) : Double.NaN;

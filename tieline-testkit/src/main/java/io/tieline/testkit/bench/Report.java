@@ -20,6 +20,9 @@ public final class Report {
   private final Map<String, @Nullable Object> figures = new LinkedHashMap<>();
   private final List<String> errors = new ArrayList<>();
 
+  /** Starts without figures. */
+  public Report() {}
+
   /** Starts with the figures that every result has. */
   Report(Measurement measurement) {
     putNumber("readings_per_s", measurement.readingsPerSecond());

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Reads the operating system's accounting of each server process that can be reached. */
-interface ServerProbe {
+public interface ServerProbe {
   /**
    * The counters of one process at one time.
    *

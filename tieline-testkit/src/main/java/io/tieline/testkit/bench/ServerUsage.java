@@ -16,7 +16,7 @@ public record ServerUsage(
     double compilerCores,
     double maxLoopTaskMs) {
   /** {@code last} has the latest sample of every process that ran between the two times. */
-  static ServerUsage create(
+  public static ServerUsage create(
       Map<String, ServerProbe.Sample> first,
       Map<String, ServerProbe.Sample> last,
       long startNs,

@@ -23,15 +23,15 @@ import org.slf4j.LoggerFactory;
  * which is 0 until all shards have been heard. The exchange with the shortest round trip gives the
  * offset, whose error is at most half of that round trip, and near 0 on a symmetric path.
  */
-final class ShardClock implements AutoCloseable {
+public final class ShardClock implements AutoCloseable {
   /** What a shard waits for. No shard may stop its markers while another still measures. */
-  enum Barrier {
+  public enum Barrier {
     LOAD_START,
     LOAD_END
   }
 
   /** The start on this machine's clock, and the bound on its difference from shard 0's start. */
-  record Start(long timeNs, long maxErrorNs) {}
+  public record Start(long timeNs, long maxErrorNs) {}
 
   private static final int FORMAT_VERSION = 1;
   private static final int PACKET_BYTES = 4 * Integer.BYTES + 3 * Long.BYTES;
@@ -71,7 +71,7 @@ final class ShardClock implements AutoCloseable {
     }
   }
 
-  static ShardClock open(BenchOptions options) throws IOException {
+  public static ShardClock open(BenchOptions options) throws IOException {
     return new ShardClock(
         options.getShard(),
         options.target() instanceof BenchOptions.Remote remote ? remote.coordinator() : "");
@@ -114,7 +114,7 @@ final class ShardClock implements AutoCloseable {
   }
 
   /** Declares this shard ready, and returns at a common time once all shards are. */
-  Start waitForShards(Barrier barrier) throws IOException, InterruptedException {
+  public Start waitForShards(Barrier barrier) throws IOException, InterruptedException {
     if (coordinator == null) {
       return new Start(System.nanoTime(), 0);
     }

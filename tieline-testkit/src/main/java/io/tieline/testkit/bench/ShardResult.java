@@ -49,7 +49,7 @@ public record ShardResult(
     Map<String, Map<String, Long>> partialViews) {
   static final String KEY = "shard_result";
 
-  private static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 1;
 
   static ShardResult create(
       BenchOptions options,
@@ -89,18 +89,12 @@ public record ShardResult(
       throws IOException, InterruptedException {
     List<ShardResult> results = new ArrayList<>();
     for (Path file : files) {
-      results.add(readFile(file));
+      results.add(readFile(file, KEY, ShardResult.class));
     }
     ShardResult first = results.getFirst();
-    List<Shard> shards = results.stream().map(ShardResult::shard).toList();
-    int shardCount = first.shard().count();
-    if (shards.size() != shardCount
-        || !IntStream.range(0, shardCount)
-            .allMatch(index -> shards.contains(new Shard(index, shardCount)))
-        || results.stream().anyMatch(result -> !result.shape().equals(first.shape()))) {
-      throw new IllegalArgumentException(
-          "expected each of " + shardCount + " shards of one grid once, got " + shards);
-    }
+    checkShards(
+        results.stream().map(ShardResult::shard).toList(),
+        results.stream().map(ShardResult::shape).toList());
     Report report =
         new Report(
             results.stream()
@@ -127,23 +121,36 @@ public record ShardResult(
         .putNumber(
             "checked_view_count",
             expected.size() + results.stream().mapToInt(ShardResult::checkedViewCount).sum())
-        .putNumber("shard_count", shardCount)
+        .putNumber("shard_count", results.size())
         .putNumber(
             "max_generator_cpu_cores",
             results.stream().mapToDouble(ShardResult::generatorCores).max().orElseThrow())
         .putNumber("lag_error_bound_ms", maxErrorMs);
   }
 
-  private static ShardResult readFile(Path file) throws IOException {
+  /** Requires each shard of a run once, and that all have equal {@code parameters}. */
+  public static void checkShards(List<Shard> shards, List<?> parameters) {
+    int shardCount = shards.getFirst().count();
+    if (shards.size() != shardCount
+        || !IntStream.range(0, shardCount)
+            .allMatch(index -> shards.contains(new Shard(index, shardCount)))
+        || parameters.stream().distinct().count() > 1) {
+      throw new IllegalArgumentException(
+          "expected each of " + shardCount + " shards of one grid once, got " + shards);
+    }
+  }
+
+  /** Reads the member {@code key} of a shard's JSON output. */
+  public static <T> T readFile(Path file, String key, Class<T> type) throws IOException {
     List<String> lines = Files.readAllLines(file);
     String expectation = file + " must end with the --json result of a run with --shard";
     try {
       JsonNode result =
-          JsonFiles.MAPPER.readTree(lines.isEmpty() ? "{}" : lines.getLast()).path(KEY);
+          JsonFiles.MAPPER.readTree(lines.isEmpty() ? "{}" : lines.getLast()).path(key);
       if (result.path("format_version").asInt(0) != FORMAT_VERSION) {
         throw new IOException(expectation + ", in format version " + FORMAT_VERSION);
       }
-      return JsonFiles.MAPPER.treeToValue(result, ShardResult.class);
+      return JsonFiles.MAPPER.treeToValue(result, type);
     } catch (JacksonException exception) {
       throw new IOException(expectation + ": " + exception.getOriginalMessage(), exception);
     }
@@ -165,12 +172,12 @@ public record ShardResult(
         generatorCores);
   }
 
-  private static byte[] encodeHistogram(Histogram histogram) {
+  public static byte[] encodeHistogram(Histogram histogram) {
     ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
     return Arrays.copyOf(buffer.array(), histogram.encodeIntoCompressedByteBuffer(buffer));
   }
 
-  private static Histogram decodeHistogram(byte[] bytes) {
+  public static Histogram decodeHistogram(byte[] bytes) {
     try {
       return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0);
     } catch (DataFormatException exception) {

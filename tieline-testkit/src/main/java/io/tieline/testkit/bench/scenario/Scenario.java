@@ -3,6 +3,8 @@ package io.tieline.testkit.bench.scenario;
 import io.tieline.formats.EventFormat;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Report;
+import io.tieline.testkit.bench.storm.StormOptions;
+import io.tieline.testkit.bench.storm.StormScenario;
 import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
@@ -14,6 +16,10 @@ public interface Scenario {
 
   default int getDefaultNodesPerSite() {
     return 3;
+  }
+
+  default int getDefaultSeconds() {
+    return 30;
   }
 
   /** Returns every scenario by its name on the command line. */
@@ -35,6 +41,7 @@ public interface Scenario {
     scenarios.put("queries", ReadScenario.QUERIES);
     scenarios.put("overload", new OverloadScenario());
     scenarios.put("catch-up", new CatchUpScenario());
+    scenarios.put("storm", new StormScenario(StormOptions.DEFAULT));
     scenarios.put("topology", new TopologyScenario());
     scenarios.put("websocket", new WebSocketScenario());
     scenarios.put("http", new HttpScenario(EventFormat.CSV));

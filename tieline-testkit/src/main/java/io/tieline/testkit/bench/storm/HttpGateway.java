@@ -1,0 +1,191 @@
+package io.tieline.testkit.bench.storm;
+
+import io.netty.channel.EventLoop;
+import io.tieline.api.ActorSchema;
+import io.tieline.client.transport.Credentials;
+import io.tieline.testkit.bench.storm.MeterModel.Reading;
+import io.tieline.testkit.bench.storm.StormPlan.GatewayPlan;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.LongHashSet;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A gateway that posts CSV every 200 ms, as docs/feeds.md prescribes. It uses one connection while
+ * replies are on time. If one is not, the next request goes to another node, with all
+ * unacknowledged readings. Backfill has its own connection. It belongs to one event loop.
+ */
+final class HttpGateway {
+  private static final int SEND_INTERVAL_MS = 200;
+  private static final int MAX_BODY_READING_COUNT = 10_000;
+  private static final String CSV_HEADER =
+      "meter_id,generation,sequence,timestamp_ms,power_w,voltage_mv,energy_wh\n";
+
+  private final EventLoop loop;
+  private final GatewayTraffic traffic;
+  private final List<URI> nodeUrls;
+  private final String path;
+  private final HttpConnection backfillConnection;
+  private final StringBuilder body = new StringBuilder();
+
+  /** The current readings that were posted and have no final result, and their order. */
+  private final LongHashSet unacknowledgedTags = new LongHashSet();
+
+  private long[] postedTags = {};
+  private HttpConnection preferredConnection;
+  private HttpConnection alternateConnection;
+  private String newestToken = "";
+  private String passedToken = "";
+  private long newestTokenRequestMs = Long.MIN_VALUE;
+  private int nodeIndex;
+  private long nextSendMs;
+
+  HttpGateway(
+      EventLoop loop,
+      Credentials credentials,
+      List<URI> nodeUrls,
+      GatewayPlan gateway,
+      GatewayTraffic traffic) {
+    this.loop = loop;
+    this.traffic = traffic;
+    this.nodeUrls = nodeUrls;
+    path = "/v1/readings?feed=" + gateway.getFeedName();
+    nodeIndex = Math.floorMod(Hashing.hash(gateway.index()), nodeUrls.size());
+    preferredConnection = new HttpConnection(loop, credentials, this::selectNode);
+    alternateConnection = new HttpConnection(loop, credentials, this::selectNode);
+    backfillConnection = new HttpConnection(loop, credentials, this::selectNode);
+    nextSendMs = traffic.getFirstSendMs(SEND_INTERVAL_MS);
+  }
+
+  /** Returns the next node of the site, if possible one to which no current readings are posted. */
+  private URI selectNode() {
+    for (int attempt = 0; attempt < nodeUrls.size(); attempt++) {
+      nodeIndex = (nodeIndex + 1) % nodeUrls.size();
+      URI url = nodeUrls.get(nodeIndex);
+      if (!preferredConnection.isConnectedTo(url) && !alternateConnection.isConnectedTo(url)) {
+        break;
+      }
+    }
+    return nodeUrls.get(nodeIndex);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void scheduleSend() {
+    loop.schedule(
+        this::sendReadings, traffic.model.clock.getRemainingNs(nextSendMs), TimeUnit.NANOSECONDS);
+  }
+
+  private void sendReadings() {
+    traffic.collectReadings(nextSendMs);
+    if (!traffic.isLost(nextSendMs)) {
+      if (preferredConnection.isBusy() && !alternateConnection.isBusy() && !newestToken.isEmpty()) {
+        HttpConnection lateConnection = preferredConnection;
+        preferredConnection = alternateConnection;
+        alternateConnection = lateConnection;
+      }
+      if (!preferredConnection.isBusy()) {
+        postCurrentReadings();
+      }
+      if (!backfillConnection.isBusy()) {
+        postBackfill();
+      }
+    }
+    nextSendMs += SEND_INTERVAL_MS;
+    scheduleSend();
+  }
+
+  private void postCurrentReadings() {
+    LongStream.Builder builder = LongStream.builder();
+    Arrays.stream(postedTags).filter(unacknowledgedTags::contains).forEach(builder);
+    while (unacknowledgedTags.size() < MAX_BODY_READING_COUNT && !traffic.currentTags.isEmpty()) {
+      long tag = traffic.currentTags.pollLong();
+      unacknowledgedTags.add(tag);
+      builder.add(tag);
+    }
+    if (traffic.currentTags.isEmpty() || passedToken.isEmpty()) {
+      passedToken = newestToken;
+    }
+    long[] tags = builder.build().toArray();
+    postedTags = tags;
+    long requestMs = nextSendMs;
+    preferredConnection.postCsv(
+        path + "&feed_token=" + passedToken,
+        formatBody(tags),
+        reply -> {
+          if (reply.hasNonNull("feed_token") && requestMs > newestTokenRequestMs) {
+            newestTokenRequestMs = requestMs;
+            newestToken = reply.path("feed_token").asString();
+          }
+          recordResults(tags, reply, unacknowledgedTags::remove, tag -> {});
+        });
+  }
+
+  private void postBackfill() {
+    long[] tags =
+        LongStream.generate(traffic::pollBackfillTag)
+            .limit(MAX_BODY_READING_COUNT)
+            .takeWhile(tag -> tag != GatewayTraffic.NO_TAG)
+            .toArray();
+    if (tags.length > 0) {
+      backfillConnection.postCsv(
+          path + "&backfill=true",
+          formatBody(tags),
+          reply -> recordResults(tags, reply, tag -> true, traffic::addBackfillTag));
+    }
+  }
+
+  private CharSequence formatBody(long[] tags) {
+    body.setLength(0);
+    body.append(CSV_HEADER);
+    for (long tag : tags) {
+      Reading reading = traffic.computeReading(tag);
+      body.append(traffic.model.plan.getMeterId(GatewayTraffic.extractMeter(tag)));
+      body.append(',').append(traffic.generation).append(',');
+      if (reading.sequence != ActorSchema.NULL) {
+        body.append(reading.sequence);
+      }
+      body.append(',').append(reading.timestampMs);
+      for (long field : reading.fields) {
+        body.append(',').append(field);
+      }
+      body.append('\n');
+    }
+    return body;
+  }
+
+  /** {@code completer} returns false for a reading that another request has completed. */
+  private void recordResults(
+      long[] tags, JsonNode reply, LongPredicate completer, LongConsumer retrier) {
+    if (!reply.has("saved_count")) {
+      for (long tag : tags) {
+        if (!reply.isMissingNode()) {
+          traffic.recordRefusal();
+        }
+        retrier.accept(tag);
+      }
+    } else {
+      JsonNode[] errors = new JsonNode[tags.length];
+      reply.path("errors").forEach(error -> errors[error.path("index").asInt()] = error);
+      for (int index = 0; index < tags.length; index++) {
+        JsonNode error = errors[index];
+        if (error != null && error.path("result").asString().equals("retry")) {
+          traffic.recordRefusal();
+          retrier.accept(tags[index]);
+        } else if (completer.test(tags[index])) {
+          if (error == null) {
+            traffic.recordAcknowledgement(tags[index]);
+          } else {
+            traffic.recordRejection(tags[index], error.path("reason").asString());
+          }
+        }
+      }
+    }
+    traffic.publishResults();
+  }
+}
