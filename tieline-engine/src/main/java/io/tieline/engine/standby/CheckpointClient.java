@@ -23,12 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -150,14 +148,6 @@ public final class CheckpointClient {
                     attempt -> createCheckpoint(partition.id(), copyId, pendingSeedId, endpoints))
                 .thenAccept(checkpoint -> checkpoints.put(partition.id(), checkpoint))
                 .thenApply(ignored -> true);
-    // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs old.
-    ToLongFunction<Set<Integer>> captureTimeFinder =
-        groupIds ->
-            startMs
-                + groupIds.stream()
-                    .map(clockOffsetsMsByGroup::get)
-                    .reduce(ownClockOffsetMs, Math::min)
-                - map.getSettings().staleAfterMs();
     return AdminClient.runInLanes(
             site.partitions().iterator(),
             laneCount,
@@ -181,14 +171,20 @@ public final class CheckpointClient {
           if (previous != null && checkpoints.size() < site.partitions().size()) {
             // A capture that has timed out may still add to the original maps.
             return new PartialCapture(this, map, site, previous, copyId, checkpoints, endpoints)
-                .completeCopy(List.copyOf(statuses), captureTimeFinder, failure.orElseThrow());
+                .completeCopy(List.copyOf(statuses), failure.orElseThrow());
           }
+          // The earliest clock is safe if any is right. An owner's proof is at most staleAfterMs
+          // old.
+          long clockOffsetMs =
+              checkpoints.keySet().stream()
+                  .map(clockOffsetsMsByGroup::get)
+                  .reduce(ownClockOffsetMs, Math::min);
           return CompletableFuture.completedFuture(
               new LocatedCopy(
                   new SiteCopy(
                       copyId,
                       site.epoch().number(),
-                      captureTimeFinder.applyAsLong(checkpoints.keySet()),
+                      startMs + clockOffsetMs - map.getSettings().staleAfterMs(),
                       List.copyOf(checkpoints.values())),
                   endpoints));
         });

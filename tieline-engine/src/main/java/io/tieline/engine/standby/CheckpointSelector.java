@@ -70,7 +70,7 @@ final class CheckpointSelector {
         .filter(captured::hasEndpoint)
         .ifPresent(archive -> endpoints.put(archive.groupId(), captured.getEndpoint(archive)));
     return new CheckpointClient.LocatedCopy(
-        new SiteCopy(copy.id(), copy.epoch(), copy.completeUnixMs(), selected, copy.partialUnixMs())
+        new SiteCopy(copy.id(), copy.epoch(), copy.completeUnixMs(), selected)
             .withArchive(copy.findArchive()),
         endpoints,
         captured.ownerlessIds());

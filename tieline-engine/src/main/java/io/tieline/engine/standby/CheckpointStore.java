@@ -334,10 +334,13 @@ final class CheckpointStore {
                 graph == null ? 0 : graph.getSources().getHistory().getCatalogOffset(),
                 partitions.countTableBytes(partitionId))
             .write(new WireWriter())
-            .writeVarLong(
-                Objects.requireNonNull(replication.findReplica(partitionId)).findEntryTerm(index))
+            .writeVarLong(findEntryTerm(partitionId, index))
             .writeVarLong(ageMs.getAsLong())
             .writeLong(getMedianWallClockMs(partitionId)));
+  }
+
+  private long findEntryTerm(int groupId, long index) {
+    return Objects.requireNonNull(replication.findReplica(groupId)).findEntryTerm(index);
   }
 
   private long getMedianWallClockMs(int groupId) {
@@ -351,10 +354,11 @@ final class CheckpointStore {
         pendingSeedId,
         reply,
         bytes -> {
+          long index = Objects.requireNonNull(replication.findStatus(groupId)).appliedIndex();
           CheckpointInfo checkpoint =
               new CheckpointInfo(
                   groupId,
-                  0,
+                  index,
                   bytes.getLength(),
                   CheckpointInfo.computeChecksum(bytes.getArray(), bytes.getLength()),
                   0,
@@ -367,7 +371,7 @@ final class CheckpointStore {
           reply.onSuccess(
               checkpoint
                   .write(new WireWriter())
-                  .writeVarLong(checkpoint.term())
+                  .writeVarLong(findEntryTerm(groupId, index))
                   .writeVarLong(0)
                   .writeLong(getMedianWallClockMs(groupId)));
         });

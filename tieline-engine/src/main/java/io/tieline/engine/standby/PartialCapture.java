@@ -14,10 +14,8 @@ import io.tieline.protocol.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 
 /** Completes one copy for which some partitions' owners have created no checkpoint. */
 final class PartialCapture {
@@ -51,12 +49,9 @@ final class PartialCapture {
    * Fails with {@code failure} if no checkpoint can be renewed.
    *
    * @param statuses of the site's reachable nodes
-   * @param captureTimeFinder returns the time of the given groups' new checkpoints
    */
-  CompletableFuture<LocatedCopy> completeCopy(
-      List<NodeStatus> statuses,
-      ToLongFunction<Set<Integer>> captureTimeFinder,
-      Throwable failure) {
+  CompletableFuture<LocatedCopy> completeCopy(List<NodeStatus> statuses, Throwable failure) {
+
     List<Integer> ownerlessIds =
         site.partitions().stream()
             .map(PartitionInfo::id)
@@ -77,8 +72,7 @@ final class PartialCapture {
                           copyId,
                           previous.epoch(),
                           previous.completeUnixMs(),
-                          List.copyOf(newest.values()),
-                          captureTimeFinder.applyAsLong(created.keySet())),
+                          List.copyOf(newest.values())),
                       endpoints,
                       ownerlessIds));
         });

@@ -228,8 +228,17 @@ final class StandbyHolder {
                 ? ownerCopier.getLastDurationNs() / 1_000_000
                 : 0);
     List<StandbyReport> working = reports.stream().filter(report -> !report.failing()).toList();
+    // A lost history that was never registered can have higher terms than the owners' present one.
+    // Holders would pass its copy back and forth if it could replace a current one.
+    boolean current =
+        stored.findIntactCopy() != null
+            && stored.getEstimatedLagMs() == 0
+            && !isLate(map, createReport(), 0);
     Optional<StandbyReport> newer =
-        findPeerSource(Stream.concat(reports.stream(), offers.stream()).toList());
+        findPeerSource(
+            Stream.concat(reports.stream(), offers.stream())
+                .filter(report -> !current || !isLate(map, report, 0))
+                .toList());
     boolean startsPeerCopy = newer.isPresent() && !copyingFromPeer;
     if (startsPeerCopy) {
       if (ownerCopier.isCopying()) {

@@ -235,7 +235,7 @@ final class StoredCopy {
                 located,
                 missing.stream()
                     .filter(located::hasEndpoint)
-                    .filter(checkpoint -> !archive.equals(Optional.of(checkpoint)))
+                    .filter(checkpoint -> archive.filter(checkpoint::sharesFileWith).isEmpty())
                     .toList()))
         .thenCompose(ignored -> readCatalogs(incoming))
         .thenCompose(catalogs -> {

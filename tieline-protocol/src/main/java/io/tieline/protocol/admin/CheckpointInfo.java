@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
 /**
  * Describes the checkpoint of one group.
  *
- * @param index the log index of its last entry; 0 for an archive
+ * @param index the log index of its last entry; 0 for an archive before disk format 4
  * @param length 0 for a group that starts in its initial state
  * @param checksum the CRC-32C of its bytes
  * @param editVersion the last topology change that had edited or sealed the partition
@@ -94,6 +94,14 @@ public record CheckpointInfo(
     return isArchive() ? (long) length << Integer.SIZE | Integer.toUnsignedLong(checksum) : copyId;
   }
 
+  /** Returns whether this checkpoint and {@code other}, of another copy, have one file. */
+  public boolean sharesFileWith(CheckpointInfo other) {
+    return isArchive()
+        && groupId == other.groupId
+        && length == other.length
+        && checksum == other.checksum;
+  }
+
   public boolean isArchive() {
     return PartitionInfo.isCatalog(groupId);
   }
@@ -101,8 +109,15 @@ public record CheckpointInfo(
   /** Returns whether {@code other}, of the same group and epoch, has the same actors. */
   boolean hasSameActorsAs(CheckpointInfo other) {
     return equals(other)
-        || (editVersion == other.editVersion
-            && !(index <= other.index ? changing : other.changing));
+        || (editVersion == other.editVersion && !(isAfter(other) ? other.changing : changing));
+  }
+
+  /**
+   * Orders two checkpoints of one group. A rollback lowers the index, but the history that follows
+   * it has terms above those of every registered one.
+   */
+  boolean isAfter(CheckpointInfo other) {
+    return term != other.term ? term > other.term : index > other.index;
   }
 
   public boolean matchesBytes(byte[] bytes) {

@@ -23,8 +23,23 @@ public record MergedCopy(
     List<StandbyReport> holders = reports.stream().filter(report -> report.copy() != null).toList();
     return holders.stream()
         .flatMap(base -> mergeInto(base, holders).stream())
-        .reduce((first, second) ->
-            second.createReport().isNewerThan(first.createReport()) ? second : first);
+        .reduce((first, second) -> second.isPreferredTo(first) ? second : first);
+  }
+
+  /** If different topologies keep two copies from merging, the one with later terms is used. */
+  private boolean isPreferredTo(MergedCopy other) {
+    boolean hasHigherTerm = hasHigherTermThan(other);
+    return hasHigherTerm == other.hasHigherTermThan(this)
+        ? createReport().isNewerThan(other.createReport())
+        : hasHigherTerm;
+  }
+
+  private boolean hasHigherTermThan(MergedCopy other) {
+    return checkpoints.stream()
+        .anyMatch(own ->
+            other.checkpoints.stream()
+                .anyMatch(checkpoint ->
+                    checkpoint.groupId() == own.groupId() && own.term() > checkpoint.term()));
   }
 
   /** Returns the checkpoints as a copy, whose id names none of their files. */

@@ -14,18 +14,8 @@ import java.util.stream.Stream;
  *
  * @param id a random number that names the checkpoints
  * @param completeUnixMs every event that was acknowledged before this time is included
- * @param partialUnixMs when some checkpoints were renewed while others could not be; otherwise 0
  */
-public record SiteCopy(
-    long id,
-    long epoch,
-    long completeUnixMs,
-    List<CheckpointInfo> checkpoints,
-    long partialUnixMs) {
-  public SiteCopy(long id, long epoch, long completeUnixMs, List<CheckpointInfo> checkpoints) {
-    this(id, epoch, completeUnixMs, checkpoints, 0);
-  }
-
+public record SiteCopy(long id, long epoch, long completeUnixMs, List<CheckpointInfo> checkpoints) {
   public Optional<CheckpointInfo> findCheckpoint(int groupId) {
     return checkpoints.stream().filter(checkpoint -> checkpoint.groupId() == groupId).findFirst();
   }
@@ -46,8 +36,7 @@ public record SiteCopy(
         id,
         epoch,
         completeUnixMs,
-        Stream.concat(listPartitionCheckpoints().stream(), archive.stream()).toList(),
-        partialUnixMs);
+        Stream.concat(listPartitionCheckpoints().stream(), archive.stream()).toList());
   }
 
   /** Returns 0 for a partition without a checkpoint. */
@@ -91,24 +80,26 @@ public record SiteCopy(
         .writeList(checkpoints, (writer, checkpoint) -> checkpoint.write(writer));
   }
 
-  /** Appends {@link #partialUnixMs} and the checkpoints' terms, which a backup lacks. */
+  /** Appends a reserved field and the checkpoints' terms, which a backup lacks. */
   public WireWriter writeForStandby(WireWriter output) {
-    write(output).writeVarLong(partialUnixMs);
+    write(output).writeVarLong(0);
     checkpoints.forEach(checkpoint -> output.writeVarLong(checkpoint.term()));
     return output;
   }
 
-  /** The file of an earlier release ends before {@link #partialUnixMs}. */
+  /** The file of an earlier release ends before the reserved field or the terms. */
   public static SiteCopy readForStandby(WireReader input) {
     SiteCopy copy = read(input);
-    long partialUnixMs = input.hasRemaining() ? input.readVarLong() : 0;
+    if (input.hasRemaining()) {
+      input.readVarLong();
+    }
     List<CheckpointInfo> checkpoints =
         input.hasRemaining()
             ? copy.checkpoints.stream()
                 .map(checkpoint -> checkpoint.withTerm(input.readVarLong()))
                 .toList()
             : copy.checkpoints;
-    return new SiteCopy(copy.id, copy.epoch, copy.completeUnixMs, checkpoints, partialUnixMs);
+    return new SiteCopy(copy.id, copy.epoch, copy.completeUnixMs, checkpoints);
   }
 
   public static SiteCopy read(WireReader input) {

@@ -1,7 +1,6 @@
 package io.tieline.protocol.admin;
 
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireReader;
@@ -95,10 +94,7 @@ public record StandbyReport(
   /** Returns whether this node's files can be deleted, because {@code other} has all their data. */
   public boolean isSupersededBy(StandbyReport other) {
     return copy == null
-        || (other.hasIntactCopy()
-            && !isNewerThan(other)
-            && copy.listPartitionCheckpoints().stream()
-                .noneMatch(checkpoint -> hasNewerCheckpointThan(other, checkpoint.groupId())));
+        || (other.hasIntactCopy() && !isNewerThan(other) && !hasAnyNewerCheckpointThan(other));
   }
 
   Optional<CheckpointInfo> findIntactCheckpoint(int groupId) {
@@ -107,46 +103,34 @@ public record StandbyReport(
         : requireCopy().findCheckpoint(groupId);
   }
 
-  /**
-   * A rollback of the site lowers its indexes, so a higher index must also be from a later time,
-   * and not from an earlier term.
-   */
+  /** Returns false unless both copies are of one epoch and have a checkpoint of the group. */
   boolean hasNewerCheckpointThan(StandbyReport other, int groupId) {
-    if (PartitionInfo.isCatalog(groupId)) {
-      // An archive has no index.
-      return isRenewedAfter(other) || (isNewerThan(other) && !other.isRenewedAfter(this));
-    }
+    Optional<CheckpointInfo> otherCheckpoint = other.requireCopy().findCheckpoint(groupId);
     return requireCopy().epoch() == other.requireCopy().epoch()
-        && (isNewerThan(other)
-            || requireCopy().partialUnixMs() > other.requireCopy().completeUnixMs())
-        && getIndex(groupId) > other.getIndex(groupId)
-        && !other.hasHigherTermThan(this, groupId);
+        && requireCopy()
+            .findCheckpoint(groupId)
+            .flatMap(own -> otherCheckpoint.map(own::isAfter))
+            .orElse(false);
   }
 
-  /** Returns false if either term is unknown. */
-  private boolean hasHigherTermThan(StandbyReport other, int groupId) {
-    return other.getTerm(groupId) > 0 && getTerm(groupId) > other.getTerm(groupId);
+  private boolean hasAnyNewerCheckpointThan(StandbyReport other) {
+    return requireCopy().checkpoints().stream()
+        .anyMatch(checkpoint -> hasNewerCheckpointThan(other, checkpoint.groupId()));
   }
 
-  private long getTerm(int groupId) {
-    return requireCopy().findCheckpoint(groupId).map(CheckpointInfo::term).orElse(0L);
-  }
-
-  private boolean isRenewedAfter(StandbyReport other) {
-    return requireCopy().partialUnixMs()
-        > Math.max(other.requireCopy().completeUnixMs(), other.requireCopy().partialUnixMs());
-  }
-
-  private long getIndex(int groupId) {
-    return requireCopy().findCheckpoint(groupId).map(CheckpointInfo::index).orElse(0L);
-  }
-
-  /** Compares the times through which two copies are complete, whether they are damaged or not. */
+  /**
+   * Orders two copies, damaged or not, by their epochs and log positions. Their times decide only
+   * if the positions are equal, or if each copy is ahead in some group and so supersedes nothing.
+   */
   boolean isNewerThan(StandbyReport other) {
     SiteCopy ownCopy = requireCopy();
     SiteCopy otherCopy = other.requireCopy();
     if (ownCopy.epoch() != otherCopy.epoch() || ownCopy.id() == otherCopy.id()) {
       return ownCopy.epoch() > otherCopy.epoch();
+    }
+    boolean ahead = hasAnyNewerCheckpointThan(other);
+    if (ahead != other.hasAnyNewerCheckpointThan(this)) {
+      return ahead;
     }
     // Copies that reuse a checkpoint of the same copy have its time and its lag.
     if (ownCopy.completeUnixMs() == otherCopy.completeUnixMs()) {
@@ -155,17 +139,7 @@ public record StandbyReport(
     if (isMeasurablyNewerThan(other) || other.isMeasurablyNewerThan(this)) {
       return isMeasurablyNewerThan(other);
     }
-    // A partial copy can be ahead in some partitions and behind in others.
-    return hasHigherIndexOrTermThan(other)
-        && (!other.hasHigherIndexOrTermThan(this)
-            || ownCopy.completeUnixMs() > otherCopy.completeUnixMs());
-  }
-
-  private boolean hasHigherIndexOrTermThan(StandbyReport other) {
-    return requireCopy().checkpoints().stream()
-        .anyMatch(checkpoint ->
-            checkpoint.index() > other.getIndex(checkpoint.groupId())
-                || hasHigherTermThan(other, checkpoint.groupId()));
+    return ahead && ownCopy.completeUnixMs() > otherCopy.completeUnixMs();
   }
 
   private boolean isMeasurablyNewerThan(StandbyReport other) {

@@ -220,6 +220,36 @@ final class StandbyFaultTest {
         .isEqualTo(expected.listPartitionCheckpoints());
   }
 
+  @Test
+  void aCopyFromBeforeARollbackOntoSlowClocksDoesNotReplaceALaterOne() {
+    fixture.topology.checksCounts = false;
+    fixture.topology.checksUpdates = false;
+    Map<SimulatedNode, Map<String, byte[]>> images = new HashMap<>();
+    cluster.listNodes("a").forEach(node -> images.put(node, node.getDisk().captureImage()));
+    fixture.world.runFor(45_000 * MS);
+    SiteCopy discarded = mergeCopies();
+    holder.kill();
+    fixture.topology.stopRepeatedReadings();
+    for (SimulatedNode node : cluster.listNodes("a")) {
+      node.losePower();
+      node.getDisk().restoreImage(Objects.requireNonNull(images.get(node)));
+      node.start();
+      node.getLoop().stepWallClock(-600_000);
+    }
+    fixture.world.runFor(20_000 * MS);
+    fixture.destroySite("a");
+    fixture.world.runFor(2_000 * MS);
+    SiteCopy expected = mergeCopies();
+    assertThat(expected.completeUnixMs()).isLessThan(discarded.completeUnixMs());
+
+    // After a restart, no holder has measured its lag on a monotonic clock.
+    List.of("b-1", "b-3").forEach(name -> cluster.getNode(name).kill());
+    cluster.listNodes("b").forEach(SimulatedNode::start);
+    fixture.world.runFor(8_000 * MS);
+
+    assertThat(mergeCopies()).isEqualTo(expected);
+  }
+
   private SiteCopy mergeCopies() {
     var sites = fixture.getMap().getSites();
     return MergedCopy.mergeReports(
