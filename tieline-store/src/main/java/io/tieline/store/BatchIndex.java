@@ -2,9 +2,8 @@ package io.tieline.store;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
-import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -15,49 +14,70 @@ import org.agrona.collections.LongArrayList;
 public final class BatchIndex {
   private static final int NO_LINK = -1;
 
+  /** A search replaces a longer chain by an array, which costs no cache miss per row. */
+  private static final int MAX_CHAIN_LENGTH = 16;
+
+  /** An entry of such an array is a link, its timestamp and its sequence. */
+  private static final int ENTRY_LENGTH = 3;
+
+  /** A link is a batch's index above a position. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record IndexedBatch(long[] previousLinks, long[] timestampsMs, long[] sequences) {}
+
   private final List<RowBatch> batches = new ArrayList<>();
-  private Long2LongHashMap lastLinks = new Long2LongHashMap(NO_LINK);
-
-  /** Three values per link: the previous link of its series, the batch's index and the position. */
-  private IntArrayList links = new IntArrayList();
-
-  /** The timestamp of each link. */
-  private LongArrayList timestampsMs = new LongArrayList();
+  private final List<IndexedBatch> indexedBatches = new ArrayList<>();
+  private final Long2LongHashMap lastLinks = new Long2LongHashMap(NO_LINK);
+  private final Long2ObjectHashMap<LongArrayList> entriesBySeries = new Long2ObjectHashMap<>();
+  private final LongArrayList chainEntries = new LongArrayList();
 
   /** Makes the index cover {@code current}. That is incremental while batches are only appended. */
   public void updateBatches(List<? extends RowBatch> current) {
     if (batches.size() > current.size() || !batches.equals(current.subList(0, batches.size()))) {
       batches.clear();
-      lastLinks = new Long2LongHashMap(NO_LINK);
-      links = new IntArrayList();
-      timestampsMs = new LongArrayList();
+      indexedBatches.clear();
+      lastLinks.clear();
+      entriesBySeries.clear();
     }
     for (RowBatch batch : current.subList(batches.size(), current.size())) {
-      long[] series = batch.listSeries();
-      long[] batchTimestampsMs = batch.listTimestamps();
-      for (int position = 0; position < series.length; position++) {
-        if (series[position] != RowBatch.NO_SERIES) {
-          links.addInt((int) lastLinks.put(series[position], links.size()));
-          links.addInt(batches.size());
-          links.addInt(position);
-          timestampsMs.addLong(batchTimestampsMs[position]);
+      long[] links = batch.listSeries();
+      long firstLink = (long) batches.size() << Integer.SIZE;
+      for (int position = 0; position < links.length; position++) {
+        if (links[position] != RowBatch.NO_SERIES) {
+          links[position] = lastLinks.put(links[position], firstLink + position);
         }
       }
+      indexedBatches.add(new IndexedBatch(links, batch.listTimestamps(), batch.listSequences()));
       batches.add(batch);
     }
   }
 
-  /** Appends the rows of {@code series}, from the last one recorded to the first. */
-  public void readSeries(long series, Rows output) {
-    readSeries(series, timestampMs -> true, output);
+  /** Appends the rows of {@code series} that {@code selector} accepts, in any order. */
+  public void readSeries(long series, RowSelector selector, Rows output) {
+    chainEntries.clear();
+    for (long link = lastLinks.get(series); link != NO_LINK; ) {
+      IndexedBatch batch = indexedBatches.get((int) (link >>> Integer.SIZE));
+      chainEntries.addLong(link);
+      chainEntries.addLong(batch.timestampsMs()[(int) link]);
+      chainEntries.addLong(batch.sequences()[(int) link]);
+      link = batch.previousLinks()[(int) link];
+    }
+    readEntries(chainEntries, selector, output);
+    LongArrayList entries = entriesBySeries.get(series);
+    if (entries != null) {
+      readEntries(entries, selector, output);
+    }
+    if (entries != null || chainEntries.size() > MAX_CHAIN_LENGTH * ENTRY_LENGTH) {
+      chainEntries.forEachOrderedLong(
+          entriesBySeries.computeIfAbsent(series, key -> new LongArrayList())::addLong);
+      lastLinks.remove(series);
+    }
   }
 
-  /** Decodes only the rows whose timestamps {@code selector} accepts. It sees each once. */
-  public void readSeries(long series, LongPredicate selector, Rows output) {
-    for (int link = (int) lastLinks.get(series); link != NO_LINK; link = links.getInt(link)) {
-      int position = links.getInt(link + 2);
-      if (selector.test(timestampsMs.getLong(link / 3))) {
-        batches.get(links.getInt(link + 1)).readRows(position, position + 1, output);
+  private void readEntries(LongArrayList entries, RowSelector selector, Rows output) {
+    for (int index = 0; index < entries.size(); index += ENTRY_LENGTH) {
+      if (selector.selectRow(entries.getLong(index + 1), entries.getLong(index + 2))) {
+        long link = entries.getLong(index);
+        batches.get((int) (link >>> Integer.SIZE)).readRows((int) link, (int) link + 1, output);
       }
     }
   }

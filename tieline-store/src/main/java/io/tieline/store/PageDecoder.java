@@ -16,9 +16,10 @@ final class PageDecoder {
   private final PackedArray blockLengths;
   private final long[] residuals = new long[PageFormat.MAX_BLOCK_LENGTH];
 
-  /** The timestamp is first, because the others may be relative to it. */
-  private final List<ColumnDecoder> columns = new ArrayList<>();
+  /** The timestamp, to which the others may be relative, and any sequence. */
+  private final List<ColumnDecoder> keyColumns = new ArrayList<>();
 
+  private final List<ColumnDecoder> otherColumns = new ArrayList<>();
   private int columnCount;
 
   /** {@code page} must have {@link PackedArray#PADDING_BYTES} after its {@code length} bytes. */
@@ -33,18 +34,19 @@ final class PageDecoder {
       int columnLength = input.readVarInt();
       if (columnLength > 0) {
         WireReader column = new WireReader(page, input.skipBytes(columnLength), columnLength);
-        columns.add(
-            columnCount == Rows.TIMESTAMP ? 0 : columns.size(),
-            new ColumnDecoder(bytes, column, columnCount, blockLengths));
+        (columnCount == Rows.TIMESTAMP || columnCount == Rows.SEQUENCE ? keyColumns : otherColumns)
+            .add(new ColumnDecoder(bytes, column, columnCount, blockLengths));
       }
     }
   }
 
   void decodeAllRows(Rows output) {
-    decodeBlocks(0, blockCount, false, output);
+    for (int block = 0; block < blockCount; block++) {
+      decodeBlock(block, RowSelector.ALL, output);
+    }
   }
 
-  void decodeSeries(long series, boolean onlyTimestamps, Rows output) {
+  void decodeSeries(long series, RowSelector selector, Rows output) {
     int startBlock = 0;
     for (int limit = blockCount; startBlock < limit; ) {
       int middle = (startBlock + limit) >>> 1;
@@ -54,12 +56,8 @@ final class PageDecoder {
         limit = middle;
       }
     }
-    int endBlock = startBlock;
-    while (endBlock < blockCount && getSeries(endBlock) == series) {
-      endBlock++;
-    }
-    if (endBlock > startBlock) {
-      decodeBlocks(startBlock, endBlock, onlyTimestamps, output);
+    for (int block = startBlock; block < blockCount && getSeries(block) == series; block++) {
+      decodeBlock(block, selector, output);
     }
   }
 
@@ -67,19 +65,31 @@ final class PageDecoder {
     return (seriesHighWords.get(block) + block) << Integer.SIZE | seriesLowWords.get(block);
   }
 
-  private void decodeBlocks(int startBlock, int endBlock, boolean onlyTimestamps, Rows output) {
-    output.ensureColumnCount(onlyTimestamps ? 0 : columnCount);
-    for (int block = startBlock; block < endBlock; block++) {
-      int firstRow = output.addUnsetRows((int) blockLengths.get(block));
-      Arrays.fill(
-          output.values, firstRow * output.stride, output.getCount() * output.stride, Rows.ABSENT);
-      long series = getSeries(block);
-      for (int row = firstRow; row < output.getCount(); row++) {
-        output.setSeries(row, series);
+  private void decodeBlock(int block, RowSelector selector, Rows output) {
+    int length = (int) blockLengths.get(block);
+    int firstRow = output.ensureColumnCount(columnCount).addUnsetRows(length);
+    Arrays.fill(
+        output.values, firstRow * output.stride, output.getCount() * output.stride, Rows.ABSENT);
+    for (ColumnDecoder column : keyColumns) {
+      column.decodeBlock(block, output, firstRow, residuals);
+    }
+    long series = getSeries(block);
+    long selection = 0;
+    for (int row = firstRow; row < firstRow + length; row++) {
+      output.setSeries(row, series);
+      if (selector.selectRow(output.get(row, Rows.TIMESTAMP), output.get(row, Rows.SEQUENCE))) {
+        selection |= 1L << (row - firstRow);
       }
-      for (int index = 0; index < (onlyTimestamps ? 1 : columns.size()); index++) {
-        columns.get(index).decodeBlock(block, output, firstRow, residuals);
+    }
+    for (int index = 0; selection != 0 && index < otherColumns.size(); index++) {
+      otherColumns.get(index).decodeBlock(block, output, firstRow, residuals);
+    }
+    if (Long.bitCount(selection) < length) {
+      int endRow = firstRow;
+      for (; selection != 0; selection &= selection - 1) {
+        output.setRow(endRow++, output, firstRow + Long.numberOfTrailingZeros(selection));
       }
+      output.truncate(endRow);
     }
   }
 }

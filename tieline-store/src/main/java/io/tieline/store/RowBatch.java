@@ -16,6 +16,9 @@ public interface RowBatch {
   /** Returns the timestamp of each position. */
   long[] listTimestamps();
 
+  /** Returns the sequence of each position. */
+  long[] listSequences();
+
   /** Appends the rows at the positions from {@code start} up to {@code end}. */
   void readRows(int start, int end, Rows output);
 }

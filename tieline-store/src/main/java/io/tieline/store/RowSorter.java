@@ -1,6 +1,7 @@
 package io.tieline.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -85,6 +86,13 @@ public final class RowSorter implements RowSource {
       long destination = destinations[firstRowNumber + row];
       chunks.get((int) (destination >>> Integer.SIZE)).setRow((int) destination, rows, row);
     }
+  }
+
+  /** Returns the indexes of {@code rows} by ascending series, and otherwise in their order. */
+  public static int[] sortBySeries(Rows rows) {
+    long[] series = new long[rows.getCount()];
+    Arrays.setAll(series, rows::getSeries);
+    return sortBySeries(series, series.length);
   }
 
   private static int[] sortBySeries(long[] series, int rowCount) {

@@ -15,6 +15,9 @@ public final class Rows {
   /** The column with the row's own time, by which a search skips segments. */
   public static final int TIMESTAMP = 1;
 
+  /** The optional column with the row's number, by which a search selects rows. */
+  public static final int SEQUENCE = 3;
+
   /** Each row is its series, followed by its columns. */
   long[] values = new long[0];
 

@@ -81,23 +81,19 @@ public final class SegmentReader {
    * Returns the rows of one series. Successive series in ascending order share the reads of pages.
    */
   public RowSource openSeries(long series) {
-    return createSeriesSource(series, false);
+    return openSeries(series, RowSelector.ALL);
   }
 
-  /** Like {@link #openSeries}, but every column except the timestamp is absent. */
-  public RowSource openTimestamps(long series) {
-    return createSeriesSource(series, true);
-  }
-
-  private RowSource createSeriesSource(long series, boolean onlyTimestamps) {
+  /** Returns only the rows that {@code selector} accepts. */
+  public RowSource openSeries(long series, RowSelector selector) {
     return new RowSource() {
       private int page = index.findFirstPage(series);
 
       @Override
       public boolean readRows(Rows output) {
         int startCount = output.getCount();
-        if (page < index.getPageCount()) {
-          readPage(page).decodeSeries(series, onlyTimestamps, output);
+        while (page < index.getPageCount() && output.getCount() == startCount) {
+          readPage(page).decodeSeries(series, selector, output);
           page = index.getLastSeries(page) == series ? page + 1 : index.getPageCount();
         }
         return output.getCount() > startCount;

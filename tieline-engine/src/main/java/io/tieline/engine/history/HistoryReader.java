@@ -35,6 +35,9 @@ final class HistoryReader {
   /** Belongs to the jobs of {@link SegmentFiles#runSearch}. */
   private BatchIndex batchIndex = new BatchIndex();
 
+  /** Names this leadership in the {@link KeyCache}, because a rollback can precede the next. */
+  private long historyId;
+
   HistoryReader(
       HistoryService service,
       Supplier<ReadingHistory> stateSupplier,
@@ -43,6 +46,11 @@ final class HistoryReader {
     this.stateSupplier = stateSupplier;
     this.missingSegmentListener = missingSegmentListener;
     files = service.getFiles();
+    dropCachedKeys();
+  }
+
+  void dropCachedKeys() {
+    historyId = service.nextHistoryId++;
   }
 
   /** Frees the index of batches that are no longer unsealed. */
@@ -100,7 +108,11 @@ final class HistoryReader {
       this.lookup = lookup;
       this.callback = callback;
       lookup.setFastClockCheck(state.fastClocks.shareSeries());
-      search = new SegmentSearch(lookup, state.getCatalog());
+      search =
+          new SegmentSearch(
+              lookup,
+              state.getCatalog(),
+              service.keyCache.new View(historyId, service.loop.getNowNs()));
     }
 
     void start() {
@@ -113,8 +125,7 @@ final class HistoryReader {
             for (ReadingLookup.SeriesProbes group : lookup.listSeries()) {
               index.readSeries(
                   group.series,
-                  timestampMs ->
-                      group.hasSequences || lookup.addStoredTimestamp(group, timestampMs),
+                  (timestampMs, sequence) -> lookup.addStoredKey(group, timestampMs, sequence),
                   rows.clear());
               lookup.addStoredRows(group, rows);
             }

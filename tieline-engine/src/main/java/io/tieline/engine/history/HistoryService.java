@@ -52,18 +52,21 @@ public final class HistoryService {
   static final int MAX_RUNNING_READ_COUNT = 64;
 
   private static final int RECENT_PERIOD_MS = 15 * 60_000;
+  private static final int HEAP_PER_KEY_CACHE_BYTE = 12;
 
   final EventLoop loop;
   final AdminClient admin;
   final HistoryLease.Table leases;
   final String nodeName;
   final LookupQueue lookupQueue = new LookupQueue();
+  final KeyCache keyCache;
 
   /** The nodes that failed to copy a segment in time. No edit waits for them beyond a majority. */
   final Set<String> lateNodes = new HashSet<>();
 
   int runningReadCount;
   long resealCount;
+  long nextHistoryId;
 
   private final ControlClient client;
   private final Supplier<@Nullable ClusterMap> mapSupplier;
@@ -87,6 +90,7 @@ public final class HistoryService {
 
     admin = new AdminClient(loop, client, 0);
     files = new SegmentFiles(loop, disk);
+    keyCache = new KeyCache(loop.getMaxHeapBytes() / HEAP_PER_KEY_CACHE_BYTE);
     fetcher = new SegmentFetcher(loop, client, files);
     scrubber = new SegmentScrubber(loop, files);
     leases = new HistoryLease.Table(loop);

@@ -281,6 +281,7 @@ public final class PartitionHistory {
       leadership.sealer().close();
       leadership = null;
       reader.dropBatchIndex();
+      reader.dropCachedKeys();
     }
   }
 

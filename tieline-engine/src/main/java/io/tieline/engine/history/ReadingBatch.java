@@ -10,6 +10,7 @@ import io.tieline.store.RowBatch;
 import io.tieline.store.Rows;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The saved readings of one log entry: the batch as it was logged, and which events it refused. */
@@ -99,10 +100,7 @@ final class ReadingBatch implements RowBatch {
 
   @Override
   public long[] listSeries() {
-    long[] series = new long[eventCount];
-    EventBatchReader reader = DECODER.get().reader();
-    reader.openBatch(ByteBuffer.wrap(bytes)).decodeHandles(series);
-    reader.closeBatch();
+    long[] series = decodeColumn(EventBatchReader::decodeHandles);
     for (int position = 0; position < eventCount; position++) {
       series[position] =
           refusedEvents.get(position) ? NO_SERIES : incarnations.getSeries((int) series[position]);
@@ -112,11 +110,20 @@ final class ReadingBatch implements RowBatch {
 
   @Override
   public long[] listTimestamps() {
-    long[] timestampsMs = new long[eventCount];
+    return decodeColumn(EventBatchReader::decodeTimestamps);
+  }
+
+  @Override
+  public long[] listSequences() {
+    return decodeColumn(EventBatchReader::decodeSequences);
+  }
+
+  private long[] decodeColumn(BiConsumer<EventBatchReader, long[]> columnDecoder) {
+    long[] values = new long[eventCount];
     EventBatchReader reader = DECODER.get().reader();
-    reader.openBatch(ByteBuffer.wrap(bytes)).decodeTimestamps(timestampsMs);
+    columnDecoder.accept(reader.openBatch(ByteBuffer.wrap(bytes)), values);
     reader.closeBatch();
-    return timestampsMs;
+    return values;
   }
 
   @Override

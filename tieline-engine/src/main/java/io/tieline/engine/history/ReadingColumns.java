@@ -7,7 +7,7 @@ public final class ReadingColumns {
   public static final int SAVED = Rows.SAVED;
   public static final int TIMESTAMP = Rows.TIMESTAMP;
   public static final int GENERATION = 2;
-  public static final int SEQUENCE = 3;
+  public static final int SEQUENCE = Rows.SEQUENCE;
   public static final int MEASURED = 4;
   public static final int FIRST_FIELD = 5;
 

@@ -1,16 +1,17 @@
 package io.tieline.engine.history;
 
 import io.tieline.store.RowBatch;
+import io.tieline.store.RowSorter;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,15 @@ public final class ReadingLookup {
     final int start;
     int end;
     boolean hasSequences;
+    boolean hasTimestampKeys;
+    long minSequence = Long.MAX_VALUE;
+    long maxSequence = Long.MIN_VALUE;
+
+    // The state of the SegmentSearch.
+    @Nullable SeriesKeys cachedKeys;
+    int checkedSegmentCount;
+    boolean mayMatchCachedKeys;
+    long searchCost;
 
     /** The lowest timestamp of the probes, and the highest one that is near them. */
     long minTimestampMs = Long.MAX_VALUE;
@@ -62,12 +72,6 @@ public final class ReadingLookup {
     }
   }
 
-  // Further bits of the facts of a key's first probe.
-  private static final int HAS_PREDECESSOR = 1 << Fact.values().length;
-  private static final int HAS_SUCCESSOR = HAS_PREDECESSOR << 1;
-  private static final int FILLS_GAP = HAS_PREDECESSOR | HAS_SUCCESSOR;
-
-  private final BitSet singleCycleProbes = new BitSet(0);
   private final int fieldCount;
   private final Rows probes = new Rows();
   private final Rows scratch = new Rows();
@@ -119,14 +123,6 @@ public final class ReadingLookup {
     searchesAllKeys = true;
   }
 
-  /**
-   * States that the probe's counter has no known restart. If the sequences before and after its own
-   * are stored with near timestamps, its key is then not sought any further away.
-   */
-  public void markSingleCycle(int probe) {
-    singleCycleProbes.set(probe);
-  }
-
   public int getProbeCount() {
     return probes.getCount();
   }
@@ -161,7 +157,10 @@ public final class ReadingLookup {
     };
   }
 
-  /** Returns the lowest near stored timestamp above the probe's, or {@link Rows#ABSENT}. */
+  /**
+   * Returns the lowest near stored timestamp above the probe's, or {@link Rows#ABSENT}. It is known
+   * only for a probe with neither a sequence nor {@link Fact#SAME_KEY}.
+   */
   public long getNextTimestampMs(int probe) {
     indexProbes();
     return nextTimestampsMs[probe];
@@ -193,8 +192,8 @@ public final class ReadingLookup {
     }
     indexed = true;
     int count = probes.getCount();
-    keyOrder = sortProbes((probe, other) -> compareKeyAndValues(probe, probes, other));
-    timeOrder = sortProbes(Comparator.comparingLong(this::getTimestampMs));
+    keyOrder = RowSorter.sortBySeries(probes);
+    timeOrder = keyOrder.clone();
     firstProbesOfKey = new int[count];
     facts = new int[count];
     keyTimestampsMs = new long[count];
@@ -211,19 +210,43 @@ public final class ReadingLookup {
       group.openCount++;
       group.minTimestampMs = Math.min(group.minTimestampMs, getTimestampMs(probe));
       group.maxNearTimestampMs = Math.max(group.maxNearTimestampMs, addSkew(getTimestampMs(probe)));
-      group.hasSequences |= hasSequence(probes, probe);
+      if (hasSequence(probes, probe)) {
+        group.hasSequences = true;
+        group.minSequence = Math.min(group.minSequence, probes.get(probe, ReadingColumns.SEQUENCE));
+        group.maxSequence = Math.max(group.maxSequence, probes.get(probe, ReadingColumns.SEQUENCE));
+      } else {
+        group.hasTimestampKeys = true;
+      }
+    }
+    seriesList.forEach(this::sortProbes);
+  }
+
+  private void sortProbes(SeriesProbes group) {
+    sortRange(keyOrder, group, (probe, other) -> compareKeyAndValues(probe, probes, other));
+    sortRange(
+        timeOrder,
+        group,
+        (probe, other) -> compareColumn(probe, probes, other, ReadingColumns.TIMESTAMP));
+    for (int index = group.start; index < group.end; index++) {
+      int probe = keyOrder[index];
       boolean repeatsKey =
           index > group.start && compareKey(probe, probes, keyOrder[index - 1]) == 0;
       firstProbesOfKey[probe] = repeatsKey ? firstProbesOfKey[keyOrder[index - 1]] : probe;
     }
   }
 
-  private int[] sortProbes(Comparator<Integer> orderInSeries) {
-    return IntStream.range(0, probes.getCount())
-        .boxed()
-        .sorted(Comparator.<Integer>comparingLong(probes::getSeries).thenComparing(orderInSeries))
-        .mapToInt(Integer::intValue)
-        .toArray();
+  private static void sortRange(int[] order, SeriesProbes group, IntBinaryOperator comparator) {
+    for (int index = group.start + 1; index < group.end; index++) {
+      if (comparator.applyAsInt(order[index - 1], order[index]) > 0) {
+        Integer[] sorted = new Integer[group.end - group.start];
+        Arrays.setAll(sorted, offset -> order[group.start + offset]);
+        Arrays.sort(sorted, comparator::applyAsInt);
+        for (int offset = 0; offset < sorted.length; offset++) {
+          order[group.start + offset] = sorted[offset];
+        }
+        return;
+      }
+    }
   }
 
   void setFastClockCheck(LongPredicate check) {
@@ -300,10 +323,12 @@ public final class ReadingLookup {
   /** Adds the readings of {@code batch} that belong to any probe's series. */
   void addStoredBatch(RowBatch batch) {
     long[] series = batch.listSeries();
+    long[] timestampsMs = batch.listTimestamps();
+    long[] sequences = batch.listSequences();
     Rows rows = new Rows();
     for (int position = 0; position < series.length; position++) {
       SeriesProbes group = findSeries(series[position]);
-      if (group != null && group.openCount > 0) {
+      if (group != null && addStoredKey(group, timestampsMs[position], sequences[position])) {
         batch.readRows(position, position + 1, rows.clear());
         addStoredRow(group, rows, 0);
       }
@@ -316,12 +341,6 @@ public final class ReadingLookup {
     int keyStart =
         findFirstIndex(
             group.start, group.end, index -> compareKey(keyOrder[index], rows, row) >= 0);
-    if (keyStart < group.end) {
-      addNeighbour(keyOrder[keyStart], rows, row, -1);
-    }
-    if (keyStart > group.start) {
-      addNeighbour(firstProbesOfKey[keyOrder[keyStart - 1]], rows, row, 1);
-    }
     if (keyStart == group.end || compareKey(keyOrder[keyStart], rows, row) != 0) {
       return;
     }
@@ -344,44 +363,55 @@ public final class ReadingLookup {
     }
   }
 
-  private void addNeighbour(int probe, Rows rows, int row, int step) {
-    long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
-    if (rows.get(row, ReadingColumns.SEQUENCE) == probes.get(probe, ReadingColumns.SEQUENCE) + step
-        && compareColumn(probe, rows, row, ReadingColumns.GENERATION) == 0
-        && isNear(probe, storedMs)) {
-      facts[probe] |= step < 0 ? HAS_PREDECESSOR : HAS_SUCCESSOR;
-    }
-  }
-
   private boolean isNear(int probe, long storedMs) {
     return storedMs >= subtractSkew(getTimestampMs(probe))
         && storedMs <= addSkew(getTimestampMs(probe));
   }
 
-  /**
-   * Returns false if each open probe of {@code group} is the one missing reading of a counter that
-   * has no known restart.
-   */
-  boolean mayReuseKeys(SeriesProbes group) {
+  /** Adds the key of a stored reading, and returns whether its other columns can matter. */
+  boolean addStoredKey(SeriesProbes group, long storedMs, long sequence) {
+    boolean hasTimestamp = group.hasTimestampKeys && addStoredTimestamp(group, storedMs);
+    return group.openCount > 0
+        && (sequence == Rows.ABSENT
+            ? hasTimestamp
+            : sequence >= group.minSequence && sequence <= group.maxSequence);
+  }
+
+  /** Adds what {@code keys} show, and returns whether their segments can show any more. */
+  boolean addCachedKeys(SeriesProbes group, SeriesKeys keys) {
     for (int index = group.start; index < group.end; index++) {
       int probe = keyOrder[index];
-      int first = firstProbesOfKey[probe];
-      boolean fillsGap =
-          singleCycleProbes.get(probe)
-              && (facts[first] & FILLS_GAP) == FILLS_GAP
-              && getTimestampMs(probe) == getTimestampMs(first);
-      if (!fillsGap && hasSequence(probes, probe) && !hasFact(probe, Fact.EQUAL)) {
+      if (hasFact(probe, Fact.EQUAL)) {
+        continue;
+      }
+      boolean hasKey =
+          hasSequence(probes, probe)
+              ? keys.mayContainKey(SeriesKeys.Kind.SEQUENCE, probes, probe)
+              : addStoredTimestamp(group, keys.findTimestampMs(getTimestampMs(probe)));
+      if (hasKey
+          && (!hasFact(probe, Fact.SAME_KEY_NOT_FAR_EARLIER)
+              || keys.mayContainKey(SeriesKeys.Kind.CONTENT, probes, probe))) {
         return true;
       }
     }
     return false;
   }
 
-  /**
-   * Returns whether a probe has this timestamp. Otherwise the rest of the reading cannot matter to
-   * probes without sequences.
-   */
-  boolean addStoredTimestamp(SeriesProbes group, long storedMs) {
+  /** Returns the kinds of keys that would have settled the open probes of {@code group}. */
+  Set<SeriesKeys.Kind> listKeyKinds(SeriesProbes group) {
+    Set<SeriesKeys.Kind> kinds = EnumSet.noneOf(SeriesKeys.Kind.class);
+    for (int index = group.start; index < group.end; index++) {
+      int probe = keyOrder[index];
+      kinds.add(hasSequence(probes, probe) ? SeriesKeys.Kind.SEQUENCE : SeriesKeys.Kind.TIMESTAMP);
+      if (!hasFact(probe, Fact.EQUAL) && hasFact(probe, Fact.SAME_KEY_NOT_FAR_EARLIER)) {
+        kinds.add(SeriesKeys.Kind.CONTENT);
+      }
+    }
+    return kinds;
+  }
+
+  /** Returns whether a probe has this timestamp. */
+  private boolean addStoredTimestamp(SeriesProbes group, long storedMs) {
     if (storedMs < group.minTimestampMs || storedMs > group.maxNearTimestampMs) {
       return false;
     }

@@ -15,7 +15,7 @@ import java.util.List;
  *
  * <p>The first pass visits the segments that have a probe's own timestamp, which settles
  * duplicates. The second visits those with near timestamps, the recent ones for used keys, and the
- * deleted ranges.
+ * deleted ranges. Both skip a segment whose keys in the {@link KeyCache} match no probe.
  */
 final class SegmentSearch {
   /**
@@ -27,10 +27,13 @@ final class SegmentSearch {
   /** The work of reading one series from one segment, in rows. */
   private static final int SERIES_COST = 64;
 
+  /** A series gets a cache entry after this much work for a reading that is not stored. */
+  private static final int MIN_CACHED_COST = 2 * SERIES_COST;
+
   private final ReadingLookup lookup;
   private final List<Segment> segments;
   private final Rows rows = new Rows();
-  private final Rows timestamps = new Rows();
+  private final KeyCache.View cache;
 
   /** The series for which this pass can still find anything. */
   private List<ReadingLookup.SeriesProbes> groups = List.of();
@@ -40,7 +43,8 @@ final class SegmentSearch {
   private int seriesIndex;
   private int newerSegmentCount;
 
-  SegmentSearch(ReadingLookup lookup, SegmentCatalog catalog) {
+  SegmentSearch(ReadingLookup lookup, SegmentCatalog catalog, KeyCache.View cache) {
+    this.cache = cache;
     this.lookup = lookup;
     segments = catalog.segments();
     segmentIndex = segments.size() - 1;
@@ -59,6 +63,7 @@ final class SegmentSearch {
       if (seriesIndex == 0) {
         if (segmentIndex == segments.size() - 1) {
           groups = new ArrayList<>(lookup.listSeries());
+          cache.removeIdleEntries();
         }
         groups.removeIf(group -> !needsSegmentOrOlder(group, segment));
       }
@@ -74,12 +79,37 @@ final class SegmentSearch {
           return;
         }
         ReadingLookup.SeriesProbes group = groups.get(seriesIndex);
-        if (needsSegment(group, segment)) {
+        if (needsSegment(group, segment) && !isSettledByCache(group, segment)) {
           reader = reader == null ? opener.openSegment(segment) : reader;
-          cost += SERIES_COST + readSeries(reader, segment.kind(), group);
+          long formerCost = group.searchCost;
+          readSeries(reader, segment, group);
+          cost += (int) (group.searchCost - formerCost);
         }
       }
     }
+    for (ReadingLookup.SeriesProbes group : lookup.listSeries()) {
+      if (group.openCount > 0 && group.searchCost >= MIN_CACHED_COST) {
+        cache.admitSeries(group.series, lookup.listKeyKinds(group));
+      }
+    }
+  }
+
+  private boolean isSettledByCache(ReadingLookup.SeriesProbes group, Segment segment) {
+    if (group.cachedKeys == null) {
+      group.cachedKeys = cache.findKeys(group.series);
+    }
+    SeriesKeys keys = group.cachedKeys;
+    if (keys == null || !keys.coversSegment(segment)) {
+      return false;
+    }
+    // Another search can add segments between the steps of this one.
+    if (group.checkedSegmentCount != keys.getSegmentCount()) {
+      group.checkedSegmentCount = keys.getSegmentCount();
+      group.mayMatchCachedKeys =
+          (group.hasTimestampKeys && !keys.getKinds().contains(SeriesKeys.Kind.TIMESTAMP))
+              || lookup.addCachedKeys(group, keys);
+    }
+    return !group.mayMatchCachedKeys;
   }
 
   private boolean needsSegmentOrOlder(ReadingLookup.SeriesProbes group, Segment segment) {
@@ -92,8 +122,7 @@ final class SegmentSearch {
   private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
     return secondPass
         && group.hasSequences
-        && (lookup.searchesAllKeys()
-            || (newerSegmentCount < RECENT_SEGMENT_COUNT && lookup.mayReuseKeys(group)));
+        && (lookup.searchesAllKeys() || newerSegmentCount < RECENT_SEGMENT_COUNT);
   }
 
   private boolean needsSegment(ReadingLookup.SeriesProbes group, Segment segment) {
@@ -109,32 +138,40 @@ final class SegmentSearch {
         : lookup.mayHaveNextTimestamp(group, segment);
   }
 
-  /** Returns the number of rows. */
-  private int readSeries(
-      SegmentReader reader, Segment.Kind kind, ReadingLookup.SeriesProbes group) {
-    int rowCount = 0;
-    if (kind == Segment.Kind.ROWS && !group.hasSequences) {
-      boolean hasKey = false;
-      RowSource source = reader.openTimestamps(group.series);
-      for (; !hasKey && source.readRows(timestamps.clear()); rowCount += timestamps.getCount()) {
-        for (int row = 0; !hasKey && row < timestamps.getCount(); row++) {
-          hasKey = lookup.addStoredTimestamp(group, timestamps.get(row, Rows.TIMESTAMP));
-        }
-      }
-      if (!hasKey) {
-        return rowCount;
-      }
-    }
-    RowSource source = reader.openSeries(group.series);
-    while (group.openCount > 0 && source.readRows(rows.clear())) {
-      rowCount += rows.getCount();
-      if (kind == Segment.Kind.ROWS) {
-        lookup.addStoredRows(group, rows);
-      } else {
+  private void readSeries(SegmentReader reader, Segment segment, ReadingLookup.SeriesProbes group) {
+    group.searchCost += SERIES_COST;
+    group.checkedSegmentCount = 0;
+    if (segment.kind() == Segment.Kind.DELETED_RANGES) {
+      for (RowSource source = reader.openSeries(group.series); source.readRows(rows.clear()); ) {
         lookup.addDeletedRanges(group, rows);
       }
+    } else if (group.cachedKeys == null || !readIntoCache(reader, segment, group)) {
+      RowSource source =
+          reader.openSeries(
+              group.series,
+              (timestampMs, sequence) -> {
+                group.searchCost++;
+                return lookup.addStoredKey(group, timestampMs, sequence);
+              });
+      while (group.openCount > 0 && source.readRows(rows.clear())) {
+        lookup.addStoredRows(group, rows);
+      }
     }
-    return rowCount;
+  }
+
+  private boolean readIntoCache(
+      SegmentReader reader, Segment segment, ReadingLookup.SeriesProbes group) {
+    RowSource source = reader.openSeries(group.series);
+    return cache.addSegment(
+        group.series,
+        segment,
+        output -> {
+          boolean hasRows = source.readRows(output);
+          group.searchCost += output.getCount();
+          lookup.addStoredRows(group, output);
+          return hasRows;
+        },
+        rows);
   }
 
   /** Records that the present segment is unavailable, and returns it. */

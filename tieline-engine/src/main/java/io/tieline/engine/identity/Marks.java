@@ -67,10 +67,6 @@ final class Marks {
         && timestampMs - Timestamps.MAX_SKEW_MS > marks[offset + CYCLE_START_MS];
   }
 
-  static boolean hasSingleCycle(long[] marks, int offset) {
-    return marks[offset + CYCLE_START_MS] == NONE;
-  }
-
   static void addEvent(long[] marks, int offset, long generation, long sequence, long timestampMs) {
     if (generation > marks[offset + GENERATION]) {
       resetMarks(marks, offset, generation, sequence, timestampMs);

@@ -123,11 +123,6 @@ public final class ProposedEvents {
             && sequence > identities.getShownSequence(handle));
   }
 
-  /** Returns whether the marks of a loaded source show no restart of its counter. */
-  public boolean hasSingleCycle(int handle) {
-    return Marks.hasSingleCycle(sources, handle * SOURCE_LENGTH);
-  }
-
   /** Gives positions to the decoded events of a stage, and returns the first one. */
   public long appendStage(long[] values, int count, int fieldCount) {
     while (endPosition + count - firstPosition > capacity) {

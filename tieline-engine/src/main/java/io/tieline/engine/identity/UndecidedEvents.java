@@ -132,12 +132,7 @@ public final class UndecidedEvents {
 
   /** Copies the decoded event at {@code index} of {@code stage}. */
   public void addEvent(
-      EventStage stage,
-      int index,
-      long series,
-      long position,
-      Verdict verdictIfNew,
-      boolean singleCycle) {
+      EventStage stage, int index, long series, long position, Verdict verdictIfNew) {
     int offset = count++ * (FIRST_FIELD + fieldCount);
     if (offset == rows.length) {
       rows = Arrays.copyOf(rows, 2 * count * (FIRST_FIELD + fieldCount));
@@ -153,18 +148,14 @@ public final class UndecidedEvents {
           stage
               .values[EventStage.GENERATIONS + (column - GENERATION) * EventStage.CAPACITY + index];
     }
-    int probe =
-        lookup.addProbe(
-            series,
-            rows[offset + GENERATION],
-            rows[offset + SEQUENCE],
-            rows[offset + TIMESTAMP_MS],
-            rows,
-            offset + FIRST_FIELD,
-            1);
-    if (singleCycle) {
-      lookup.markSingleCycle(probe);
-    }
+    lookup.addProbe(
+        series,
+        rows[offset + GENERATION],
+        rows[offset + SEQUENCE],
+        rows[offset + TIMESTAMP_MS],
+        rows,
+        offset + FIRST_FIELD,
+        1);
   }
 
   /** Returns whether one more event could make the encoded events exceed a batch. */

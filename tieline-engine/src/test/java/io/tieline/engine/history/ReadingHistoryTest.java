@@ -8,6 +8,7 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.BatchIndex;
+import io.tieline.store.RowSelector;
 import io.tieline.store.Rows;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +37,7 @@ class ReadingHistoryTest {
     BatchIndex index = new BatchIndex();
     index.updateBatches(history.listUnsealedBatches());
     Rows rows = new Rows();
-    index.readSeries(history.getSeries(handle), rows);
+    index.readSeries(history.getSeries(handle), RowSelector.ALL, rows);
     return IntStream.range(0, rows.getCount())
         .mapToObj(row -> rows.get(row, ReadingColumns.SEQUENCE))
         .toList();

@@ -99,25 +99,6 @@ class ReadingLookupTest {
   }
 
   @Test
-  void seeksNoKeyOfTheOneMissingReadingOfACounter() {
-    long[] values = {1};
-    for (boolean singleCycle : new boolean[] {true, false}) {
-      ReadingLookup lookup = new ReadingLookup(1);
-      int probe = lookup.addProbe(0, 0, 5, 100_000, values, 0, 1);
-      if (singleCycle) {
-        lookup.markSingleCycle(probe);
-      }
-      lookup.addStoredReading(0, 0, 4, 98_000, values, 0, 1);
-      lookup.addStoredReading(0, 0, 6, 170_000, values, 0, 1);
-      lookup.addStoredReading(0, 1, 6, 102_000, values, 0, 1);
-      assertThat(lookup.mayReuseKeys(lookup.listSeries().getFirst())).isTrue();
-
-      lookup.addStoredReading(0, 0, 6, 102_000, values, 0, 1);
-      assertThat(lookup.mayReuseKeys(lookup.listSeries().getFirst())).isEqualTo(!singleCycle);
-    }
-  }
-
-  @Test
   void admitsSmallLookupsWhileLargeOnesAreRefused() {
     LookupQueue queue = new LookupQueue();
     List<Runnable> releasers = new ArrayList<>();

@@ -149,6 +149,11 @@ public final class EventBatchReader {
     decodeColumn(EventColumns.TIMESTAMP, null, 0, count, timestampsMs, 0);
   }
 
+  /** Like {@link #decodeHandles}, for the sequences. */
+  public void decodeSequences(long[] sequences) {
+    decodeColumn(EventColumns.SEQUENCE, null, 0, count, sequences, 0);
+  }
+
   /** {@code words} is the result of {@link #sortColumns}; null keeps the order of the batch. */
   void decodeColumn(
       int column,

@@ -2,6 +2,7 @@ package io.tieline.store.file;
 
 import io.tieline.store.BatchIndex;
 import io.tieline.store.RowBatch;
+import io.tieline.store.RowSelector;
 import io.tieline.store.RowSorter;
 import io.tieline.store.RowSource;
 import io.tieline.store.Rows;
@@ -70,7 +71,7 @@ public final class SeriesRead {
               .forEach(remainingSegments::add);
           Rows rows = new Rows();
           batchIndex.updateBatches(unsealedBatches);
-          batchIndex.readSeries(request.series(), rows);
+          batchIndex.readSeries(request.series(), RowSelector.ALL, rows);
           addMatches(rows);
         },
         this::readNextSegment);

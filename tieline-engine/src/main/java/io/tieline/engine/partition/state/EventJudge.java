@@ -128,13 +128,7 @@ public final class EventJudge {
       }
       undecided
           .getLast()
-          .addEvent(
-              stage,
-              index,
-              sources.getHistory().getSeries(handle),
-              position,
-              verdictIfNew,
-              proposed.hasSingleCycle(handle));
+          .addEvent(stage, index, sources.getHistory().getSeries(handle), position, verdictIfNew);
       return Verdict.UNDECIDED;
     }
     if (verdictIfNew == Verdict.NEW) {

@@ -73,6 +73,8 @@ final class BackfillScenario implements Scenario {
         }
       }
       Measurement measurement = window.close(Harness.MARKER_TIMEOUT);
+      options.progress().accept(acknowledgedCount + " backfilled readings were acknowledged");
+      errors.forEach(options.progress());
       if (acknowledgedCount.sum() != expectedCount) {
         errors.add(
             acknowledgedCount
