@@ -33,10 +33,10 @@ public final class EventErrors {
       case IMPLAUSIBLE_VALUE ->
           "a field of the event of " + subject + " is a no-data code or physically impossible";
       case EXPIRED ->
-          "retention has deleted the events of "
+          "the stored events of "
               + subject
-              + " that would tell whether this one was already saved;"
-              + " give new events measured_ms or a higher generation";
+              + " from this event's time have expired or are lost, so it may be a duplicate;"
+              + " if it is new, give it measured_ms or a higher generation";
       case TIMESTAMP_IN_FUTURE ->
           "timestamp_ms of "
               + subject
@@ -45,8 +45,9 @@ public final class EventErrors {
               + " ms ahead of the cluster's clock, and there is no sequence";
       case SEQUENCE_CONFLICT ->
           subject
-              + " has a different event with this generation and sequence, or with this timestamp"
-              + " and no sequence; resend events unchanged, and raise generation after a counter reset";
+              + " has a stored event with this key (generation and sequence, or timestamp_ms without a sequence)"
+              + " that differs only in timestamp_ms, by at most 60 s, or in any way if its type allows no restarts;"
+              + " resend events unchanged";
     };
   }
 }

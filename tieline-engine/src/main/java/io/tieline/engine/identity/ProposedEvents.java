@@ -1,5 +1,7 @@
 package io.tieline.engine.identity;
 
+import static io.tieline.api.ActorSchema.NULL;
+
 import io.tieline.engine.history.ReadingLookup;
 import io.tieline.protocol.ingest.EventStage;
 import java.util.Arrays;
@@ -21,7 +23,8 @@ public final class ProposedEvents {
   /** The source's type index plus 1; 0 while its marks are not loaded. */
   private static final int LOADED_TYPE = LAST_ARRIVAL + 1;
 
-  private static final int SOURCE_LENGTH = LOADED_TYPE + 1;
+  private static final int GAPS = LOADED_TYPE + 1;
+  private static final int SOURCE_LENGTH = GAPS + KeyGaps.LENGTH;
 
   // The columns of the ring.
   private static final int PREVIOUS_POSITION = 0;
@@ -74,7 +77,8 @@ public final class ProposedEvents {
     for (int index = 0; index < count; index++) {
       if (hasHandle(handles[index])) {
         int offset = (int) handles[index] * SOURCE_LENGTH;
-        sum += sources[offset] + sources[offset + LOADED_TYPE];
+        sum +=
+            sources[offset] + sources[offset + LOADED_TYPE] + sources[offset + SOURCE_LENGTH - 1];
       }
     }
     loadedSum = sum;
@@ -101,6 +105,7 @@ public final class ProposedEvents {
       return false;
     }
     identities.copyMarks(handle, sources, offset);
+    KeyGaps.clearGaps(sources, offset + GAPS);
     sources[offset + LOADED_TYPE] = typeIndex + 1;
     return true;
   }
@@ -121,6 +126,27 @@ public final class ProposedEvents {
         || (allowsRestarts
             && Marks.isAboveCycle(sources, offset, generation, sequence, timestampMs)
             && sequence > identities.getShownSequence(handle));
+  }
+
+  /**
+   * Returns the verdict of an event in one of its source's {@link KeyGaps}; otherwise {@link
+   * Verdict#UNDECIDED}.
+   */
+  public Verdict judgeByGaps(
+      int handle, long generation, long sequence, long timestampMs, long silentAfterMs) {
+    int offset = handle * SOURCE_LENGTH;
+    long distance =
+        KeyGaps.findDistanceToEnd(sources, offset + GAPS, KeyGaps.encodeKey(sequence, timestampMs));
+    // See Marks.isAboveMarks for a sequence that equals its timestamp.
+    if (distance == 0
+        || generation != sources[offset + Marks.GENERATION]
+        || sequence == timestampMs) {
+      return Verdict.UNDECIDED;
+    }
+    return sequence != NULL
+            || VerdictRules.fillsGap(identities, handle, timestampMs, distance, silentAfterMs)
+        ? Verdict.NEW
+        : Verdict.POSSIBLE_RESTART;
   }
 
   /** Gives positions to the decoded events of a stage, and returns the first one. */
@@ -166,15 +192,31 @@ public final class ProposedEvents {
   public void saveEvent(int handle, long position, long arrivalPosition) {
     int offset = handle * SOURCE_LENGTH;
     int slot = getSlot(position);
-    Marks.addEvent(
-        sources,
-        offset,
-        ring[GENERATION * capacity + slot],
-        ring[SEQUENCE * capacity + slot],
-        ring[TIMESTAMP_MS * capacity + slot]);
+    long generation = ring[GENERATION * capacity + slot];
+    long sequence = ring[SEQUENCE * capacity + slot];
+    long timestampMs = ring[TIMESTAMP_MS * capacity + slot];
+    updateGaps(offset, generation, sequence, timestampMs);
+    Marks.addEvent(sources, offset, generation, sequence, timestampMs);
     ring[PREVIOUS_POSITION * capacity + slot] = sources[offset + LAST_POSITION];
     sources[offset + LAST_POSITION] = position;
     sources[offset + LAST_ARRIVAL] = Math.max(sources[offset + LAST_ARRIVAL], arrivalPosition);
+  }
+
+  private void updateGaps(int offset, long generation, long sequence, long timestampMs) {
+    long mark = sources[offset + (sequence == NULL ? Marks.TIMESTAMP_MS : Marks.SEQUENCE)];
+    if (generation != sources[offset + Marks.GENERATION]) {
+      if (generation > sources[offset + Marks.GENERATION]) {
+        KeyGaps.clearGaps(sources, offset + GAPS);
+      }
+      return;
+    }
+    long key = KeyGaps.encodeKey(sequence, timestampMs);
+    long skippedCount = (sequence == NULL ? timestampMs : sequence) - 1 - mark;
+    if (skippedCount > 0) {
+      KeyGaps.openGap(sources, offset + GAPS, key, skippedCount);
+    } else if (skippedCount < 0) {
+      KeyGaps.splitGap(sources, offset + GAPS, key);
+    }
   }
 
   /** Returns whether an event that arrived after {@code arrivalPosition} is already saved. */

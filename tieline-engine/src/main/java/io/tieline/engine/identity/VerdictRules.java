@@ -95,8 +95,21 @@ public record VerdictRules(
 
   private boolean fillsGap(Cursor event) {
     long nextTimestampMs = events.getLookup().getNextTimestampMs(event.getProbe());
-    return identities.getFirstTimestampMs(event.getHandle()) < event.getTimestampMs()
-        && (nextTimestampMs == NULL || nextTimestampMs - event.getTimestampMs() > silentAfterMs);
+    long distanceMs =
+        nextTimestampMs == NULL ? Long.MAX_VALUE : nextTimestampMs - event.getTimestampMs();
+    return fillsGap(
+        identities, event.getHandle(), event.getTimestampMs(), distanceMs, silentAfterMs);
+  }
+
+  /** {@code distanceMs} is the time from {@code timestampMs} to the source's next saved event. */
+  static boolean fillsGap(
+      SourceIdentities identities,
+      int handle,
+      long timestampMs,
+      long distanceMs,
+      long silentAfterMs) {
+    return identities.getFirstTimestampMs(handle) < timestampMs
+        && distanceMs > Math.min(silentAfterMs, Timestamps.MAX_SKEW_MS);
   }
 
   private boolean hasFact(Cursor event, Fact fact) {

@@ -117,12 +117,17 @@ public final class EventJudge {
       }
     }
     int handle = (int) values[EventStage.HANDLES + index];
-    if (!proposed.isCertainlyNew(
-        handle,
-        values[EventStage.GENERATIONS + index],
-        values[EventStage.SEQUENCES + index],
-        values[EventStage.TIMESTAMPS + index],
-        allowsRestarts)) {
+    long generation = values[EventStage.GENERATIONS + index];
+    long sequence = values[EventStage.SEQUENCES + index];
+    long timestampMs = values[EventStage.TIMESTAMPS + index];
+    boolean aboveMarks =
+        proposed.isCertainlyNew(handle, generation, sequence, timestampMs, allowsRestarts);
+    Verdict verdict =
+        aboveMarks
+            ? Verdict.NEW
+            : proposed.judgeByGaps(
+                handle, generation, sequence, timestampMs, graph.getSettings().silentAfterMs());
+    if (verdict == Verdict.UNDECIDED) {
       if (undecided.isEmpty() || undecided.getLast().isFull()) {
         undecided.add(new UndecidedEvents(typeIndex, fieldCount, backfill, allowsRestarts));
       }
@@ -131,10 +136,11 @@ public final class EventJudge {
           .addEvent(stage, index, sources.getHistory().getSeries(handle), position, verdictIfNew);
       return Verdict.UNDECIDED;
     }
-    if (verdictIfNew == Verdict.NEW) {
-      proposed.saveEvent(handle, position, position);
+    if (verdictIfNew != Verdict.NEW) {
+      return verdictIfNew;
     }
-    return verdictIfNew;
+    proposed.saveEvent(handle, position, aboveMarks || !backfill ? position : 0);
+    return verdict;
   }
 
   /** Returns null once the source is loaded, and otherwise the verdict of its events. */
