@@ -17,10 +17,25 @@ blocked for ever instead. Disarming, renaming or removing the rule discarded its
 Only the last was built. The estimate gets a margin of four standard deviations. In `ShedBaselineTest`, with 200,000 log-normal loads, none of 60
 estimates is too low. They are too high by less than 0.5%, 3.5% and 9% of the whole load, with 0.01%, 5% and 50% of the meters off.
 
-Counting a meter as off below 5% of its former power was rejected: a spike that ends looks the same, and its restore would wait 15 minutes. So a
-disconnected load that still reports 2 W at 230 V can cause a restore.
+Counting a meter as off below 5% of its former power was rejected: a spike that ends looks the same, and its restore would wait 15 minutes.
 
-After a lost history the record is discarded, because a later shed may be lost with it. One meter at 0 W then delays the restore until `restore_after_ms`.
+After a lost history the record is discarded, because a later shed may be lost with it. The restore then waits for `restore_after_ms`.
+
+## Partial sheds
+
+The first version counted only meters that were silent or at 0 W. A disconnect relay that draws 2 W, a load limit or a switched water heater still cycled the breaker.
+
+| Option | Verdict |
+|---|---|
+| Every meter counts with at least its power at the shed | No natural fall could restore. Not built |
+| The fall of the view's sum | A rise elsewhere hides the shed, and a topology change shifts the sum. Not built |
+| **Each meter's fall until `shed_effect_ms` after the delivery, logged once** | Chosen. A later fall restores as before |
+
+A natural fall in that time sends the same readings, and now waits for `restore_after_ms`. Varying loads make the sum of falls too high, by an amount that was not measured.
+A demand that rises behind a load limit stays invisible, and can cost one further shed. The default of 30 s is a guess at a head-end's delay.
+
+The special case for meters that are off remains, because a meter can go dark at any time. Workloads whose webhook changes no load set `shed_effect_ms: 0`, so their oracles are unchanged.
+The `closed-loop` workload has the three kinds of receiver.
 
 ## The timeout
 

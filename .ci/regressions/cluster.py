@@ -202,6 +202,7 @@ class ClusterTest(unittest.TestCase):
             view=view,
             shed_above=shed_above,
             restore_below=restore_below,
+            shed_effect_ms=0,
             hold_ms=hold_ms,
             mode="armed",
             webhook=f"http://127.0.0.1:{server.server_port}/",

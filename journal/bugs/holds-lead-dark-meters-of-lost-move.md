@@ -4,7 +4,7 @@
 
 **Cause.** The meters return from the change archive, with their state at the move, and are held until they report.
 
-**Not fixed.** Either a meter stayed dark, or its supply returned, the lost history acknowledged its readings, and it then stopped reporting under load.
+**Closed as ambiguous.** Either a meter stayed dark, or its supply returned, the lost history acknowledged its readings, and it then stopped reporting under load.
 Both leave the same archive and the same confirmations of its feed. Counting the last gasp as a known zero could send `restore` in the second history.
 
-**Test.** `RuleFaultTest.darkMetersOfALostMoveDoNotBlockTheirRule`, an expected failure.
+**Test.** `RuleFaultTest.darkMetersOfALostMoveAreHeld` runs both histories. The meters are held in both, and `max_held_percent: 100` lets the rule shed on the others.

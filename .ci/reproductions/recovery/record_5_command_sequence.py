@@ -18,7 +18,8 @@ def run_test(cluster, is_control):
     names, gateway, receiver = cluster.list_node_names("a"), Gateway(cluster), CommandReceiver()
     directories = [cluster.nodes[name].data_directory for name in names]
     is_forced_recovery = "--force-recover" in sys.argv
-    receiver.arm_rules(cluster, {"name": "overload", "view": "transformer/Ta0", "shed_above": 100000, "restore_below": 50000, "hold_ms": 0})
+    receiver.arm_rules(cluster, {"name": "overload", "view": "transformer/Ta0", "shed_above": 100000, "restore_below": 50000, "hold_ms": 0,
+                                 "shed_effect_ms": 0})
 
     def wait_for_command(action, power_w):
         command_count = len(receiver.commands)

@@ -15,7 +15,7 @@ def run_test(unused_is_control):
     webhook = Webhook()
     with Cluster(rows) as cluster:
         gateway = Gateway(cluster.list_urls(), "gateway", {row[0]: {"power_w": 160_000 if row is rows[0] else 1_000, "voltage_mv": 230_000} for row in rows})
-        cluster.apply_rules([{"name": "overload", "view": "transformer/T0", "shed_above": 100_000, "restore_below": 50_000,
+        cluster.apply_rules([{"name": "overload", "view": "transformer/T0", "shed_above": 100_000, "restore_below": 50_000, "shed_effect_ms": 0,
                               "hold_ms": 2_000, "mode": "armed", "webhook": webhook.url}])
         wait_until(lambda: webhook.commands, 30, "the rule sheds")
         gateway.values = {"M0": gateway.values["M0"]}

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * in one task.
  */
 final class ProvenValueCalculator {
-  /** A source that is silent or has no load; see {@link ShedLoad#addSource}. */
-  private record OffSource(long hash, long opposingWeight, boolean hasLoad) {}
-
   /** {@code value} is the source's proven contribution, unless the field is read from its view. */
   private record Term(
       int handle,
@@ -32,7 +29,7 @@ final class ProvenValueCalculator {
       boolean unproven,
       long weight,
       long value,
-      @Nullable OffSource off) {}
+      ShedLoad.@Nullable Source shed) {}
 
   /** The sources of one view on one path. {@code view} is -1 for a rule on a source. */
   private record ViewTerms(int view, SourceWeigher weigher, List<Term> terms) {}
@@ -93,10 +90,10 @@ final class ProvenValueCalculator {
 
   private Term createTerm(int handle, SourceWeigher weigher) {
     long value = 0;
-    OffSource off = null;
+    ShedLoad.Source shed = null;
     if (request.scope() != Scope.COUNTS) {
       value = weigher.readsView() ? 0 : weigher.computeValue(graph.readSource(handle));
-      off = request.action() == Action.RESTORE ? findOffSource(handle, weigher, value) : null;
+      shed = request.action() == Action.RESTORE ? findShedSource(handle, weigher, value) : null;
       if (assessor.status == Status.OLD
           || (assessor.status == Status.HELD && condition.kind() == Condition.Kind.HELD_SUMS)) {
         value = condition.removeWeight(weigher.getAggregation(), value, assessor.weight);
@@ -109,20 +106,38 @@ final class ProvenValueCalculator {
         assessor.unproven,
         assessor.weight,
         value,
-        off);
+        shed);
   }
 
-  private @Nullable OffSource findOffSource(int handle, SourceWeigher weigher, long value) {
+  /** Returns null for a source from which the shed has taken nothing. */
+  private ShedLoad.@Nullable Source findShedSource(int handle, SourceWeigher weigher, long value) {
     SourceTable sources = graph.getSources();
     SourceType type = assessor.getType(handle);
     // A source that has never had a current event cannot have lost its load.
     boolean hasLoad = sources.getActivityMs(handle) == 0 || weigher.hasLoad(type, assessor.row);
-    return hasLoad && !(type.isHeldWhileSilent() && sources.isSilent(handle))
-        ? null
-        : new OffSource(
-            hashId(handle),
-            weigher.isAdditive() ? condition.computeOpposingWeight(value) : 0,
-            hasLoad);
+    boolean off = !hasLoad || (type.isHeldWhileSilent() && sources.isSilent(handle));
+    ShedBaseline baseline = request.baseline();
+    if (!off && (baseline == null || !baseline.mayHaveReductions() || !weigher.isAdditive())) {
+      return null;
+    }
+    long hash = hashId(handle);
+    long weight = weigher.isAdditive() ? condition.computeOpposingWeight(value) : 0;
+    return new ShedLoad.Source(hash, weight, off, hasLoad, type.isKnownZero(assessor.fields));
+  }
+
+  /** Also adds the reduction with which this scan would settle the baseline. */
+  private void addShedSource(ShedLoad.Source source, Status status, boolean additive) {
+    ShedBaseline baseline = request.baseline();
+    reply.shedLoad().addSource(baseline, source, additive);
+    // A known zero is off until its supply returns, which ends the shed's effect on it.
+    if (baseline != null && !baseline.isSettled() && !source.knownZero()) {
+      // A value that is not proven may be from before the shed's effect.
+      long provenWeight = status == Status.PROVEN ? source.weight() : 0;
+      long reduction = baseline.findReduction(source.hash(), provenWeight, source.off());
+      if (reduction > 0) {
+        reply.baseline().addSource(source.hash(), reduction);
+      }
+    }
   }
 
   private long hashId(int handle) {
@@ -173,15 +188,8 @@ final class ProvenValueCalculator {
       if (!weigher.readsView()) {
         proven.addValue(weigher.getAggregation(), term.value);
       }
-      if (term.off != null) {
-        reply
-            .shedLoad()
-            .addSource(
-                request.baseline(),
-                term.off.hash,
-                term.off.opposingWeight,
-                term.off.hasLoad,
-                weigher.isAdditive());
+      if (term.shed != null) {
+        addShedSource(term.shed, term.status, weigher.isAdditive());
       }
     }
     proven.hasOldValues |= oldCount > 0;

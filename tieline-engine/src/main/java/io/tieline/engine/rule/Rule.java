@@ -16,6 +16,8 @@ import io.tieline.runtime.wire.WireWriter;
  * @param webhookCa the certificates that the webhook must chain to, as PEM; empty for the JVM's
  * @param acceptUnproven whether every live reading counts as proven
  * @param restoreAfterMs how long the rule awaits its restore before it sends one
+ * @param shedEffectMs how long after its delivery a shed may lower the load of an energized source;
+ *     0 if it never does
  */
 public record Rule(
     String name,
@@ -31,15 +33,17 @@ public record Rule(
     long maxClockLagMs,
     String webhookCa,
     boolean acceptUnproven,
-    long restoreAfterMs) {
+    long restoreAfterMs,
+    long shedEffectMs) {
   public static final int DEFAULT_MAX_HELD_PERCENT = 50;
   public static final long DEFAULT_MAX_CLOCK_LAG_MS = 6_000;
   public static final int DEFAULT_RESTORE_AFTER_MS = 900_000;
+  public static final int DEFAULT_SHED_EFFECT_MS = 30_000;
 
   /** Set in the stored {@code maxHeldPercent} if {@code maxClockLagMs} follows. */
   private static final int HAS_MAX_CLOCK_LAG = 128;
 
-  /** Set there, from format 4 on, if {@code acceptUnproven} and {@code restoreAfterMs} follow. */
+  /** Set there, from format 4 on, if {@code acceptUnproven} and the later components follow. */
   private static final int HAS_RESTORE_AFTER = 256;
 
   /** The format that is written. Version 1, of release 0.1.0, ends with {@code expiryMs}. */
@@ -74,7 +78,10 @@ public record Rule(
         "");
   }
 
-  /** Creates a rule that needs proven readings, with the default {@code restoreAfterMs}. */
+  /**
+   * Creates a rule that needs proven readings, with the default {@code restoreAfterMs}, for a
+   * receiver that lowers no load.
+   */
   public Rule(
       String name,
       ActorAddress view,
@@ -102,11 +109,17 @@ public record Rule(
         maxClockLagMs,
         webhookCa,
         false,
-        DEFAULT_RESTORE_AFTER_MS);
+        DEFAULT_RESTORE_AFTER_MS,
+        0);
   }
 
   public boolean shedsAbove() {
     return threshold > restoreThreshold;
+  }
+
+  /** Returns whether a shed may lower the load of a source that keeps reporting some. */
+  boolean mayShedPartially() {
+    return armed && shedEffectMs > 0;
   }
 
   RuleKey getKey() {
@@ -133,7 +146,8 @@ public record Rule(
         maxClockLagMs,
         ca,
         acceptUnproven,
-        restoreAfterMs);
+        restoreAfterMs,
+        shedEffectMs);
   }
 
   void write(WireWriter output) {
@@ -148,7 +162,7 @@ public record Rule(
         .writeVarLong(expiryMs);
     output.writeVarLong(maxHeldPercent | HAS_MAX_CLOCK_LAG | HAS_RESTORE_AFTER);
     output.writeVarLong(maxClockLagMs).writeString(webhookCa);
-    output.writeBoolean(acceptUnproven).writeVarLong(restoreAfterMs);
+    output.writeBoolean(acceptUnproven).writeVarLong(restoreAfterMs).writeVarLong(shedEffectMs);
   }
 
   static Rule read(WireReader input, int formatVersion) {
@@ -180,6 +194,7 @@ public record Rule(
         (percentAndFlag & HAS_MAX_CLOCK_LAG) == 0 ? DEFAULT_MAX_CLOCK_LAG_MS : input.readVarLong(),
         formatVersion > 1 ? input.readString() : "",
         hasRestoreAfter && input.readBoolean(),
-        hasRestoreAfter ? input.readVarInt() : DEFAULT_RESTORE_AFTER_MS);
+        hasRestoreAfter ? input.readVarInt() : DEFAULT_RESTORE_AFTER_MS,
+        hasRestoreAfter ? input.readVarInt() : DEFAULT_SHED_EFFECT_MS);
   }
 }

@@ -120,12 +120,25 @@ public final class RuleBook {
         }
       }
       case AWAITING_RESTORE -> {
-        RuleState state = rules.get(RuleKey.read(input));
-        if (state != null && state.revision == input.readVarLong() && !state.moving) {
+        RuleState state = readUnchangedState(input);
+        if (state != null) {
           state.awaitingSinceMs = input.readSignedVarLong();
         }
       }
+      case REDUCTIONS -> {
+        RuleState state = readUnchangedState(input);
+        if (state != null && state.baseline != null && !state.baseline.isSettled()) {
+          state.baseline = state.baseline.withReductions(ShedBaseline.read(input));
+        }
+      }
     }
+  }
+
+  /** Reads a key and a revision. Returns null if that rule has another revision or is moving. */
+  private @Nullable RuleState readUnchangedState(WireReader input) {
+    RuleState state = rules.get(RuleKey.read(input));
+    long revision = input.readVarLong();
+    return state != null && state.revision == revision && !state.moving ? state : null;
   }
 
   static IllegalArgumentException createMovingException(Rule rule) {

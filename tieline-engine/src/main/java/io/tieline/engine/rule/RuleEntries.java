@@ -17,7 +17,8 @@ final class RuleEntries {
   enum Event {
     DECISION,
     DELIVERY,
-    AWAITING_RESTORE
+    AWAITING_RESTORE,
+    REDUCTIONS
   }
 
   private RuleEntries() {}
@@ -54,6 +55,13 @@ final class RuleEntries {
         .writeVarLong(state.revision)
         .writeSignedVarLong(sinceMs)
         .toByteArray();
+  }
+
+  /** Settles {@link RuleState#baseline}. */
+  static byte[] encodeReductions(RuleState state, ShedBaseline reductions) {
+    WireWriter output = state.getKey().write(startEvent(Event.REDUCTIONS));
+    reductions.write(output.writeVarLong(state.revision));
+    return output.toByteArray();
   }
 
   /** Replaces the holds of all rules. {@code timeMs} is the owner time. */

@@ -51,6 +51,9 @@ final class RuleWatch {
   private boolean blockRecorded;
   private long nextBlockRecordMs;
 
+  /** An owner time that is not before the end of the last command's delivery. */
+  private long deliveryEndMs;
+
   /** {@code predecessor} evaluated the rule in this process until a topology edit or a decision. */
   RuleWatch(RuleContext context, RuleState state, @Nullable RuleWatch predecessor) {
     this.context = context;
@@ -74,6 +77,7 @@ final class RuleWatch {
                 .toList()
             : List.of();
     phaseStartMs = context.owner().getTimeMs();
+    deliveryEndMs = continued == null ? phaseStartMs : continued.deliveryEndMs;
     if (continued != null) {
       action = continued.action;
       scanReason = continued.scanReason;
@@ -163,6 +167,7 @@ final class RuleWatch {
   void evaluateRule() {
     observeRow();
     long nowMs = context.owner().getTimeMs();
+    deliveryEndMs = state.pendingSequence == 0 ? deliveryEndMs : nowMs;
     tracker.recordProof(nowMs);
     updatePhase(nowMs);
     if (!mayDecide()) {
@@ -200,8 +205,7 @@ final class RuleWatch {
       long scanAgeMs = confirming.reply().proven().oldWeight > 0 ? nowMs - confirming.startMs() : 0;
       long ageMs = Math.max(view.freshness.ageMs(), scanAgeMs);
       if (ageMs <= context.getSettings().staleAfterMs()) {
-        ShedBaseline baseline =
-            action == Action.SHED ? confirming.reply().baseline().build() : null;
+        ShedBaseline baseline = action == Action.SHED ? createBaseline(confirming) : null;
         finished =
             proposeDecision(
                 action, createJustification(confirming), Outcome.PENDING, ageMs, baseline);
@@ -264,6 +268,27 @@ final class RuleWatch {
     evaluateRule();
     if (scan.request().action() == Action.RESTORE && mayDecide()) {
       updateAwaitingRestore(scan.awaitsRestore(shedCondition), scan.endMs());
+      settleBaseline(scan);
+    }
+  }
+
+  private ShedBaseline createBaseline(ScanResult scan) {
+    ShedBaseline baseline = scan.reply().baseline().build();
+    return rule.mayShedPartially()
+        ? baseline
+        : baseline.withReductions(new ShedBaseline.Builder().build());
+  }
+
+  /** Logs the reductions once each live source has reported since the end of the shed's effect. */
+  private void settleBaseline(ScanResult scan) {
+    long dueMs = deliveryEndMs + rule.shedEffectMs() + context.getSettings().silentAfterMs();
+    if (state.baseline != null
+        && !state.baseline.isSettled()
+        && scan.startMs() >= dueMs
+        && scan.measuresShedEffect(shedCondition)) {
+      context
+          .replica()
+          .propose(RuleEntries.encodeReductions(state, scan.reply().baseline().build()));
     }
   }
 

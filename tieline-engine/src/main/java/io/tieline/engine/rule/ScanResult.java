@@ -75,10 +75,28 @@ record ScanResult(
   }
 
   private long computeMissingWeight() {
+    ShedBaseline baseline = request.baseline();
+    if (request.action() == Action.RESTORE
+        && rule.mayShedPartially()
+        && (baseline == null || (!isAdditive() && !baseline.isSettled()))) {
+      return FrozenValues.MAX_WEIGHT;
+    }
     return reply
         .shedLoad()
-        .computeMissingWeight(
-            request.baseline(), request.condition().kind() == Condition.Kind.HELD_SUMS);
+        .computeMissingWeight(baseline, isAdditive(), reply.proven().sourceCount);
+  }
+
+  /**
+   * Returns whether this scan of the restore condition measures the shed's effect. On a field that
+   * is not additive, it can only show that the shed has not ended {@code shedCondition}.
+   */
+  boolean measuresShedEffect(Condition shedCondition) {
+    return computeCountMargin() >= 0
+        && (isAdditive() || (shedCondition.isMetBy(value) && !reply.proven().hasOldValues));
+  }
+
+  private boolean isAdditive() {
+    return request.condition().kind() == Condition.Kind.HELD_SUMS;
   }
 
   private long computeCountMargin() {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * What each source contributed to a shed's condition, by the hash of its id. It is part of the
  * rule's replicated state, so it does not depend on the owners or partitions of the sources.
  *
+ * <p>Once the shed has had its effect, the baseline is <em>settled</em>: it also has the weight
+ * that each source lost meanwhile, its <em>reduction</em>. Until then, every fall is the shed's.
+ *
  * <p>It is exact for up to {@link #MAX_SOURCE_COUNT} sources. Of more it keeps a priority sample
  * (Duffield, Lund and Thorup): every source whose weight exceeds {@link #getSamplingWeight}, and
  * each other one with a probability proportional to its weight. Immutable.
@@ -61,7 +64,8 @@ final class ShedBaseline {
       return new ShedBaseline(
           weightsByHash.keySet().stream().mapToLong(Long::longValue).toArray(),
           weightsByHash.values().stream().mapToLong(Long::longValue).toArray(),
-          samplingWeight);
+          samplingWeight,
+          null);
     }
   }
 
@@ -71,7 +75,12 @@ final class ShedBaseline {
   private final long[] weights;
   private final long samplingWeight;
 
-  private ShedBaseline(long[] hashes, long[] weights, long samplingWeight) {
+  /** Those of the sampled sources; null until the baseline is settled. */
+  private final @Nullable ShedBaseline reductions;
+
+  private ShedBaseline(
+      long[] hashes, long[] weights, long samplingWeight, @Nullable ShedBaseline reductions) {
+    this.reductions = reductions;
     this.hashes = hashes;
     this.weights = weights;
     this.samplingWeight = samplingWeight;
@@ -99,7 +108,26 @@ final class ShedBaseline {
     return index < 0 ? 0 : weights[index];
   }
 
-  /** Returns the baseline of two sheds without a restore between them. */
+  boolean isSettled() {
+    return reductions != null;
+  }
+
+  /** Returns whether a source that is not off may have lost weight to the shed. */
+  boolean mayHaveReductions() {
+    return reductions == null || reductions.hashes.length > 0;
+  }
+
+  /** Returns the weight that the shed took from a source whose present weight is {@code weight}. */
+  long findReduction(long hash, long weight, boolean off) {
+    long fall = Math.max(0, findWeight(hash) - weight);
+    return reductions == null ? fall : Math.max(reductions.findWeight(hash), off ? fall : 0);
+  }
+
+  ShedBaseline withReductions(@Nullable ShedBaseline newReductions) {
+    return new ShedBaseline(hashes, weights, samplingWeight, newReductions);
+  }
+
+  /** Returns the baseline of this shed and the later {@code other}, without a restore between. */
   ShedBaseline mergeWith(ShedBaseline other) {
     Builder builder = new Builder();
     builder.samplingWeight = Math.max(samplingWeight, other.samplingWeight);
@@ -107,7 +135,7 @@ final class ShedBaseline {
         .distinct()
         .forEach(
             hash -> builder.addSource(hash, Math.max(findWeight(hash), other.findWeight(hash))));
-    return builder.build();
+    return builder.build().withReductions(other.reductions);
   }
 
   /**
@@ -125,7 +153,7 @@ final class ShedBaseline {
     for (int index = 0; index < hashes.length; index++) {
       output.writeLong(hashes[index]).writeVarLong(weights[index]);
     }
-    output.writeVarLong(samplingWeight);
+    writeOptional(output.writeVarLong(samplingWeight), reductions);
   }
 
   static ShedBaseline read(WireReader input) {
@@ -135,7 +163,7 @@ final class ShedBaseline {
       hashes[index] = input.readLong();
       weights[index] = input.readVarLong();
     }
-    return new ShedBaseline(hashes, weights, input.readVarLong());
+    return new ShedBaseline(hashes, weights, input.readVarLong(), readOptional(input));
   }
 
   static WireWriter writeOptional(WireWriter output, @Nullable ShedBaseline baseline) {

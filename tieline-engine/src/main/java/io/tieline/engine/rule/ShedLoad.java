@@ -8,51 +8,65 @@ import io.tieline.runtime.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The load that a shed may have disconnected: the sources that are <em>off</em>, which means silent
- * or without load. Each opposes the restore with at least its weight in the {@link ShedBaseline}.
+ * The load that a shed may have removed. Each source opposes the restore with its present value and
+ * its {@linkplain ShedBaseline#findReduction reduction}. One that is silent or without load is
+ * <em>off</em>.
  */
 final class ShedLoad {
   long offCount;
 
-  /** How far their present values oppose the restore. A {@link ProvenValue} includes that. */
+  /**
+   * How far the values of those that are off oppose the restore. A {@link ProvenValue} includes
+   * that.
+   */
   long presentWeight;
 
-  /** How much further their values at the shed oppose it, estimated from the baseline. */
+  /** The sum of the reductions, estimated from the baseline. */
   private long missingWeight;
 
   /** Those that stand for other sources in a sampled baseline. */
   private long sampledCount;
 
   /**
-   * Adds a source that is off. {@code baseline} is null if it is unknown.
+   * One source, as a scan for a restore finds it.
    *
    * @param weight how far its present value opposes the restore
+   */
+  record Source(long hash, long weight, boolean off, boolean hasLoad, boolean knownZero) {}
+
+  /**
+   * Adds a source. {@code baseline} is null if it is unknown.
+   *
    * @param additive whether weights are contributions to a sum; otherwise each can be decisive
    */
-  void addSource(
-      @Nullable ShedBaseline baseline, long hash, long weight, boolean hasLoad, boolean additive) {
-    offCount++;
-    presentWeight = addWeights(presentWeight, weight);
+  void addSource(@Nullable ShedBaseline baseline, Source source, boolean additive) {
+    if (source.off) {
+      offCount++;
+      presentWeight = addWeights(presentWeight, source.weight);
+    }
     if (baseline == null) {
-      missingWeight = hasLoad ? missingWeight : MAX_WEIGHT;
+      missingWeight = source.hasLoad ? missingWeight : MAX_WEIGHT;
       return;
     }
-    long formerWeight = baseline.findWeight(hash);
-    if (formerWeight > weight) {
-      double scale = Math.max(1, (double) baseline.getSamplingWeight() / formerWeight);
+    long reduction = baseline.findReduction(source.hash, source.weight, source.off);
+    if (reduction > 0) {
+      double scale =
+          Math.max(1, (double) baseline.getSamplingWeight() / baseline.findWeight(source.hash));
       missingWeight =
-          addWeights(
-              missingWeight,
-              additive ? (long) Math.ceil((formerWeight - weight) * scale) : MAX_WEIGHT);
+          addWeights(missingWeight, additive ? (long) Math.ceil(reduction * scale) : MAX_WEIGHT);
       sampledCount += scale > 1 ? 1 : 0;
     }
   }
 
-  /** Returns an upper bound on the weight that the sources have lost since the shed. */
-  long computeMissingWeight(@Nullable ShedBaseline baseline, boolean additive) {
-    return baseline == null || !additive
-        ? missingWeight
-        : addWeights(missingWeight, baseline.computeSamplingMargin(sampledCount, offCount));
+  /**
+   * Returns an upper bound on the weight that the shed has taken from {@code sourceCount} sources.
+   */
+  long computeMissingWeight(@Nullable ShedBaseline baseline, boolean additive, long sourceCount) {
+    if (baseline == null || !additive) {
+      return missingWeight;
+    }
+    long affectedCount = baseline.mayHaveReductions() ? sourceCount : offCount;
+    return addWeights(missingWeight, baseline.computeSamplingMargin(sampledCount, affectedCount));
   }
 
   void write(WireWriter output) {

@@ -56,11 +56,12 @@ final class ShedBaselineTest {
       long expectedW = 0;
       for (int meter = 0; meter < meterCount; meter++) {
         if (random.nextDouble() < offShare) {
-          load.addSource(baseline, hashMeter(meter), 0, false, true);
+          load.addSource(
+              baseline, new ShedLoad.Source(hashMeter(meter), 0, true, false, true), true);
           expectedW += powersW[meter];
         }
       }
-      assertThat(load.computeMissingWeight(baseline, true))
+      assertThat(load.computeMissingWeight(baseline, true, load.offCount))
           .isBetween(expectedW, expectedW + maxExcessW);
     }
   }

@@ -59,7 +59,8 @@ public final class RuleFile {
         "max_held_percent",
         "max_clock_lag_ms",
         "accept_unproven",
-        "restore_after_ms");
+        "restore_after_ms",
+        "shed_effect_ms");
     long threshold = section.getValue(shedKey, RuleFile::parseInteger);
     long restoreThreshold = section.getValue(restoreKey, RuleFile::parseInteger);
     if (shedsAbove ? restoreThreshold >= threshold : restoreThreshold <= threshold) {
@@ -85,7 +86,9 @@ public final class RuleFile {
         section.hasValue("webhook_ca_file") ? readWebhookCa(section) : "",
         section.getValue("accept_unproven", RuleFile::parseBoolean, false),
         section.getValue(
-            "restore_after_ms", text -> parseDuration(text, 1_000), Rule.DEFAULT_RESTORE_AFTER_MS));
+            "restore_after_ms", text -> parseDuration(text, 1_000), Rule.DEFAULT_RESTORE_AFTER_MS),
+        section.getValue(
+            "shed_effect_ms", text -> parseDuration(text, 0), Rule.DEFAULT_SHED_EFFECT_MS));
   }
 
   private static String readWebhookCa(YamlSection section) {

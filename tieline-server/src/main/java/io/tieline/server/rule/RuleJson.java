@@ -48,6 +48,7 @@ public final class RuleJson {
         .put("max_clock_lag_ms", rule.maxClockLagMs())
         .put("accept_unproven", rule.acceptUnproven())
         .put("restore_after_ms", rule.restoreAfterMs())
+        .put("shed_effect_ms", rule.shedEffectMs())
         .put("mode", command.removed() ? "removed" : rule.armed() ? "armed" : "shadow")
         .put("expiry_ms", rule.expiryMs())
         .put("state", state)

@@ -27,7 +27,21 @@ class RuleFileTest {
     assertThat(readRules("\uFEFF" + VALID.replace("\n", "\r\n")))
         .containsExactly(
             new Rule(
-                "a", new ActorAddress("region", "R1"), "power_w", 100, 80, 0, false, "", 5_000));
+                "a",
+                new ActorAddress("region", "R1"),
+                "power_w",
+                100,
+                80,
+                0,
+                false,
+                "",
+                5_000,
+                50,
+                6_000,
+                "",
+                false,
+                900_000,
+                30_000));
   }
 
   @ParameterizedTest

@@ -167,6 +167,8 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
     Map<String, Object> rule = new HashMap<>(Map.of("view", view.address(), "field", field));
     rule.putAll(Map.of("shed_above", shedAbove, "restore_below", restoreBelow, "hold_ms", holdMs));
     rule.putAll(Map.of("mode", "armed", "webhook", webhook));
+    // The webhook changes no load.
+    rule.put("shed_effect_ms", 0);
     // A scenario region has meters with wrong and stopped clocks.
     rule.put("accept_unproven", view.isScripted());
     return rule;

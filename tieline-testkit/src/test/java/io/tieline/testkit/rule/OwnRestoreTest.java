@@ -90,6 +90,57 @@ final class OwnRestoreTest {
         .isEqualTo(Justification.createForCondition(800, 780));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, none", "19, none", "2, failover", "19, restart", "19, move"})
+  void aPartialShedIsRestoredOnlyAfterTheTimeout(long remainingPowerW, String fault) {
+    fixture.shedEffectMs = 3_000;
+    fixture.restoreAfterMs = 40_000;
+    Gateway gateway = shedRegion();
+    fixture.runFor(2_500);
+    gateway.powerW = remainingPowerW;
+    fixture.runFor(10_000);
+    injectFault(fault);
+    fixture.runFor(10_000);
+    assertAwaitingRestore(true);
+    fixture.waitForCommand();
+    assertThat(fixture.commands.getLast().justification().cause()).isEqualTo(Cause.RESTORE_AFTER);
+  }
+
+  /** The shed takes 400 W, so the sum with it is first 840 W, and then 760 W. */
+  @Test
+  void aFallAfterTheEffectOfAShedRestores() {
+    fixture.shedEffectMs = 3_000;
+    Gateway gateway = shedRegion();
+    gateway.powerW = 190;
+    fixture.runFor(11_000);
+    injectFault("failover");
+    gateway.powerW = 11;
+    fixture.runFor(6_000);
+    assertAwaitingRestore(true);
+    gateway.powerW = 9;
+    assertThat(fixture.waitForCommand()).isLessThan(3_000);
+    assertThat(fixture.commands.getLast().justification())
+        .isEqualTo(Justification.createForCondition(800, 760));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"region/R1, min_voltage_mv", "meter/M39, voltage_mv"})
+  void onlyARecoveryAfterTheEffectOfAShedRestoresAVoltage(String view, String field) {
+    fixture.shedEffectMs = 3_000;
+    Gateway gateway = fixture.startGateway(0, 40, 200, "");
+    gateway.voltageMv = 190_000;
+    fixture.applyRule(view, field, 207_000, 215_000, 1_000);
+    fixture.waitForCommand();
+    gateway.powerW = 150;
+    gateway.voltageMv = 230_000;
+    fixture.runFor(15_000);
+    assertAwaitingRestore(true);
+    gateway.voltageMv = 190_000;
+    fixture.runFor(3_000);
+    gateway.voltageMv = 230_000;
+    assertThat(fixture.waitForCommand()).isLessThan(3_000);
+  }
+
   private void injectFault(String fault) {
     switch (fault) {
       case "failover" -> {
@@ -199,14 +250,16 @@ final class OwnRestoreTest {
     assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
   }
 
-  @Test
-  void aShedThatARollbackLosesDoesNotJustifyItsRestore() {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "2, 3000"})
+  void aShedThatARollbackLosesDoesNotJustifyItsRestore(long remainingPowerW, long shedEffectMs) {
+    fixture.shedEffectMs = shedEffectMs;
     Gateway gateway = fixture.startGateway(0, 40, 10, "");
     fixture.applyPowerRule(REGION, 1_000);
     var images = fixture.captureImages("a");
     gateway.powerW = 200;
     fixture.waitForCommand();
-    gateway.powerW = 0;
+    gateway.powerW = remainingPowerW;
     fixture.runFor(3_000);
     fixture.rollBackSite("a", images);
     fixture.runFor(15_000);

@@ -6,6 +6,8 @@ import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleStatus.Reason;
 import io.tieline.testkit.issue.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules across repeated restarts and a rollback. */
 final class RuleFaultTest {
@@ -55,9 +57,13 @@ final class RuleFaultTest {
     KnownIssue.expectFailure("to be less than", () -> assertThat(delayMs).isLessThan(20_000L));
   }
 
-  /** The lost history may contain later readings of the meters, so their last gasps are held. */
-  @Test
-  void darkMetersOfALostMoveDoNotBlockTheirRule() {
+  /**
+   * The rollback leaves the same state whether the meters stayed dark, or {@code supplyReturns} and
+   * they stop reporting under load. So their last gasps are held in both histories.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void darkMetersOfALostMoveAreHeld(boolean supplyReturns) {
     fixture.startGateway(0, 20, 10, "");
     RuleFixture.Gateway live = fixture.startGateway(20, 22, 10, "");
     RuleFixture.Gateway dark = fixture.startGateway(22, 30, 0, "feed");
@@ -72,11 +78,25 @@ final class RuleFaultTest {
     fixture.runFor(8_000);
     assertThat(listRules().rules().getFirst().reason()).isEqualTo(Reason.NONE);
 
+    if (supplyReturns) {
+      dark.voltageMv = 230_000;
+      dark.powerW = 100;
+      dark.heartbeatsOnly = false;
+    }
+    fixture.runFor(1_000);
+    dark.heartbeatsOnly = true;
+    fixture.runFor(1_000);
     fixture.rollBackSite("b", images);
     fixture.runFor(20_000);
     live.powerW = 1_000;
     fixture.runFor(20_000);
-    Reason reason = listRules().rules().getFirst().reason();
-    KnownIssue.expectFailure("TOO_MANY_HELD", () -> assertThat(reason).isEqualTo(Reason.NONE));
+    assertThat(fixture.getStatus().heldSourceCount()).isEqualTo(8);
+    assertThat(fixture.getStatus().reason()).isEqualTo(Reason.TOO_MANY_HELD);
+    assertThat(fixture.commands).isEmpty();
+
+    fixture.maxHeldPercent = 100;
+    fixture.applyPowerRule("transformer/T2", 2_000);
+    assertThat(fixture.waitForCommand()).isLessThan(3_000);
+    assertThat(fixture.commands.getFirst().justification().provenValue()).isEqualTo(2_000);
   }
 }

@@ -58,6 +58,10 @@ final class RuleFixture {
   long maxClockLagMs = Rule.DEFAULT_MAX_CLOCK_LAG_MS;
   boolean acceptUnproven;
   long restoreAfterMs = Rule.DEFAULT_RESTORE_AFTER_MS;
+
+  /** The fixture's receiver changes no load. */
+  long shedEffectMs;
+
   long clockTickMs = 1;
   int removedMeter = -1;
   String webhookFailure = "";
@@ -258,7 +262,8 @@ final class RuleFixture {
             maxClockLagMs,
             "",
             acceptUnproven,
-            restoreAfterMs);
+            restoreAfterMs,
+            shedEffectMs);
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
   }
 

@@ -29,6 +29,7 @@ final class RuleOperator {
 
   private static final long MAX_GAP_NS = 8_000_000_000L;
   private static final long EXPIRY_MS = 3_000;
+  private static final long SHED_EFFECT_MS = 1_000;
   private static final long[] HOLDS_MS = {0, 0, 500, 2_000};
 
   final long holdMs;
@@ -85,7 +86,8 @@ final class RuleOperator {
             Rule.DEFAULT_MAX_CLOCK_LAG_MS,
             "",
             false,
-            restoreAfterMs);
+            restoreAfterMs,
+            SHED_EFFECT_MS);
     return createAdministration().replaceRules(List.of(rule));
   }
 

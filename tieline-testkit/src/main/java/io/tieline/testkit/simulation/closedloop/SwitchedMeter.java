@@ -12,7 +12,23 @@ final class SwitchedMeter {
     LAST_GASP,
     SILENCE,
     /** It keeps its supply, and reports that its load is disconnected. */
-    ZERO_POWER
+    ZERO_POWER,
+    /** It keeps its supply, and reports what its disconnect relay draws. */
+    STANDBY_POWER,
+    /** Its load is limited. */
+    LIMITED_POWER,
+    /** An appliance that draws half of its demand is disconnected. */
+    HALF_POWER;
+
+    long computePowerW(long demandW) {
+      return switch (this) {
+        case NONE -> demandW;
+        case LAST_GASP, SILENCE, ZERO_POWER -> 0;
+        case STANDBY_POWER -> 2;
+        case LIMITED_POWER -> Math.min(demandW, 300);
+        case HALF_POWER -> demandW / 2;
+      };
+    }
   }
 
   private static final long VOLTAGE_MV = 230_000;
@@ -40,7 +56,7 @@ final class SwitchedMeter {
     hasSentLastGasp = current == Reaction.LAST_GASP;
     if (reports) {
       long[] fields = {
-        current == Reaction.NONE ? demandW : 0, hasSentLastGasp ? 0 : VOLTAGE_MV, ActorSchema.NULL
+        current.computePowerW(demandW), hasSentLastGasp ? 0 : VOLTAGE_MV, ActorSchema.NULL
       };
       events.addEvent(id, 0, ++sequence, wallClockMs - delayMs, fields, 0);
     }
