@@ -195,10 +195,10 @@ final class SeedService implements EpochPolicy {
           heapCheck.checkSeed(seed, bytes);
           return seed.trial() ? runTrial(seed, bytes) : bytes;
         })
-        .thenCompose(bytes ->
-            store
-                .writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes)
-                .thenCombine(fetchTrialHistory(seed, bytes, source), (written, fetched) -> true))
+        .thenCompose(bytes -> {
+ prefetchHistory(seed, bytes, source);
+ return store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes);
+})
         .thenCompose(ignored -> store.verifyFile(fileName, seed.checkpoint()))
         .thenCompose(intact -> {
           if (!intact) {
@@ -237,25 +237,17 @@ final class SeedService implements EpochPolicy {
     return bytes;
   }
 
-  /** Ignores failures: a replica fetches whatever it lacks once it runs. */
-  private CompletableFuture<Boolean> fetchTrialHistory(Seed seed, byte[] bytes, Endpoint source) {
+  /** No trial waits for these downloads: a replica fetches whatever it lacks once it runs. */
+ private void prefetchHistory(Seed seed, byte[] bytes, Endpoint source) {
     List<Segment> segments =
         seed.trial()
             ? CheckpointClient.decodeCatalog(seed.checkpoint(), bytes).segments()
             : List.of();
     long fromMs =
         segments.stream().mapToLong(Segment::maxSavedMs).max().orElse(0) - TRIAL_HISTORY_MS;
-    return AdminClient.runInLanes(
-        segments.reversed().stream().filter(segment -> segment.maxSavedMs() >= fromMs).iterator(),
-        2,
-        segment -> {
-          CompletableFuture<SegmentFetcher.Result> result = new CompletableFuture<>();
-          partitions
-              .getHistoryService()
-              .getFetcher()
-              .fetchSegment(segment, () -> List.of(source), true, result::complete);
-          return result;
-        });
+    SegmentFetcher fetcher = partitions.getHistoryService().getFetcher();
+    segments.reversed().stream().filter(segment -> segment.maxSavedMs() >= fromMs)
+        .forEach(segment -> fetcher.fetchSegment(segment, () -> List.of(source), true, _ -> {}));
   }
 
   private void removeExpiredTrials() {

@@ -71,6 +71,10 @@ final class StandbyHistory {
   private long missingBytes;
   private long nextScanNs = Long.MIN_VALUE;
   private boolean needed;
+
+  /** A first copy then waits for no segment, since the former holders keep theirs meanwhile. */
+  private boolean preparingMove;
+
   private boolean merging;
   private boolean downloading;
 
@@ -161,7 +165,7 @@ final class StandbyHistory {
     return firstOfEpoch
         ? download
             .exceptionally(failure -> true)
-            .applyToEither(admin.waitForDuration(FIRST_COPY_WAIT_NS), done -> done)
+            .applyToEither(admin.waitForDuration(preparingMove ? 0 : FIRST_COPY_WAIT_NS), done -> done)
         : download;
   }
 
@@ -243,7 +247,8 @@ final class StandbyHistory {
    * @param newNeeded whether this node must keep a copy
    * @param newPredecessors the candidates that precede this node and answer
    */
-  void updateRole(boolean newNeeded, List<StandbyReport> newPredecessors) {
+  void updateRole(boolean newNeeded, boolean newPreparingMove, List<StandbyReport> newPredecessors) {
+ preparingMove = newPreparingMove;
     needed = newNeeded;
     predecessors = newPredecessors;
     if (admin.getLoop().getNowNs() >= nextScanNs) {

@@ -189,7 +189,7 @@ final class StandbyHolder {
               predecessors.size() < candidates.size()
                   && reports.size() < StandbyLayout.HOLDER_COUNT;
           reports.stream().filter(createReport()::hasNewerCopyThan).forEach(this::offerCopy);
-          history.updateRole(needed, reports);
+          history.updateRole(needed, prepared != null, reports);
           if (!needed) {
             return discardIfSuperseded(reports, predecessors.size());
           }
