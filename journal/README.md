@@ -34,6 +34,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Replicating the store](store-replication.md) | Where unsealed readings live, and when a segment counts |
 | | [Sealing](store-sealing.md) | Encoding, sealing and merging segments |
 | | [History transfer](history-transfer.md) | Stored readings for standbys, backups and moved meters |
+| | [Standby order](standby-order.md) | Log positions instead of clocks |
+| | [History in takeovers](takeover-history.md) | Replays beside missing segments, and the slow return of a site |
 | | [Retained exports](retained-exports.md) | A moved meter's state outlives its destination |
 | | [JVM options](jvm-options.md) | Huge pages and compiler thresholds for the rebuilt data path |
 | | [Held values](held-values.md) | Telling a delay from a wrong clock, no-data values, and the cost of losing a feed |

@@ -14,7 +14,6 @@ The testers, all models, saw these once or read them in the code. None has a scr
 | endpoints | One run | With two nodes of three dead, the survivor exports no `tieline_pinned_*` series, and answers 503 for its own region |
 | endpoints | One run | `ingest` refuses a CSV file whose title starts with `[`, and numpy's `# meter_id` header |
 | migration | One run | `take-over-site` commits onto a host whose application lacks an appended field, and the partition then waits for that upgrade |
-| migration | One run | A restore that is repeated after its commit, while gateways run, exits with 1 although the cluster is complete |
 
 Failures that the developers, also models, saw and did not trace:
 

@@ -2,8 +2,9 @@ package io.tieline.devtools.process;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** Operations on a directory and everything below it. */
@@ -12,12 +13,15 @@ public final class FileTrees {
 
   /** Deletes {@code directory} if it exists. Symbolic links are not followed. */
   public static void deleteTree(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
+    if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> children = Files.list(directory)) {
+        for (Path child : children.toList()) {
+          deleteTree(child);
         }
+      } catch (NoSuchFileException exception) {
+        // A shutdown hook and the main thread can delete one tree concurrently.
       }
     }
+    Files.deleteIfExists(directory);
   }
 }

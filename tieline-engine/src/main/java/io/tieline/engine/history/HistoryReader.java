@@ -108,6 +108,7 @@ final class HistoryReader {
       this.lookup = lookup;
       this.callback = callback;
       lookup.setFastClockCheck(state.fastClocks.shareSeries());
+      lookup.setTakeoverBounds(state.takeoverBounds);
       search =
           new SegmentSearch(
               lookup,

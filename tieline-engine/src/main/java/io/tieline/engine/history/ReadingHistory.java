@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class ReadingHistory {
   final PendingImports imports = new PendingImports();
   final FreezeIds freezeIds = new FreezeIds();
   final FastClocks fastClocks = new FastClocks();
+  TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
 
   /** The log index of the last applied {@link ImportProgress}. It is not part of a snapshot. */
   long lastProgressIndex;
@@ -106,6 +108,13 @@ public final class ReadingHistory {
     return imports.listImports().stream().mapToInt(pending -> pending.sources.size()).sum();
   }
 
+  /** Call this when an epoch starts from a checkpoint whose later readings will be replayed. */
+  public void recordTakeover(
+      int handleCount, IntFunction<KeyBounds> boundsByHandle, long wallClockMs) {
+    takeoverBounds =
+        TakeoverBounds.create(catalog.segments(), handleCount, boundsByHandle, wallClockMs);
+  }
+
   /** Call this when the handle of a removed source is used again. */
   public void startIncarnation(int handle) {
     incarnations = incarnations.advanceHandle(handle);
@@ -120,6 +129,9 @@ public final class ReadingHistory {
     ReadingBatch batch = ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
     if (batch != null) {
       batch.findFastClocks(fastClocks);
+      if (takeoverBounds.isExpired(wallClockMs)) {
+        takeoverBounds = TakeoverBounds.NONE;
+      }
       addBatch(batch);
     }
   }
@@ -214,6 +226,7 @@ public final class ReadingHistory {
     freezeIds.writeSnapshot(output);
     imports.writeSnapshot(output);
     fastClocks.writeSnapshot(output);
+    takeoverBounds.write(output);
   }
 
   /**
@@ -235,5 +248,6 @@ public final class ReadingHistory {
     freezeIds.restoreSnapshot(input);
     imports.restoreSnapshot(input);
     fastClocks.restoreSnapshot(input);
+    takeoverBounds = TakeoverBounds.read(input);
   }
 }

@@ -78,6 +78,7 @@ public final class ReadingLookup {
   private final List<SeriesProbes> seriesList = new ArrayList<>();
   private final Long2ObjectHashMap<SeriesProbes> seriesMap = new Long2ObjectHashMap<>();
   private LongPredicate fastClockCheck = series -> true;
+  private TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
   private boolean searchesAllKeys;
   private boolean indexed;
 
@@ -247,6 +248,10 @@ public final class ReadingLookup {
         return;
       }
     }
+  }
+
+  void setTakeoverBounds(TakeoverBounds bounds) {
+    takeoverBounds = bounds;
   }
 
   void setFastClockCheck(LongPredicate check) {
@@ -447,7 +452,13 @@ public final class ReadingLookup {
     for (int probe = 0; probe < probes.getCount(); probe++) {
       boolean mayHaveNearCopy =
           !segment.lost() && segment.kind() == Segment.Kind.ROWS && hasSequence(probes, probe);
-      if (overlapsSegment(probe, probe, segment, mayHaveNearCopy)) {
+      if (overlapsSegment(probe, probe, segment, mayHaveNearCopy)
+          && takeoverBounds
+              .getBounds(segment, probes.getSeries(probe))
+              .mayMatchReading(
+                  probes.get(probe, ReadingColumns.GENERATION),
+                  probes.get(probe, ReadingColumns.SEQUENCE),
+                  getTimestampMs(probe))) {
         addFact(probe, segment.lost() ? Fact.DELETED : Fact.UNAVAILABLE);
       }
     }

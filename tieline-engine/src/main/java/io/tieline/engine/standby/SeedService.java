@@ -196,9 +196,9 @@ final class SeedService implements EpochPolicy {
           return seed.trial() ? runTrial(seed, bytes) : bytes;
         })
         .thenCompose(bytes -> {
- prefetchHistory(seed, bytes, source);
- return store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes);
-})
+          prefetchHistory(seed, bytes, source);
+          return store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes);
+        })
         .thenCompose(ignored -> store.verifyFile(fileName, seed.checkpoint()))
         .thenCompose(intact -> {
           if (!intact) {
@@ -238,7 +238,7 @@ final class SeedService implements EpochPolicy {
   }
 
   /** No trial waits for these downloads: a replica fetches whatever it lacks once it runs. */
- private void prefetchHistory(Seed seed, byte[] bytes, Endpoint source) {
+  private void prefetchHistory(Seed seed, byte[] bytes, Endpoint source) {
     List<Segment> segments =
         seed.trial()
             ? CheckpointClient.decodeCatalog(seed.checkpoint(), bytes).segments()
@@ -246,7 +246,8 @@ final class SeedService implements EpochPolicy {
     long fromMs =
         segments.stream().mapToLong(Segment::maxSavedMs).max().orElse(0) - TRIAL_HISTORY_MS;
     SegmentFetcher fetcher = partitions.getHistoryService().getFetcher();
-    segments.reversed().stream().filter(segment -> segment.maxSavedMs() >= fromMs)
+    segments.reversed().stream()
+        .filter(segment -> segment.maxSavedMs() >= fromMs)
         .forEach(segment -> fetcher.fetchSegment(segment, () -> List.of(source), true, _ -> {}));
   }
 

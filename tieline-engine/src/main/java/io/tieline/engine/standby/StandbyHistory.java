@@ -165,7 +165,8 @@ final class StandbyHistory {
     return firstOfEpoch
         ? download
             .exceptionally(failure -> true)
-            .applyToEither(admin.waitForDuration(preparingMove ? 0 : FIRST_COPY_WAIT_NS), done -> done)
+            .applyToEither(
+                admin.waitForDuration(preparingMove ? 0 : FIRST_COPY_WAIT_NS), done -> done)
         : download;
   }
 
@@ -247,8 +248,9 @@ final class StandbyHistory {
    * @param newNeeded whether this node must keep a copy
    * @param newPredecessors the candidates that precede this node and answer
    */
-  void updateRole(boolean newNeeded, boolean newPreparingMove, List<StandbyReport> newPredecessors) {
- preparingMove = newPreparingMove;
+  void updateRole(
+      boolean newNeeded, boolean newPreparingMove, List<StandbyReport> newPredecessors) {
+    preparingMove = newPreparingMove;
     needed = newNeeded;
     predecessors = newPredecessors;
     if (admin.getLoop().getNowNs() >= nextScanNs) {

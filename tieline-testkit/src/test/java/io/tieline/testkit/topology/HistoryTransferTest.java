@@ -151,6 +151,36 @@ final class HistoryTransferTest {
   }
 
   @Test
+  void theReplayAfterATakeoverIsSavedAlthoughEverySegmentIsLost() {
+    topology.allowLostHistory();
+    runForSeconds(20);
+    int partitionId = locateMeter(0);
+    fixture.destroySite("a");
+    for (SimulatedNode holder : cluster.listNodes("b")) {
+      holder.losePower();
+      Map<String, byte[]> files = new HashMap<>(holder.getDisk().captureImage());
+      files
+          .keySet()
+          .removeIf(fileName ->
+              SegmentName.parse(fileName) instanceof SegmentName name
+                  && name.groupId() == partitionId);
+      holder.getDisk().restoreImage(files);
+    }
+    cluster.listNodes("b").forEach(SimulatedNode::start);
+    runForSeconds(5);
+
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    runForSeconds(30);
+
+    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.DELETED);
+    // A slow clock gives a reading that was never stored the timestamp of a lost segment.
+    int lastSequence = topology.getGateway(0).listSentSequences(0).getLast();
+    assertThat(readings.lookUpReading(0, lastSequence, topology.getGateway(0).getTimestampMs(1)))
+        .isEmpty();
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  @Test
   void historySurvivesATakeoverAndThenTheLossOfItsHost() {
     runForSeconds(100);
     fixture.destroySite("a");

@@ -84,16 +84,14 @@ final class StoredReadings {
 
   /** Returns those of {@code EQUAL}, {@code DELETED} and {@code UNAVAILABLE} that hold. */
   List<ReadingLookup.Fact> lookUpReading(int meter, int sequence) {
+    return lookUpReading(meter, sequence, topology.getGateway(meter).getTimestampMs(sequence));
+  }
+
+  List<ReadingLookup.Fact> lookUpReading(int meter, int sequence, long timestampMs) {
     Location location = Objects.requireNonNull(findLocation(meter));
     ReadingLookup lookup = new ReadingLookup(3);
     lookup.addProbe(
-        location.series(),
-        0,
-        sequence,
-        topology.getGateway(meter).getTimestampMs(sequence),
-        MeterGateway.createFields(meter),
-        0,
-        1);
+        location.series(), 0, sequence, timestampMs, MeterGateway.createFields(meter), 0, 1);
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     assertThat(location.history().lookUpReadings(lookup, () -> done.complete(true))).isTrue();
     cluster.waitForResult(done);

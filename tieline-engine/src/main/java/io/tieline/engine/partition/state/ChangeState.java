@@ -175,6 +175,10 @@ public final class ChangeState {
         new HistoryEntries(graph, this)
             .applyForcedRecovery(index, loss, loss.format2() ? input.readVarLong() : 0);
         rules.forgetActions(index, graph.getHistory().getId(), loss.wallClockMs());
+        SourceTable sources = graph.getSources();
+        sources
+            .getHistory()
+            .recordTakeover(sources.getCount(), sources::getKeyBounds, loss.wallClockMs());
       }
       epoch = next;
     } else if (operation == ChangeCommands.Operation.RELEASE_EXPORTS) {
