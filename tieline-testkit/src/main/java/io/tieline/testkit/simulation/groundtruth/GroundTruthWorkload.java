@@ -3,6 +3,10 @@ package io.tieline.testkit.simulation.groundtruth;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
+import io.tieline.api.Input;
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.rule.Rule;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
@@ -148,13 +152,31 @@ public final class GroundTruthWorkload {
         cluster, devices.values().stream().map(MeterDevice::getTruth).toList());
   }
 
-  /** Writes every reading of every meter to the log. */
+  /** Writes every reading of every meter to the log, and then the meter's state at its owner. */
   public void logReadings() {
-    devices.forEach((id, device) ->
-        device
-            .getTruth()
-            .getMeasurements()
-            .forEach(reading -> world.writeLog(id, reading.toString())));
+    devices.forEach((id, device) -> {
+      device.getTruth().getMeasurements().forEach(reading -> world.writeLog(id, reading.toString()));
+      partitionIds.forEach(partitionId -> logOwnedState(partitionId, device.getTruth()));
+    });
+  }
+
+  private void logOwnedState(int partitionId, MeterTruth meter) {
+    SimulatedNode node = cluster.findOwner(partitionId);
+    PartitionOwner owner =
+        node == null ? null : node.getNode().getPartitionHost().findOwner(partitionId);
+    if (owner == null) {
+      return;
+    }
+    ActorGraph graph = owner.getGraph();
+    int handle = graph.findHandle(graph.getSettings().findTypeIndex(GridTypes.METER), meter.getId());
+    if (handle >= 0) {
+      Input row = graph.readSource(handle);
+      FeedTable.Feed feed = graph.getFeeds().findFeed(graph.getSources().getFeedId(handle));
+      world.writeLog(
+          meter.getId(),
+          meter.computeBounds(world.getTimeNs(), world.getTimeNs()).describeState(row)
+              + (feed == null ? "" : ", behind " + feed.getKey()));
+    }
   }
 
   List<Gateway> getGateways() {

@@ -1,10 +1,14 @@
 package io.tieline.testkit.simulation.groundtruth;
 
+import io.tieline.api.Input;
+
 /**
  * Every state of one meter that the promises allow during a time interval. A state is mandatory
  * where its opposite is not allowed.
  */
 final class MeterBounds {
+  private static final String UNEXPECTED = " (UNEXPECTED)";
+
   int minNumber = Integer.MAX_VALUE;
   int maxNumber;
   long minPowerW = Long.MAX_VALUE;
@@ -44,6 +48,21 @@ final class MeterBounds {
 
   boolean mustBeHeld() {
     return !mayBeLive && !mayBeLastGasp;
+  }
+
+  /** Describes the meter's {@code row}, and marks each property that these bounds exclude. */
+  String describeState(Input row) {
+    long number = Math.max(0, row.get(row.getSchema().fields().indexOf("energy_wh")));
+    return "shows #"
+        + number
+        + (number < minNumber || number > maxNumber ? UNEXPECTED : "")
+        + describeFlag("silent", row.isSilent(), mayBeSilent, mustBeSilent)
+        + describeFlag("unreachable", row.isUnreachable(), mayBeUnreachable, mustBeUnreachable)
+        + describeFlag("held", row.isHeld(), mayBeHeld, mustBeHeld());
+  }
+
+  private static String describeFlag(String name, boolean isSet, boolean mayBeSet, boolean mustBeSet) {
+    return (isSet ? ", " : ", not ") + name + ((isSet ? !mayBeSet : mustBeSet) ? UNEXPECTED : "");
   }
 
   /** Returns the highest value of {@code sign * power_w} that a rule may count. */
