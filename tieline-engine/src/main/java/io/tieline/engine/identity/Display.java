@@ -143,12 +143,12 @@ public final class Display {
   private Effect decideEffect(
       int handle, long generation, long sequence, long measuredMs, Verdict verdict) {
     higher = hasHigherKey(handle, generation, sequence);
-    if (verdict == Verdict.OVERTAKEN && !higher) {
+    boolean measuredInFuture = Timestamps.isInFuture(measuredMs, wallClockMs);
+    long attestedMs = measuredInFuture ? NULL : measuredMs;
+    if (verdict == Verdict.OVERTAKEN && !higher && !isMeasuredLater(attestedMs)) {
       return Effect.LATE;
     }
     loadClock(handle);
-    boolean measuredInFuture = Timestamps.isInFuture(measuredMs, wallClockMs);
-    long attestedMs = measuredInFuture ? NULL : measuredMs;
     Effect effect = decideShown(generation, sequence, attestedMs, verdict);
     if (effect.isShown()) {
       long lagMs = Math.abs(wallClockMs - (attestedMs == NULL ? timestampMs : attestedMs));
@@ -208,14 +208,13 @@ public final class Display {
     boolean mayRestart = verdict != Verdict.NEW || isFarBelow(sequence, rows[offset + SEQUENCE]);
     boolean eligible = higher || mayRestart || !sameKind || !sameGeneration;
     steady = eligible && !backfill && probation.addEvent(this);
-    if (attestedMs != NULL) {
-      long leadMs = attestedMs - rows[offset + SHOWN_UNIX_MS];
-      if (leadMs > MEASUREMENT_TOLERANCE_MS) {
-        return Effect.HELD;
-      }
-      if (leadMs < -MEASUREMENT_TOLERANCE_MS && hasFlag(ATTESTED)) {
-        return Effect.LATE;
-      }
+    if (isMeasuredLater(attestedMs)) {
+      return Effect.HELD;
+    }
+    if (attestedMs != NULL
+        && hasFlag(ATTESTED)
+        && attestedMs - rows[offset + SHOWN_UNIX_MS] < -MEASUREMENT_TOLERANCE_MS) {
+      return Effect.LATE;
     }
     if (higher || steady || (mayRestart && sameGeneration && isRestart(verdict))) {
       return Effect.HELD;
@@ -225,6 +224,11 @@ public final class Display {
     }
     boolean justOvertaken = sequence == NULL && stepMs >= -liveMs;
     return eligible && !justOvertaken ? Effect.AMBIGUOUS : Effect.LATE;
+  }
+
+  private boolean isMeasuredLater(long attestedMs) {
+    return attestedMs != NULL
+        && attestedMs - rows[offset + SHOWN_UNIX_MS] > MEASUREMENT_TOLERANCE_MS;
   }
 
   /** Returns whether a possible restart needs no probation. */

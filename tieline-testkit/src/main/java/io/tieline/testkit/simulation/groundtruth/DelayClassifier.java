@@ -20,6 +20,9 @@ final class DelayClassifier {
   /** An earlier probation can take 12 s to end, the next takes 30 s, and a reading follows each. */
   private static final long SETTLING_NS = 47 * SECOND_NS;
 
+  /** A failover can add this much to an offset. */
+  private static final long MAX_OWNER_TIME_ERROR_NS = SECOND_NS / 4;
+
   private final boolean hasRunningClock;
 
   /** A restart of the site counts as a gap. */
@@ -27,6 +30,12 @@ final class DelayClassifier {
 
   /** An offset that differs by less from the usual one, or from 0, needs no probation. */
   private final long toleranceNs;
+
+  /** The same for a wrong clock whose meter was not live. */
+  private final long toleranceAfterGapNs;
+
+  /** The usual offset of a wrong clock includes the delay of its first reading. */
+  private boolean hasDelayedFirstOffset;
 
   private @Nullable Measurement previous;
   private boolean hasClockStepped;
@@ -41,6 +50,7 @@ final class DelayClassifier {
     this.mayHaveRestartedSince = mayHaveRestartedSince;
     this.hasRunningClock = hasRunningClock;
     toleranceNs = silentAfterNs - TIMELY_NS;
+    toleranceAfterGapNs = silentAfterNs / 2 - MAX_OWNER_TIME_ERROR_NS;
   }
 
   /** Sets {@code currentUntilNs}, {@code hasSteadyOffset} and {@code hasUsualOffset}. */
@@ -86,6 +96,10 @@ final class DelayClassifier {
             || reading.hasMeasuredTime()
             || (!hasClockStepped && Math.abs(reading.getClockErrorNs()) < toleranceNs);
     long delayNs = reading.mayBeLost ? NEVER : reading.acknowledgedNs - reading.measuredNs;
+    hasDelayedFirstOffset |=
+        previous == null
+            && delayNs > toleranceAfterGapNs
+            && Math.abs(reading.getClockErrorNs()) >= toleranceNs;
     boolean isDelayRelevant =
         (hidesDelay && delayNs > toleranceNs) || (!reading.hasUsualOffset && delayNs > TIMELY_NS);
     if (isDelayRelevant && (reading.hasResult() || reading.mayBeLost)) {
@@ -93,14 +107,19 @@ final class DelayClassifier {
     }
   }
 
-  /** An old first reading does. A gap restarts a probation, and ends a stopped clock's liveness. */
+  /** An old first reading does. A gap restarts a probation, and starts one for a stopped clock or after a delayed first offset. */
   private boolean mayNeedProbation(Measurement reading) {
     return previous == null
         ? reading.getClockErrorNs() < TIMELY_NS - MAX_CLOCK_ERROR_NS
-        : (!hasRunningClock || reading.measuredNs <= settledNs)
+        : (!hasRunningClock || hasDelayedFirstOffset || reading.measuredNs <= settledNs)
             && (reading.measuredNs - previous.measuredNs > toleranceNs
                 || reading.number > previous.number + 1
+                || (!hasRunningClock && hasCounterFallen(previous, reading))
                 || mayHaveRestartedSince.test(previous.sentNs));
+  }
+
+  private static boolean hasCounterFallen(Measurement earlier, Measurement reading) {
+    return reading.hasSequence() && reading.generation == earlier.generation && reading.sequence <= earlier.sequence;
   }
 
   /** A constant delay cannot be distinguished from a clock that was set back. */

@@ -251,6 +251,10 @@ final class Gateway {
             .anyMatch(reading -> Math.min(reading.acknowledgedNs, reading.rejectedNs) >= timeNs);
   }
 
+  boolean mayJoinFeedWith(Measurement reading) {
+    return isFeed && joiningReadings.contains(reading);
+  }
+
   boolean mayBeRetiredSince(long timeNs) {
     return retirementDeadlineNs >= timeNs;
   }

@@ -175,7 +175,7 @@ public final class GroundTruthWorkload {
       world.writeLog(
           meter.getId(),
           meter.computeBounds(world.getTimeNs(), world.getTimeNs()).describeState(row)
-              + (feed == null ? "" : ", behind " + feed.getKey()));
+              + (feed == null ? "" : ", behind " + feed.getKey().replace('\0', '/')));
     }
   }
 

@@ -255,7 +255,8 @@ final class MeterTruth implements ReadingHistory {
             previous.mayBeLost(fromNs, toNs) || (isSuccessorLost && previous.isFeed());
         bounds.mayHaveUnconfirmedFeed |=
             (previous.isFeed() && reading.joinedNs > fromNs - FIRST_CONFIRMATION_NS)
-                || previous.mayLackProofSince(fromNs - FIRST_CONFIRMATION_NS);
+                || previous.mayLackProofSince(fromNs - FIRST_CONFIRMATION_NS)
+                || instances.mayLackProofAfterAdoption(previous, fromNs - FIRST_CONFIRMATION_NS);
         hasExpiredFeed &= previous.hasExpiredProof(toNs);
         mustBeUnreachable &=
             previous.mustBeLost(toNs) && reading.joinedNs < toNs - Gateway.LOSS_LIMIT_NS;

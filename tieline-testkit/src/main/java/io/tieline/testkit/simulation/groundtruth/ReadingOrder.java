@@ -79,12 +79,21 @@ final class ReadingOrder {
         .filter(older -> older.number < newer.number)
         .allMatch(older ->
             older.isDurableBefore(newer.sentNs)
-                ? older.replacedNs < newer.sentNs || mustReplace(newer, older)
+                ? older.replacedNs < newer.sentNs
+                    || (mustReplace(newer, older) && !mayBeCorrection(newer, older))
                 : isEvidentlyLate(older, newer)
                     && mustReplace(newer, older)
                     && (older.hasMeasuredTime()
                         || !older.isSentAsCurrent
                         || older.timestampMs <= newer.timestampMs));
+  }
+
+  /** A restart whose timestamp has not risen is shown, but held until the next reading. */
+  private static boolean mayBeCorrection(Measurement newer, Measurement older) {
+    return !newer.hasMeasuredTime()
+        && newer.generation == older.generation
+        && !hasHigherKey(newer, older)
+        && newer.timestampMs <= older.timestampMs;
   }
 
   /** Returns whether {@code newer} is shown if it arrives while {@code older} is. */

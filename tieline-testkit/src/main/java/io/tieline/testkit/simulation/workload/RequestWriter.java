@@ -81,6 +81,8 @@ public final class RequestWriter implements ReadingWriter {
     // A process that was paused keeps its token, and one that was restarted has none.
     if (stopped && world.getRandom().nextBoolean()) {
       feedToken = null;
+      // The replies to the former process's requests do not reach the new one.
+      tokenRequestNs = world.getTimeNs();
       instanceChangeNs = world.getTimeNs();
     }
   }
