@@ -43,6 +43,52 @@ class AmbiguousReadingTest {
     meter.assertLive(10, 12);
   }
 
+  /** The second history has a backlog that drains, and a first reading with a longer delay. */
+  @Test
+  void holdsAWrongClockAfterASilenceIfItsFirstReadingWasDelayed() {
+    meter.clockErrorMs = 20_000;
+    Reading first = meter.measureReading(1, 1);
+    meter.cluster.runForMs(4_000);
+    meter.sendReading(first);
+    meter.reportReadings(2, 3, true);
+    meter.assertLive(3, 3);
+    meter.cluster.runForMs(10_000);
+    meter.reportReadings(4, 4, true);
+    assertLiveOrHeld(4, 4, 4);
+    meter.reportReadings(5, 20, true);
+    meter.assertLive(20, 20);
+  }
+
+  /** The second history has a corrected series under its old keys. */
+  @Test
+  void holdsARestartedCounterWhoseClockHasStopped() {
+    for (long sequence : new long[] {1, 2, 3}) {
+      sendWithTimestamp(meter.measureReading(sequence, 10), meter.startMs);
+    }
+    sendWithTimestamp(meter.measureReading(1, 20), meter.startMs);
+    assertLiveOrHeld(20, 20, 4);
+    for (long sequence = 2; sequence <= 17; sequence++) {
+      sendWithTimestamp(meter.measureReading(sequence, 20), meter.startMs);
+    }
+    meter.assertLive(20, 20);
+  }
+
+  /** The second history has timestamps in milliseconds, and a delay of 14 s. */
+  @Test
+  void holdsTimestampsThatCountReadingsAfterAGapButListsNoOutage() {
+    sendWithTimestamp(meter.measureReading(1, 10), 1);
+    meter.cluster.runForMs(12_000);
+    sendWithTimestamp(meter.measureReading(30, 20), 30);
+    assertLiveOrHeld(20, 20, 2);
+    assertThat(meter.readTransformer()).containsEntry("dark_meter_count", 0L);
+  }
+
+  private void sendWithTimestamp(Reading reading, long timestampMs) {
+    meter.sendReading(
+        new Reading(
+            "M1", 0, reading.sequence(), timestampMs, reading.measuredMs(), reading.fields()));
+  }
+
   /** The second history has a reading from before a reset. */
   @Test
   void holdsAClockThatIsSetBackToAWrongTime() {

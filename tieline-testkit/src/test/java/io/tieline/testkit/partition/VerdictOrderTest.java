@@ -121,6 +121,19 @@ final class VerdictOrderTest {
   }
 
   @Test
+  void theLaterMeasuredTimeWinsAlthoughItsLookupWasOvertaken() {
+    ScriptedMeter meter = new ScriptedMeter();
+    meter.sendsMeasuredTimes = true;
+    meter.reportReadings(1, 3, true);
+    Reading beforeRestart = meter.measureReading(4, 40);
+    Reading afterRestart = meter.measureReading(1, 50);
+
+    meter.sendReadings(false, List.of(afterRestart, beforeRestart));
+
+    meter.assertLive(50, 5);
+  }
+
+  @Test
   void aRestartedCounterStopsNeedingLookups() {
     cluster.save(cluster.createCurrentReading("M1", 65_535, 10));
     for (int sequence = 0; sequence < 31; sequence++) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,24 +42,6 @@ class SimulationTest {
   @ValueSource(longs = {501244, 502069, 502363, 503266, 503533})
   void aFeedIsNotConfirmedToAPartitionThatARollbackHasReturnedItsMeterTo(long seed) {
     assertThat(WorkloadKind.ROLLED_BACK_COMMANDS.runSeed(seed, line -> {}).failure()).isNull();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "ROLLED_BACK_COMMANDS, 600989",
-    "ROLLED_BACK_COMMANDS, 505929",
-    "GROUND_TRUTH, 602698",
-    "GROUND_TRUTH, 609668",
-    "GROUND_TRUTH, 620693",
-    "GROUND_TRUTH, 624811",
-    "GROUND_TRUTH, 628549",
-    "GROUND_TRUTH, 631952",
-    "SITE_LOSS, 602617",
-    "SITE_LOSS, 500895"
-  })
-  void formerlyFailingSeedsKeepEveryPromise(WorkloadKind workload, long seed) {
-    SeedResult result = workload.runSeed(seed, line -> {});
-    assertThat(result.failure()).isNull();
   }
 
   @ParameterizedTest

@@ -107,7 +107,10 @@ final class DelayClassifier {
     }
   }
 
-  /** An old first reading does. A gap restarts a probation, and starts one for a stopped clock or after a delayed first offset. */
+  /**
+   * An old first reading does. A gap restarts a probation, and starts one for a stopped clock or
+   * after a delayed first offset.
+   */
   private boolean mayNeedProbation(Measurement reading) {
     return previous == null
         ? reading.getClockErrorNs() < TIMELY_NS - MAX_CLOCK_ERROR_NS
@@ -119,7 +122,9 @@ final class DelayClassifier {
   }
 
   private static boolean hasCounterFallen(Measurement earlier, Measurement reading) {
-    return reading.hasSequence() && reading.generation == earlier.generation && reading.sequence <= earlier.sequence;
+    return reading.hasSequence()
+        && reading.generation == earlier.generation
+        && reading.sequence <= earlier.sequence;
   }
 
   /** A constant delay cannot be distinguished from a clock that was set back. */

@@ -2,8 +2,8 @@ package io.tieline.testkit.simulation.groundtruth;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
-import io.tieline.api.ViewDefinition;
 import io.tieline.api.Input;
+import io.tieline.api.ViewDefinition;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.FeedTable;
@@ -155,7 +155,10 @@ public final class GroundTruthWorkload {
   /** Writes every reading of every meter to the log, and then the meter's state at its owner. */
   public void logReadings() {
     devices.forEach((id, device) -> {
-      device.getTruth().getMeasurements().forEach(reading -> world.writeLog(id, reading.toString()));
+      device
+          .getTruth()
+          .getMeasurements()
+          .forEach(reading -> world.writeLog(id, reading.toString()));
       partitionIds.forEach(partitionId -> logOwnedState(partitionId, device.getTruth()));
     });
   }
@@ -168,7 +171,8 @@ public final class GroundTruthWorkload {
       return;
     }
     ActorGraph graph = owner.getGraph();
-    int handle = graph.findHandle(graph.getSettings().findTypeIndex(GridTypes.METER), meter.getId());
+    int handle =
+        graph.findHandle(graph.getSettings().findTypeIndex(GridTypes.METER), meter.getId());
     if (handle >= 0) {
       Input row = graph.readSource(handle);
       FeedTable.Feed feed = graph.getFeeds().findFeed(graph.getSources().getFeedId(handle));

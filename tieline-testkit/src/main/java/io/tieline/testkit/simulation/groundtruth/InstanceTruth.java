@@ -36,8 +36,10 @@ record InstanceTruth(String site, long silentAfterNs, Disruptions disruptions) {
     Gateway peer = reading.gateway.getPeer();
     // A new instance of a lost feed is lost until its confirmation is logged.
     boolean mayBeNewInstance =
-        reading.acknowledgedNs >= fromNs - RESTORATION_NS && reading.gateway.mayJoinFeedWith(reading);
-    return ((mayBeNewInstance || mayBeOrphaned(reading)) && mayAwaitAdoption(reading.gateway, fromNs, toNs))
+        reading.acknowledgedNs >= fromNs - RESTORATION_NS
+            && reading.gateway.mayJoinFeedWith(reading);
+    return ((mayBeNewInstance || mayBeOrphaned(reading))
+            && mayAwaitAdoption(reading.gateway, fromNs, toNs))
         || (peer != null
             && (mayBeNewInstance || mayBeAdoptedByPeer(reading, toNs))
             && mayAwaitAdoption(peer, fromNs, toNs));

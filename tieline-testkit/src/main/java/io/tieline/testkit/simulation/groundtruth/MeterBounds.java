@@ -61,7 +61,8 @@ final class MeterBounds {
         + describeFlag("held", row.isHeld(), mayBeHeld, mustBeHeld());
   }
 
-  private static String describeFlag(String name, boolean isSet, boolean mayBeSet, boolean mustBeSet) {
+  private static String describeFlag(
+      String name, boolean isSet, boolean mayBeSet, boolean mustBeSet) {
     return (isSet ? ", " : ", not ") + name + ((isSet ? !mayBeSet : mustBeSet) ? UNEXPECTED : "");
   }
 
