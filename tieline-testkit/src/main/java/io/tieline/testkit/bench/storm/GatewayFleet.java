@@ -22,7 +22,7 @@ import java.util.function.Function;
 
 /** The gateways of one shard. Each has its own connections, and many share a thread. */
 final class GatewayFleet implements AutoCloseable {
-  private static final int GATEWAYS_PER_THREAD = 200;
+  private static final int GATEWAYS_PER_THREAD = 125;
   private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(60);
 
   private record BinaryMember(GatewayPlan plan, ClientThread thread, BinaryGateway gateway) {}

@@ -6,24 +6,28 @@ import io.tieline.client.transport.Credentials;
 import io.tieline.testkit.bench.storm.MeterModel.Reading;
 import io.tieline.testkit.bench.storm.StormPlan.GatewayPlan;
 import java.net.URI;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.agrona.collections.Hashing;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 import tools.jackson.databind.JsonNode;
 
 /**
  * A gateway that posts CSV every 200 ms, as docs/feeds.md prescribes. It uses one connection while
  * replies are on time. If one is not, the next request goes to another node, with all
- * unacknowledged readings. Backfill has its own connection. It belongs to one event loop.
+ * unacknowledged readings. A reading that stays unacknowledged for a cycle is demoted to backfill,
+ * which has its own connection. It belongs to one event loop.
  */
 final class HttpGateway {
   private static final int SEND_INTERVAL_MS = 200;
-  private static final int MAX_BODY_READING_COUNT = 10_000;
+  private static final int MAX_BODY_READING_COUNT = 4_000;
+
+  /** The {@code Retry-After} of a 503, which backfill obeys. */
+  private static final int BACKFILL_RETRY_DELAY_MS = 1_000;
+
   private static final String CSV_HEADER =
       "meter_id,generation,sequence,timestamp_ms,power_w,voltage_mv,energy_wh\n";
 
@@ -34,8 +38,8 @@ final class HttpGateway {
   private final HttpConnection backfillConnection;
   private final StringBuilder body = new StringBuilder();
 
-  /** The current readings that were posted and have no final result, and their order. */
-  private final LongHashSet unacknowledgedTags = new LongHashSet();
+  /** When each current reading without a final result was first posted. */
+  private final Long2LongHashMap postTimesMs = new Long2LongHashMap(Long.MIN_VALUE);
 
   private long[] postedTags = {};
   private HttpConnection preferredConnection;
@@ -45,6 +49,7 @@ final class HttpGateway {
   private long newestTokenRequestMs = Long.MIN_VALUE;
   private int nodeIndex;
   private long nextSendMs;
+  private long nextBackfillMs = Long.MIN_VALUE;
 
   HttpGateway(
       EventLoop loop,
@@ -92,7 +97,7 @@ final class HttpGateway {
       if (!preferredConnection.isBusy()) {
         postCurrentReadings();
       }
-      if (!backfillConnection.isBusy()) {
+      if (!backfillConnection.isBusy() && nextSendMs >= nextBackfillMs) {
         postBackfill();
       }
     }
@@ -102,10 +107,16 @@ final class HttpGateway {
 
   private void postCurrentReadings() {
     LongStream.Builder builder = LongStream.builder();
-    Arrays.stream(postedTags).filter(unacknowledgedTags::contains).forEach(builder);
-    while (unacknowledgedTags.size() < MAX_BODY_READING_COUNT && !traffic.currentTags.isEmpty()) {
+    for (long tag : postedTags) {
+      if (postTimesMs.get(tag) > nextSendMs - StormSchedule.CYCLE_MS) {
+        builder.add(tag);
+      } else if (removePostedTag(tag)) {
+        traffic.addBackfillTag(tag);
+      }
+    }
+    while (postTimesMs.size() < MAX_BODY_READING_COUNT && !traffic.currentTags.isEmpty()) {
       long tag = traffic.currentTags.pollLong();
-      unacknowledgedTags.add(tag);
+      postTimesMs.put(tag, nextSendMs);
       builder.add(tag);
     }
     if (traffic.currentTags.isEmpty() || passedToken.isEmpty()) {
@@ -122,8 +133,17 @@ final class HttpGateway {
             newestTokenRequestMs = requestMs;
             newestToken = reply.path("feed_token").asString();
           }
-          recordResults(tags, reply, unacknowledgedTags::remove, tag -> {});
+          recordResults(tags, reply, this::removePostedTag, tag -> {});
         });
+  }
+
+  private boolean removePostedTag(long tag) {
+    return postTimesMs.remove(tag) != postTimesMs.missingValue();
+  }
+
+  private void retryBackfill(long tag) {
+    nextBackfillMs = nextSendMs + BACKFILL_RETRY_DELAY_MS;
+    traffic.addBackfillTag(tag);
   }
 
   private void postBackfill() {
@@ -134,9 +154,9 @@ final class HttpGateway {
             .toArray();
     if (tags.length > 0) {
       backfillConnection.postCsv(
-          path + "&backfill=true",
+          path + "&backfill=true&feed_token=" + newestToken,
           formatBody(tags),
-          reply -> recordResults(tags, reply, tag -> true, traffic::addBackfillTag));
+          reply -> recordResults(tags, reply, tag -> true, this::retryBackfill));
     }
   }
 
@@ -159,7 +179,9 @@ final class HttpGateway {
     return body;
   }
 
-  /** {@code completer} returns false for a reading that another request has completed. */
+  /**
+   * {@code completer} returns false for a reading that another request has completed or demoted.
+   */
   private void recordResults(
       long[] tags, JsonNode reply, LongPredicate completer, LongConsumer retrier) {
     if (!reply.has("saved_count")) {
