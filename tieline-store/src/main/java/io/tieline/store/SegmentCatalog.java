@@ -41,7 +41,14 @@ public record SegmentCatalog(
 
   /** Returns the number of files that no node has. */
   public long countLostSegments() {
-    return segments.stream().filter(segment -> segment.lost() && segment.byteCount() > 0).count();
+    return listLostIds().size();
+  }
+
+  public List<Long> listLostIds() {
+    return segments.stream()
+        .filter(segment -> segment.lost() && segment.byteCount() > 0)
+        .map(Segment::id)
+        .toList();
   }
 
   public boolean containsFile(SegmentName name) {

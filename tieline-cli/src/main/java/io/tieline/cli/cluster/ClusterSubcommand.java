@@ -129,12 +129,6 @@ abstract class ClusterSubcommand extends SessionSubcommand {
                 String.join(",", group.replicas()),
                 group.catalog() ? "" : "  " + group.sourceCount() + " sources"));
         group.problems().forEach(problem -> lines.add("    " + problem));
-        if (group.lostSegmentCount() > 0) {
-          lines.add(
-              "    no node has "
-                  + group.lostSegmentCount()
-                  + " of its segments of stored readings");
-        }
       }
     }
     status

@@ -182,6 +182,6 @@ final class StatusReporter {
         index == null ? 0 : index.getLossWallClockMs(),
         rules == null ? List.of() : rules.listProblems(),
         history == null ? 0 : history.getOverdueBytes(),
-        history == null ? 0 : history.getCommittedCatalog().countLostSegments());
+        history == null ? 0 : history.countUnacknowledgedLosses());
   }
 }

@@ -131,6 +131,11 @@ public final class PartitionHistory {
     return repairer.countMissingBytes();
   }
 
+  /** On a leader: returns the number of lost segments that no operator has acknowledged. */
+  public long countUnacknowledgedLosses() {
+    return isLeading() ? getState().countUnacknowledgedLosses() : 0;
+  }
+
   long computeExpiryCutoffMs() {
     return repairer.computeExpiryCutoffMs();
   }

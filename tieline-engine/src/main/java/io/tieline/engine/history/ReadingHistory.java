@@ -46,6 +46,7 @@ public final class ReadingHistory {
   private SegmentCatalog catalog = SegmentCatalog.EMPTY;
   private Incarnations incarnations = new Incarnations();
   private Position endPosition = new Position();
+  private List<Long> acknowledgedLostIds = List.of();
   private int catalogOffset;
   private long unsealedBytes;
   private long unsealedReadingCount;
@@ -169,6 +170,15 @@ public final class ReadingHistory {
     catalog = edited;
   }
 
+  /** Stops {@link #countUnacknowledgedLosses} from counting the segments that are lost now. */
+  public void acknowledgeLosses() {
+    acknowledgedLostIds = catalog.listLostIds();
+  }
+
+  public long countUnacknowledgedLosses() {
+    return catalog.listLostIds().stream().filter(id -> !acknowledgedLostIds.contains(id)).count();
+  }
+
   public SegmentCatalog getCatalog() {
     return catalog;
   }
@@ -227,6 +237,7 @@ public final class ReadingHistory {
     imports.writeSnapshot(output);
     fastClocks.writeSnapshot(output);
     takeoverBounds.write(output);
+    output.writeList(acknowledgedLostIds, WireWriter::writeLong);
   }
 
   /**
@@ -249,5 +260,6 @@ public final class ReadingHistory {
     imports.restoreSnapshot(input);
     fastClocks.restoreSnapshot(input);
     takeoverBounds = TakeoverBounds.read(input);
+    acknowledgedLostIds = input.readList(WireReader::readLong);
   }
 }

@@ -315,6 +315,12 @@ public record ClusterStatus(
               + lossWallClockMs / 1000
               + ": its disks were old copies, a forced recovery lacked them, or its reconciliation discarded or could not restore some state. Apply the topology file, run 'tieline cluster salvage' or send the missing events again, then run 'tieline cluster acknowledge-loss'");
     }
+    if (lostSegmentCount > 0) {
+      problems.add(
+          "no node has "
+              + lostSegmentCount
+              + " of its segments of stored readings. Start a node that has the files, or run 'tieline cluster acknowledge-loss'");
+    }
     SiteEpoch.Loss lateLoss =
         PartitionInfo.isCatalog(group.id()) ? site.epoch().unacknowledgedLoss() : null;
     if (lateLoss != null) {
@@ -353,7 +359,7 @@ public record ClusterStatus(
         group.replicas(),
         sortedVoters,
         sourceCount,
-        lossWallClockMs != 0 || lateLoss != null,
+        lossWallClockMs != 0 || lateLoss != null || lostSegmentCount > 0,
         applicationVersion,
         problems,
         lostSegmentCount);

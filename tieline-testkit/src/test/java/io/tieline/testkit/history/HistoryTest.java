@@ -10,6 +10,9 @@ import static io.tieline.testkit.history.HistoryFixture.readSegmentFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.topology.LossAcknowledgement;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
@@ -164,6 +167,13 @@ class HistoryTest {
     assertThat(
             site.readPage(reading.meterId(), 0, Long.MAX_VALUE, new long[0], 10).retainedFromMs())
         .isEqualTo(segment.maxSavedMs() + 1);
+    ClusterMap map = site.cluster.getNewestMap(HistoryFixture.SITE);
+    ClusterStatus status = site.cluster.waitForResult(ClusterStatus.collect(site.admin, map));
+    assertThat(status.healthy()).isFalse();
+    assertThat(status.toString()).contains("no node has 1 of its segments");
+    site.cluster.waitForResult(LossAcknowledgement.acknowledgeLosses(site.admin, map));
+    assertThat(site.cluster.waitForResult(ClusterStatus.collect(site.admin, map)).toString())
+        .doesNotContain("no node has");
 
     absent.kill();
     absent.getDisk().restoreImage(intactImage);

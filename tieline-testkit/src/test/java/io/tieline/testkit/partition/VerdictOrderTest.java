@@ -56,6 +56,27 @@ final class VerdictOrderTest {
   }
 
   @Test
+  void readingsInAKnownGapNeedNoSecondEntry() {
+    cluster.save(
+        cluster.createCurrentReading("M1", 1, 10),
+        cluster.createCurrentReading("M1", 100, 10),
+        cluster.createCurrentReading("M1", 102, 10));
+    Reading[] late = {
+      cluster.createCurrentReading("M1", 2, 20),
+      cluster.createCurrentReading("M1", 99, 20),
+      cluster.createCurrentReading("M1", 101, 20)
+    };
+    partition.stalled = true;
+    List<EventResult> results = submitReadings(late);
+
+    partition.commitProposals();
+
+    assertThat(results).containsExactly(SAVED_NOT_SHOWN, SAVED_NOT_SHOWN, SAVED_NOT_SHOWN);
+    partition.stalled = false;
+    assertThat(cluster.save(late)).containsExactly(DUPLICATE, DUPLICATE, DUPLICATE);
+  }
+
+  @Test
   void aNewTermDiscardsLookupsAndUncommittedOriginals() {
     partition.stalled = true;
     submitReadings(createReading("M1", 1, 10));

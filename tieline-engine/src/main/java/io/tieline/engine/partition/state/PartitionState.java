@@ -152,6 +152,7 @@ public final class PartitionState {
           return REFUSAL_PREFIX + "the partition has no topology yet";
         } else if (type == EntryType.LOSS_ACKNOWLEDGEMENT) {
           graph.getHistory().acknowledgeLoss();
+          graph.getSources().getHistory().acknowledgeLosses();
         } else if (type == EntryType.LOSS_REPORT) {
           graph.getHistory().recordLoss(graph.getWallClockMs());
         } else if (type == EntryType.VERIFICATION) {

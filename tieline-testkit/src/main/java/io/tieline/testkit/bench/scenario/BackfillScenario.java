@@ -23,14 +23,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
  * Measures the steady load, and then again while every twentieth meter backfills an hour, without
  * sequences, in random order and as fast as the cluster accepts it. Refused readings are resent.
+ *
+ * @param flood whether the readings are not declared as backfill, and are all sent a second time
  */
-final class BackfillScenario implements Scenario {
+record BackfillScenario(boolean flood) implements Scenario {
   private static final int METERS_PER_BACKFILLED_METER = 20;
   private static final int INTERVAL_MS = 2_000;
   private static final int JITTER_MS = 128;
@@ -44,7 +47,7 @@ final class BackfillScenario implements Scenario {
 
   @Override
   public Report run(BenchOptions options) throws IOException, InterruptedException {
-    options.requireLocal("backfill");
+    options.requireLocal(flood ? "flood" : "backfill");
     long endMs = System.currentTimeMillis() - INTERVAL_MS;
     try (Harness harness = Harness.start(options);
         ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -53,13 +56,22 @@ final class BackfillScenario implements Scenario {
       long expectedCount = 0;
       for (String site : harness.getTopology().listSites()) {
         List<String> meterIds = selectMeters(harness, site);
-        SplittableRandom random = new SplittableRandom(options.shape().seed() + writers.size());
-        expectedCount += (long) meterIds.size() * READINGS_PER_METER;
+        long seed = options.shape().seed() + writers.size();
+        int passCount = flood ? 2 : 1;
+        expectedCount += (long) passCount * meterIds.size() * READINGS_PER_METER;
         writers.add(() -> {
           try (TielineClient client = harness.getAccess().connect(site)) {
             Queue<Long> refusedTags = new ConcurrentLinkedQueue<>();
             EventWriter writer = openWriter(client, acknowledgedCount, refusedTags);
-            return writeBackfill(writer, refusedTags, meterIds, endMs, random);
+            for (int pass = 1; pass <= passCount; pass++) {
+              if (!writeBackfill(
+                  writer, refusedTags, meterIds, endMs, new SplittableRandom(seed))) {
+                throw new TimeoutException(
+                    "readings had no result after " + FLUSH_TIMEOUT.toSeconds() + " s");
+              }
+              options.progress().accept(site + " has completed pass " + pass);
+            }
+            return true;
           }
         });
       }
@@ -73,7 +85,7 @@ final class BackfillScenario implements Scenario {
         }
       }
       Measurement measurement = window.close(Harness.MARKER_TIMEOUT);
-      options.progress().accept(acknowledgedCount + " backfilled readings were acknowledged");
+
       errors.forEach(options.progress());
       if (acknowledgedCount.sum() != expectedCount) {
         errors.add(
@@ -104,12 +116,12 @@ final class BackfillScenario implements Scenario {
     return selectedIds;
   }
 
-  private static EventWriter openWriter(
+  private EventWriter openWriter(
       TielineClient client, LongAdder acknowledgedCount, Queue<Long> refusedTags)
       throws InterruptedException {
     return client.openWriter(
         WriterOptions.forType(GridTypes.METER)
-            .withBackfill(true)
+            .withBackfill(!flood)
             .withListener((tag, result) -> {
               if (result.isAcknowledged()) {
                 acknowledgedCount.increment();

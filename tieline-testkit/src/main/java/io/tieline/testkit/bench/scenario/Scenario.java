@@ -36,7 +36,9 @@ public interface Scenario {
     scenarios.put("site-loss", new SiteLossScenario());
     scenarios.put("slow-subscriber", new SlowSubscriberScenario());
     scenarios.put("startup", new StartupScenario());
-    scenarios.put("backfill", new BackfillScenario());
+    scenarios.put("backfill", new BackfillScenario(false));
+    scenarios.put("flood", new BackfillScenario(true));
+    scenarios.put("replay", new ReplayScenario());
     scenarios.put("paging", ReadScenario.PAGING);
     scenarios.put("queries", ReadScenario.QUERIES);
     scenarios.put("overload", new OverloadScenario());
