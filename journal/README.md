@@ -33,6 +33,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Exact identity](exact-identity.md) | Verdicts before logging, and deviations from the model |
 | | [Replicating the store](store-replication.md) | Where unsealed readings live, and when a segment counts |
 | | [Sealing](store-sealing.md) | Encoding, sealing and merging segments |
+| | [Look-up cost](lookup-cost.md) | The key cache, gaps below the marks, and floods |
 | | [History transfer](history-transfer.md) | Stored readings for standbys, backups and moved meters |
 | | [Standby order](standby-order.md) | Log positions instead of clocks |
 | | [History in takeovers](takeover-history.md) | Replays beside missing segments, and the slow return of a site |
