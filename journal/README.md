@@ -93,6 +93,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
 | | [Code review](code-review.md) | The speed changes read independently, and simulated with small limits |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
+| | [The storm benchmark](storm.md) | Outages, backlog, moves and failovers at once |
 | | [Gains](gains.md) | Each speed commit against its parent, and those that gained nothing |
 | | [Baseline](baseline.md) | The first complete version, against which later ones are measured |
 | | [Release comparison](release-comparison.md) | What the correctness work cost against 0.1.0, run by run |

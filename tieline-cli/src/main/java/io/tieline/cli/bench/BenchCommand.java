@@ -102,8 +102,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--without",
       split = ",",
       paramLabel = "PART",
-      description =
-          "For storm: omit outage, backlog, undeclared, restarts, moves, kills, http or rules.")
+      description = "For storm: omit outage, backlog, undeclared, restarts, moves, kills or http.")
   private Set<StormOptions.Part> omittedParts = Set.of();
 
   @Option(names = "--keep-logs", description = "Keep the nodes' logs of a correct run too.")

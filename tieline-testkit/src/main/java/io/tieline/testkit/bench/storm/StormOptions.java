@@ -29,8 +29,7 @@ public record StormOptions(Variant variant, Set<Part> omittedParts) {
     MOVES,
     KILLS,
     /** Without it, every gateway uses the binary protocol. */
-    HTTP,
-    RULES
+    HTTP
   }
 
   boolean includes(Part part) {

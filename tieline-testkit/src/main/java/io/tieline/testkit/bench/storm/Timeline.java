@@ -35,8 +35,7 @@ final class Timeline {
     RESTORATION_LAG_MS,
     /** Labelled with the node's index. */
     LOOP_TASK_US,
-    GENERATOR_DELAY_MS,
-    COMMAND_DELAY_MS;
+    GENERATOR_DELAY_MS;
 
     long combineValues(long first, long second) {
       return switch (this) {

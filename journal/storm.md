@@ -1,0 +1,43 @@
+# The storm benchmark
+
+Each earlier scenario has one kind of trouble and a few clients. A storm has all of them at once, with thousands of clients.
+[`bench storm`](../docs/storm-benchmark.md) measures that. The product has not been changed for it, and misses its targets:
+no stale read, a lag p99 of 250 ms between failovers, and no lag over 900 ms.
+
+## Decisions
+
+These were reasoned; the alternatives were not built.
+
+| Choice | Why |
+|---|---|
+| A reading is a function of its meter and cycle | The 90M buffered readings need no memory, a resend is exact, and one shard can check the whole grid |
+| Gateways have their own routers and sockets, on shared threads | 3,500 client threads would compete with the servers |
+| A gateway sends every 100 or 200 ms, when its marker is due | At the client's linger of 5 ms, 1,500 gateways send up to 300,000 frames/s. A random phase would add up to 200 ms that no server can remove |
+| Lag histograms are by the second of arrival | Kills from outside are known only at the merge, and a kill delays markers that were due just before it |
+| A restored meter's first reading is timed at its transformer | A region's minimum voltage cannot show that a meter is still absent |
+| No rules | A partition takes 1,000, and a site has 10,000 transformers |
+
+## Results
+
+One run each on a shared machine, so they are only indicative. All have a window of 36 s, and the first HTTP gateway.
+
+| Meters, sites × nodes, cores | Correct | Lag p99, healthy | Longest stale region | Longest change | Longest task | Generator delay |
+|---|---|---|---|---|---|---|
+| 20,000, 2 × 3, 6 | Yes | 519 ms | 247 ms | 6.9 s | 71 ms | 17 ms |
+| 60,000 with lost gateways, 2 × 3, 6 busy ones | 57% of the backlog in time | 21 s | 20 s | 24 s | 91 ms | 830 ms |
+| 500,000, 1 × 5, 10 | 24% of the backlog in time; still behind 50 s after the window | Infinite | The whole window | 86 s | 200 ms | 40 s |
+
+In all three no reading was rejected, and every `reading_count` was exact once the queues had drained.
+
+- In the first run each topology change raised the lag from about 75 ms to 105 to 519 ms. The longest one started with the kill.
+- The second run had no stale read until the kill, and did not recover within the window.
+- The third never left the overload of its cold start. Its longest tasks were rebuilds for a move (`ActorGraph.create`, 287 ms),
+  `EventJudge.judgeBatch` (281 ms), applying a batch (153 ms) and restoring a checkpoint (139 ms).
+- A profile of that size without any event showed the compilers at 2.2 cores, 30 s after the start. On one node, history look-ups took as many
+  samples as the event loop, nearly all in `HistoryReader.addLaterBatches`. Resends are the likely cause, so an overload would sustain itself.
+
+## A wrong guess
+
+The first HTTP gateway followed the simplest rule of the docs, and put every unacknowledged reading into each request. Under overload its bodies grew
+from 100 to 10,000 readings every 200 ms, and parsing the replies saturated the generator. It now demotes a reading to backfill after 2 s, posts at most 4,000,
+and obeys `Retry-After` for backfill. The gain is not measured: a repeat of the third run hit its time limit before the report, with its first topology change unfinished after 60 s.
