@@ -52,3 +52,9 @@ reading still grows with the meter's stored readings in that range; backfill in 
 
 Sealing and both merges take about 550 ns per reading, against the prototype's 37. Most of it is per block and column, which blocks of four readings multiply. Column-wise
 tables, one width per page for short blocks, and merges that copy full blocks without decoding them are untried.
+
+## A small limit
+
+`history/long_runs.py` ran one site with 500,000 meters and a limit of 256 MiB for 330 s, on too few shared cores. The sampled disk use stayed within the limit, and the three nodes' RSS went from 3.0 to 3.3 GiB
+once it was reached. **A reading took 7.0 to 7.7 B, which misses the target.** The overloaded site never caught up with its resends, about 720 of which got `expired`, and the final check timed out.
+[Look-up cost](lookup-cost.md) has the later fix for shuffled backfill.

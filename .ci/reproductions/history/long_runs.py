@@ -10,7 +10,7 @@ import re
 import subprocess
 import time
 
-from local_cluster import run_test
+from local_cluster import run_test, wait_until
 
 
 def add_arguments(parser):
@@ -80,9 +80,10 @@ def check_upgrade(cluster, options):
     start_s = time.monotonic()
     run_tieline(options.former_command, "local", "stop", "--directory", cluster.directory)
     run_tieline("bin/tieline", "local", "start", "--directory", cluster.directory)
+    wait_until(lambda: cluster.get_view(node_name, "region/R1").get("value"), 60)
     stop_s = time.monotonic() - start_s
     reading_count = cluster.get_view(node_name, "region/R1")["value"]["reading_count"]
-    result = f"every node was ready {stop_s:.1f} s after the stop; reading_count is {reading_count} of {expected_count}"
+    result = f"a region had a value {stop_s:.1f} s after the stop; reading_count is {reading_count} of {expected_count}"
     print(result)
     return [result] if stop_s >= 30 or reading_count != expected_count else []
 
