@@ -163,14 +163,14 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
       long shedAbove,
       long restoreBelow,
       int holdMs,
+      boolean acceptsUnproven,
       String webhook) {
     Map<String, Object> rule = new HashMap<>(Map.of("view", view.address(), "field", field));
     rule.putAll(Map.of("shed_above", shedAbove, "restore_below", restoreBelow, "hold_ms", holdMs));
     rule.putAll(Map.of("mode", "armed", "webhook", webhook));
     // The webhook changes no load.
     rule.put("shed_effect_ms", 0);
-    // A scenario region has meters with wrong and stopped clocks.
-    rule.put("accept_unproven", view.isScripted());
+    rule.put("accept_unproven", acceptsUnproven);
     return rule;
   }
 
@@ -184,7 +184,7 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
               Workload.HIGH_VOLTAGE_MV - 1,
               Workload.NORMAL_VOLTAGE_MV + 1,
               0,
-              webhook));
+              false, webhook));
     }
     for (ScenarioRegion region : workload.getScenarioRegions()) {
       rules.add(
@@ -193,7 +193,7 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
               "power_w",
               ScenarioRegion.SHED_ABOVE_W,
               ScenarioRegion.RESTORE_BELOW_W,
-              region.getHoldMs(),
+              region.getHoldMs(), region.acceptsUnproven(),
               webhook));
     }
     for (int index = 0; index < rules.size(); index++) {

@@ -23,6 +23,10 @@ public record ScenarioRegion(int index, WatchedView view, List<List<Meter>> grou
 
   private static final String ID_PREFIX = "verify-";
   private static final int REGION_COUNT = 12;
+
+  /** The regions from this index on have only correct clocks or {@code measured_ms}. */
+  private static final int FIRST_PROVEN_INDEX = 8;
+
   private static final long RATING_VA = 250_000;
 
   /** The shares are exactly 10%, slightly more, and more than {@code max_held_percent}. */
@@ -106,13 +110,22 @@ public record ScenarioRegion(int index, WatchedView view, List<List<Meter>> grou
   }
 
   private static DeviceKind selectDevice(int regionIndex, int meterIndex) {
+    DeviceKind provenKind =
+        (regionIndex / 2 + meterIndex) % 2 == 0 ? DeviceKind.COUNTER : DeviceKind.TIMESTAMP;
+    if (regionIndex >= FIRST_PROVEN_INDEX) {
+      return provenKind;
+    }
     return switch (meterIndex) {
       case 4 -> DeviceKind.COUNTER_WITH_WRONG_CLOCK;
       case 18 -> DeviceKind.COUNTER_WITH_STOPPED_CLOCK;
       case 19 -> regionIndex % 2 == 1 ? DeviceKind.OLD_TIMESTAMP : DeviceKind.TIMESTAMP;
-      default ->
-          (regionIndex / 2 + meterIndex) % 2 == 0 ? DeviceKind.COUNTER : DeviceKind.TIMESTAMP;
+      default -> provenKind;
     };
+  }
+
+  /** Returns the {@code accept_unproven} of the region's rule. */
+  public boolean acceptsUnproven() {
+    return index < FIRST_PROVEN_INDEX;
   }
 
   public int getHoldMs() {
