@@ -22,6 +22,12 @@ source that turns unproven and back between those scans is missed. In the grid t
 "Proven" no longer excuses a clock that is evidently wrong, because a clock that is ahead, stopped or counts from its boot hid delays. Such a rule
 is now blocked, so idle rules count their unproven sources every 2 s, and `cluster status` names them.
 
+## An unproven spike between two scans
+
+Ground-truth seed 9114458 shed on two frozen spikes. A third meter, with a wrong clock, spiked for 1.1 s while a partition changed its owner.
+The hold's samples had that margin, and it covered the frozen values. Where either of two consecutive scans finds old values, any margin between them
+above both proven values now counts as old. That makes the seed pass; that no scan saw the spike was inferred from the times.
+
 ## What was not replaced
 
 The hope was to delete the inference of frozen time in `Hold`, `HeldDeltas` and `SubtractedSources` too. Two designs were reasoned through, and not built.
@@ -32,4 +38,4 @@ The hope was to delete the inference of frozen time in `Hold`, `HeldDeltas` and 
 | One sample of the hold per scan | It needs ten scans per second for the whole hold, and misses a shorter dip that a frozen value hides |
 
 Both lack a source's previous value after a failover. The store of readings has it, so that is the next design to model. Until then the
-package is larger than before, and the three late commands of `HoldRestartTest` and `RuleFaultTest` remain.
+package is larger than before, and two late commands of `HoldRestartTest` and `RuleFaultTest` remain.

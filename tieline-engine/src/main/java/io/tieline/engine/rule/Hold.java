@@ -253,6 +253,15 @@ final class Hold {
     }
   }
 
+  /** Attributes the margin above {@code provenMargin} after {@code fromMs} to old values. */
+  void limitProvenMargins(long fromMs, long provenMargin) {
+    for (Sample sample : samples) {
+      if (sample.endMs > fromMs) {
+        sample.oldWeight = Math.max(sample.oldWeight, sample.weightMargin - provenMargin);
+      }
+    }
+  }
+
   /** Returns the held intervals of {@code values} that no earlier owner has subtracted. */
   FrozenValues removeInheritedSources(FrozenValues values, long scanMs) {
     return inheritedSources == null ? values : inheritedSources.removeFrom(values, scanMs);

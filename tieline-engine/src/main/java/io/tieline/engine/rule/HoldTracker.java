@@ -31,6 +31,7 @@ final class HoldTracker {
   private final WatchedView view;
   private final ScanSubtractor subtractor;
   private final long holdMs;
+  private final long createdMs;
   private HeldDeltas shedDeltas = new HeldDeltas();
   private HeldDeltas restoreDeltas = new HeldDeltas();
 
@@ -58,6 +59,7 @@ final class HoldTracker {
     this.view = view;
     settings = context.getSettings();
     rule = state.rule;
+    createdMs = context.owner().getTimeMs();
     subtractor = new ScanSubtractor(settings);
     holdMs = ClockDrift.getUpperBound(rule.holdMs());
     sampleMs = Math.ceilDiv(settings.silentAfterMs(), SAMPLE_COUNT);
@@ -175,6 +177,14 @@ final class HoldTracker {
     // The samples before a change of the held sources may not contain the old values.
     current.recordOldValues(
         scan.reply().proven(), previousMs, hadOldValues && change == null ? previousMs : NEVER);
+    ScanResult previous = lastScan == null ? scan : lastScan;
+    if (scan.request().condition().isOnSum()
+        && (previous.reply().proven().hasOldValues || scan.reply().proven().hasOldValues)) {
+      // An old value can rise and fall again between two scans.
+      current.limitProvenMargins(
+          Math.max(previousMs, createdMs),
+          Math.max(previous.computeMargin(), scan.computeMargin()));
+    }
     boolean confirmed =
         scan.justifiesAction()
             && (scan.reply().proven().decomposable || lastScan != null)

@@ -20,6 +20,11 @@ record ScanResult(
     return missingWeight == FrozenValues.MAX_WEIGHT ? NULL : removeWeight(value, missingWeight);
   }
 
+  /** Returns the weight that {@link #value} can lose; 0 if it does not meet the condition. */
+  long computeMargin() {
+    return request.condition().isMetBy(value) ? request.condition().computeWeightMargin(value) : 0;
+  }
+
   /** Returns whether the sources, as the partitions found them, justify the request's action. */
   boolean justifiesAction() {
     ProvenValue proven = reply.proven();

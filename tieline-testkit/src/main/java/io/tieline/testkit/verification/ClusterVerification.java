@@ -184,7 +184,8 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
               Workload.HIGH_VOLTAGE_MV - 1,
               Workload.NORMAL_VOLTAGE_MV + 1,
               0,
-              false, webhook));
+              false,
+              webhook));
     }
     for (ScenarioRegion region : workload.getScenarioRegions()) {
       rules.add(
@@ -193,7 +194,8 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
               "power_w",
               ScenarioRegion.SHED_ABOVE_W,
               ScenarioRegion.RESTORE_BELOW_W,
-              region.getHoldMs(), region.acceptsUnproven(),
+              region.getHoldMs(),
+              region.acceptsUnproven(),
               webhook));
     }
     for (int index = 0; index < rules.size(); index++) {

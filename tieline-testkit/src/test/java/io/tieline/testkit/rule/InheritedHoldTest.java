@@ -40,6 +40,25 @@ final class InheritedHoldTest {
     assertThat(fixture.commands).isEmpty();
   }
 
+  /** Scans fail while site b elects an owner, so none finds the unproven spike. */
+  @ParameterizedTest
+  @ValueSource(longs = {400, 600, 800})
+  void anUnprovenSpikeBetweenTwoScansCoversNoFrozenSpike(long durationMs) {
+    fixture.startGateway(2, 30, 10, "");
+    RuleFixture.Gateway spike = fixture.startGateway(0, 1, 10, "");
+    RuleFixture.Gateway delayed = fixture.startGateway(1, 2, 10, "", true, 30_000);
+    fixture.applyPowerRule(RuleFixture.REGION, 100);
+    spike.stopAfterReading(5_000);
+    fixture.runFor(1_000);
+    fixture.findOwner("transformer/T3").losePower();
+    fixture.runFor(100);
+    delayed.powerW = 5_000;
+    fixture.runFor(durationMs);
+    delayed.powerW = 10;
+    fixture.runFor(8_000);
+    assertThat(fixture.commands).isEmpty();
+  }
+
   /** Once no meter is delayed, scans confirm samples by records that contain the delayed values. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
