@@ -55,6 +55,9 @@ tables, one width per page for short blocks, and merges that copy full blocks wi
 
 ## A small limit
 
-`history/long_runs.py` ran one site with 500,000 meters and a limit of 256 MiB for 330 s, on too few shared cores. The sampled disk use stayed within the limit, and the three nodes' RSS went from 3.0 to 3.3 GiB
+`history/long_runs.py` ran one site with 500,000 meters and a limit of 256 MiB for 330 s, on too few shared cores. The sampled disk use stayed within the limit, and the three nodes' RSS went from 3.0 to 3.2 GiB
 once it was reached. **A reading took 7.0 to 7.7 B, which misses the target.** The overloaded site never caught up with its resends, about 720 of which got `expired`, and the final check timed out.
 [Look-up cost](lookup-cost.md) has the later fix for shuffled backfill.
+
+On 10 idle cores, with 128 MiB for 120 s, the run was correct and nothing expired. Disk use stayed within the limit and RSS at 2.0 to 2.1 GiB; a reading took 6.7 to 7.1 B in the last quarter.
+With `--former-command`, such a site of 0.2.0 served a region with its full count 25.6 s after the stop, on shared cores. Neither has run with 2M meters.
