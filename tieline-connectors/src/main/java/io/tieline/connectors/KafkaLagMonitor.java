@@ -35,7 +35,6 @@ final class KafkaLagMonitor {
 
   private final KafkaSource.Options options;
   private final String feedTag;
-  private final long silentAfterMs;
   private final long silentAfterNs;
 
   /** The samples whose marks are not confirmed, oldest first. */
@@ -51,7 +50,6 @@ final class KafkaLagMonitor {
 
   KafkaLagMonitor(KafkaSource.Options options, String feed, long silentAfterMs) {
     this.options = options;
-    this.silentAfterMs = silentAfterMs;
     silentAfterNs = TimeUnit.MILLISECONDS.toNanos(silentAfterMs);
     feedTag = FEED_KEY + SourceNames.computeHash(feed);
   }
@@ -126,20 +124,15 @@ final class KafkaLagMonitor {
   }
 
   /**
-   * Returns a test of whether a record is younger than the silence timeout. The samples prove that
-   * without a producer's clock; the record's timestamp counts only where they cannot.
+   * Returns the offset from which the samples prove that records are younger than both the silence timeout and this process.
    */
-  Predicate<ConsumerRecord<?, ?>> createCurrentFilter(
-      TopicPartition partition, long nowMark, long nowUnixMs) {
-    long firstCurrentOffset =
+  long findFirstCurrentOffset(TopicPartition partition, long nowMark) {
+    return
         recentSamples.tailMap(nowMark - silentAfterNs).values().stream()
             .map(sample -> sample.endOffsets().get(partition))
             .filter(Objects::nonNull)
             .min(Long::compare)
             .orElse(Long.MAX_VALUE);
-    return record ->
-        record.offset() >= firstCurrentOffset
-            || Math.abs(nowUnixMs - record.timestamp()) <= silentAfterMs;
   }
 
   /** Returns this feed's part of the metadata of {@code offset}, below which all has a result. */

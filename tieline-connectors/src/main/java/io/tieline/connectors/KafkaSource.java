@@ -394,15 +394,13 @@ public final class KafkaSource implements Source {
         Delivery.forReplayableMessages(
             () -> unansweredRuns.remove(runNumber),
             id -> replay.deferEvent(id, startOffset, endOffset));
-    Predicate<ConsumerRecord<?, ?>> currentFilter =
-        monitor.createCurrentFilter(
-            partition, EventWriter.createFeedMark(), System.currentTimeMillis());
+    long firstCurrentOffset = monitor.findFirstCurrentOffset(partition, EventWriter.createFeedMark());
     for (ConsumerRecord<byte[], byte[]> record : records) {
       long offset = record.offset();
       if (record.value() != null) {
         sink.writeMessage(
             record.value(),
-            currentFilter.test(record) ? MessageAge.CURRENT : MessageAge.BACKLOG,
+            offset >= firstCurrentOffset ? MessageAge.CURRENT : MessageAge.BACKLOG,
             id -> !replay.removals.precedesRemoval(id, offset),
             delivery,
             () -> partition + " offset " + offset);

@@ -43,33 +43,12 @@ final class KafkaLagMonitorTest {
     return Map.of(SECOND, new OffsetAndMetadata(10, metadata));
   }
 
-  private boolean isCurrent(long offset, long timestampAgeMs, long nowSecond) {
-    long nowUnixMs = 1_000_000_000;
-    return monitor
-        .createCurrentFilter(FIRST, nowSecond * SECOND_NS, nowUnixMs)
-        .test(
-            new ConsumerRecord<>(
-                "readings",
-                0,
-                offset,
-                nowUnixMs - timestampAgeMs,
-                TimestampType.CREATE_TIME,
-                0,
-                0,
-                "",
-                "",
-                new RecordHeaders(),
-                Optional.empty()));
-  }
-
   @Test
-  void aRecordIsCurrentOnlyIfASampleOrItsTimestampShowsThat() {
-    assertThat(isCurrent(4, 10_000, 100)).isFalse();
+  void aRecordIsCurrentOnlyIfASampleShowsThat() {
+    assertThat(monitor.findFirstCurrentOffset(FIRST, 100 * SECOND_NS)).isEqualTo(Long.MAX_VALUE);
     addSample(monitor, 100, 5, 0);
-    assertThat(isCurrent(4, 10_000, 100)).isFalse();
-    assertThat(isCurrent(4, 3_000, 100)).as("written during a short restart").isTrue();
-    assertThat(isCurrent(5, 3_600_000, 101)).as("the producer's clock is wrong").isTrue();
-    assertThat(isCurrent(5, 7_000, 107)).isFalse();
+    assertThat(monitor.findFirstCurrentOffset(FIRST, 101 * SECOND_NS)).isEqualTo(5);
+    assertThat(monitor.findFirstCurrentOffset(FIRST, 107 * SECOND_NS)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test

@@ -94,6 +94,30 @@ abstract class SourceTestBase extends ClusterTestBase {
     checkBrokerState();
   }
 
+  /**
+   * The former device and a new one that was installed before the addition send the same message,
+   * so the reading must be neither lost nor live.
+   */
+  @Test
+  void savesAndHoldsAReadingThatWaitedAtTheBrokerWhileItsMeterWasAddedAgain() throws Exception {
+    RunningSource first = new RunningSource(this::createSource);
+    waitUntilFresh();
+    first.stop();
+    applyMeters("M1", "M2", "M3");
+    publishMessage(
+        "{\"meter_id\": \"M3\", \"timestamp_ms\": %d, \"sequence\": 5000, \"power_w\": 9000}"
+            .formatted(System.currentTimeMillis()));
+    applyMeters("M1");
+    applyMeters("M3");
+
+    RunningSource second = new RunningSource(this::createSource);
+    waitUntil(() -> assertThat(getTransformer().getField("power_w")).isEqualTo(9_000));
+    View view = getTransformer();
+    assertThat(view.getField("reading_count")).isEqualTo(1);
+    assertThat(view.getField("held_power_w")).isEqualTo(9_000);
+    second.stop();
+  }
+
   void assertRefused(Function<MessageSink, Source> factory, String cause) throws Exception {
     RunningSource refused = new RunningSource(factory);
     assertThatThrownBy(refused::stop)
