@@ -38,7 +38,7 @@ final class SimulatedJobQueue implements FileOperations {
   }
 
   private void startJob() {
-    jobs.element().body().accept(this);
+    process.world.taskRunner.accept(null, () -> jobs.element().body().accept(this));
     scheduleSteps();
   }
 

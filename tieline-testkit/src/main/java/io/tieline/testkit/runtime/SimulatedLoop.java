@@ -123,7 +123,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
    */
   private void runTask(Runnable task) {
     try {
-      task.run();
+      world.taskRunner.accept(this, task);
     } catch (StorageException exception) {
       stopAfterFailure(exception);
     }

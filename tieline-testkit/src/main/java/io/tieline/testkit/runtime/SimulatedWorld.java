@@ -1,5 +1,6 @@
 package io.tieline.testkit.runtime;
 
+import java.util.function.BiConsumer;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.Connection;
 import io.tieline.runtime.Peer;
@@ -38,6 +39,7 @@ public final class SimulatedWorld {
 
   int frameLimitBytes = Connection.MAX_FRAME_BYTES;
   long maxHeapBytes = 4L << 30;
+  BiConsumer<@Nullable SimulatedLoop, Runnable> taskRunner = (process, task) -> task.run();
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedLoop> processes = new HashMap<>();
@@ -127,6 +129,11 @@ public final class SimulatedWorld {
     SplittableRandom choice =
         new SplittableRandom(((constantSeed * 31 + value) * 31 + minimum) * 31 + maximum);
     return choice.nextBoolean() ? value : choice.nextInt(minimum, maximum + 1);
+  }
+
+  /** {@code taskRunner} must run each task of an event loop, and may measure it. For a disk job, which can start inside a task, the loop is null. */
+  public void setTaskRunner(BiConsumer<@Nullable SimulatedLoop, Runnable> taskRunner) {
+    this.taskRunner = taskRunner;
   }
 
   public void setFrameFilter(FrameFilter frameFilter) {
