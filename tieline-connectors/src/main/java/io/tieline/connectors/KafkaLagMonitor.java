@@ -11,8 +11,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -124,15 +122,15 @@ final class KafkaLagMonitor {
   }
 
   /**
-   * Returns the offset from which the samples prove that records are younger than both the silence timeout and this process.
+   * Returns the offset from which the samples prove that records are younger than both the silence
+   * timeout and this process.
    */
   long findFirstCurrentOffset(TopicPartition partition, long nowMark) {
-    return
-        recentSamples.tailMap(nowMark - silentAfterNs).values().stream()
-            .map(sample -> sample.endOffsets().get(partition))
-            .filter(Objects::nonNull)
-            .min(Long::compare)
-            .orElse(Long.MAX_VALUE);
+    return recentSamples.tailMap(nowMark - silentAfterNs).values().stream()
+        .map(sample -> sample.endOffsets().get(partition))
+        .filter(Objects::nonNull)
+        .min(Long::compare)
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns this feed's part of the metadata of {@code offset}, below which all has a result. */

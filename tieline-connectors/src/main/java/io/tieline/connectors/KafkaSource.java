@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -394,7 +393,8 @@ public final class KafkaSource implements Source {
         Delivery.forReplayableMessages(
             () -> unansweredRuns.remove(runNumber),
             id -> replay.deferEvent(id, startOffset, endOffset));
-    long firstCurrentOffset = monitor.findFirstCurrentOffset(partition, EventWriter.createFeedMark());
+    long firstCurrentOffset =
+        monitor.findFirstCurrentOffset(partition, EventWriter.createFeedMark());
     for (ConsumerRecord<byte[], byte[]> record : records) {
       long offset = record.offset();
       if (record.value() != null) {

@@ -1,6 +1,5 @@
 package io.tieline.testkit.runtime;
 
-import java.util.function.BiConsumer;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.Connection;
 import io.tieline.runtime.Peer;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -131,7 +131,10 @@ public final class SimulatedWorld {
     return choice.nextBoolean() ? value : choice.nextInt(minimum, maximum + 1);
   }
 
-  /** {@code taskRunner} must run each task of an event loop, and may measure it. For a disk job, which can start inside a task, the loop is null. */
+  /**
+   * {@code taskRunner} must run each task of an event loop, and may measure it. For a disk job,
+   * which can start inside a task, the loop is null.
+   */
   public void setTaskRunner(BiConsumer<@Nullable SimulatedLoop, Runnable> taskRunner) {
     this.taskRunner = taskRunner;
   }

@@ -55,7 +55,8 @@ final class CountingClassLoader extends ClassLoader {
                 ClassTransform.transformingMethodBodies(
                     CodeTransform.ofStateful(CountingTransform::new)));
       }
-      return defineClass(name, bytes, 0, bytes.length, getParent().loadClass(name).getProtectionDomain());
+      return defineClass(
+          name, bytes, 0, bytes.length, getParent().loadClass(name).getProtectionDomain());
     } catch (IOException exception) {
       throw new ClassNotFoundException(name, exception);
     }

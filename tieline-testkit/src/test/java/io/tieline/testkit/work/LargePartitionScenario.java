@@ -1,40 +1,40 @@
 package io.tieline.testkit.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tieline.testkit.runtime.SimulatedWorld;
-import io.tieline.testkit.simulation.cluster.SimulatedCluster;
-import io.tieline.grid.GridApplication;
-import io.tieline.raft.ReplicationLimits;
-import io.tieline.grid.topology.Transformer;
-import io.tieline.protocol.ingest.IngestStream;
-import io.tieline.runtime.Role;
-import io.tieline.testkit.simulation.cluster.SimulatedClient;
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
+
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.catalog.placement.PlacementLimits;
-import io.tieline.grid.topology.GridGraph;
-import io.tieline.grid.topology.Topology;
-import io.tieline.protocol.ingest.EventResult;
-import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.api.Graph;
+import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlanner;
-import io.tieline.engine.topology.PartitionSplitter;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
+import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.raft.ReplicationLimits;
+import io.tieline.runtime.Role;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-
 /**
- * Takes partitions of the largest default size through the events of a storm. Returns the long tasks
- * of the nodes in each phase. It must be loaded by a {@link CountingClassLoader}.
+ * Takes partitions of the largest default size through the events of a storm. Returns the long
+ * tasks of the nodes in each phase. It must be loaded by a {@link CountingClassLoader}.
  */
 public final class LargePartitionScenario implements Supplier<Map<String, Map<String, Long>>> {
   private static final long MS = 1_000_000;
@@ -56,7 +56,8 @@ public final class LargePartitionScenario implements Supplier<Map<String, Map<St
 
   @Override
   public Map<String, Map<String, Long>> get() {
-    world.setTaskRunner((loop, task) -> StepCounter.runTask(task, loop != null && loop.getPeer().role() == Role.NODE));
+    world.setTaskRunner((loop, task) ->
+        StepCounter.runTask(task, loop != null && loop.getPeer().role() == Role.NODE));
     initializeCluster();
     StepCounter.takeLongTasks();
     SimulatedClient gateway = startGateway();
@@ -167,7 +168,12 @@ public final class LargePartitionScenario implements Supplier<Map<String, Map<St
       transformers.set(
           index * 37,
           new Transformer(
-              moved.id(), changesSite ? "Sb" : "S1", "R", changesSite ? "b" : "a", 400_000, moved.meterIds()));
+              moved.id(),
+              changesSite ? "Sb" : "S1",
+              "R",
+              changesSite ? "b" : "a",
+              400_000,
+              moved.meterIds()));
     }
     Graph target = GridGraph.build(new Topology(transformers));
     waitForOperation(

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.TestFactory;
 /** No task of a node's event loop may do work in proportion to the size of a partition. */
 class LoopTaskWorkTest {
   /** The phases that still have a long task. The README lists the issue. */
-  private static final Set<String> KNOWN_FAILURES = Set.of("steady", "burst", "failover", "restart", "lost feed", "blackout", "move", "split");
+  private static final Set<String> KNOWN_FAILURES =
+      Set.of("steady", "burst", "failover", "restart", "lost feed", "blackout", "move", "split");
 
   @TestFactory
   @SuppressWarnings("unchecked")
@@ -31,8 +32,8 @@ class LoopTaskWorkTest {
   }
 
   private static void checkPhase(String name, Map<String, Long> longTasks) {
-    longTasks.forEach(
-        (methods, stepCount) -> System.out.printf("%s: %,d steps in %s%n", name, stepCount, methods));
+    longTasks.forEach((methods, stepCount) ->
+        System.out.printf("%s: %,d steps in %s%n", name, stepCount, methods));
     Runnable assertion = () -> assertThat(longTasks).as("long tasks").isEmpty();
     if (KNOWN_FAILURES.contains(name)) {
       KnownIssue.expectFailure("long tasks", assertion);

@@ -1,10 +1,10 @@
 package io.tieline.testkit.work;
 
-import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Counts the steps of each simulated task, and records the tasks that exceed the limit. */
 public final class StepCounter {
@@ -67,7 +67,7 @@ public final class StepCounter {
                     .map(frame ->
                         frame.getClassName().replaceAll(".*\\.", "") + "." + frame.getMethodName())
                     .filter(DISPATCH_METHOD.asPredicate().negate())
-.toList()
+                    .toList()
                     .reversed()));
   }
 
