@@ -58,10 +58,6 @@ final class HistoryReader {
     batchIndex = new BatchIndex();
   }
 
-  BatchIndex getBatchIndex() {
-    return batchIndex;
-  }
-
   boolean lookUpReadings(ReadingLookup lookup, Runnable callback) {
     return service.lookupQueue.submitLookup(
         lookup.getProbeCount(),

@@ -51,7 +51,7 @@ public final class HistoryService {
 
   static final int MAX_RUNNING_READ_COUNT = 64;
 
-  static final int RECENT_PERIOD_MS = 15 * 60_000;
+  private static final int RECENT_PERIOD_MS = 15 * 60_000;
   private static final int HEAP_PER_KEY_CACHE_BYTE = 12;
 
   final EventLoop loop;

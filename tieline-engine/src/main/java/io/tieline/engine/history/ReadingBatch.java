@@ -6,6 +6,7 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventStage;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.RowBatch;
 import io.tieline.store.Rows;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -13,7 +14,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The saved readings of one log entry: the batch as it was logged, and which events it refused. */
-final class ReadingBatch implements UnsealedBatch {
+final class ReadingBatch implements RowBatch {
   private static final int DECODED_EVENT_COUNT = 256;
   private static final int OVERHEAD_BYTES = 100;
   private static final EventResult[] RESULTS = EventResult.values();
@@ -83,13 +84,12 @@ final class ReadingBatch implements UnsealedBatch {
     reader.closeBatch();
   }
 
-  @Override
-  public int getReadingCount() {
+  int getReadingCount() {
     return eventCount - refusedEvents.cardinality();
   }
 
-  @Override
-  public int getByteCount() {
+  /** Returns the memory that the batch takes. */
+  int getByteCount() {
     return OVERHEAD_BYTES + bytes.length;
   }
 
@@ -183,8 +183,7 @@ final class ReadingBatch implements UnsealedBatch {
         input.readBytes());
   }
 
-  @Override
-  public long getSavedMs() {
+  long getSavedMs() {
     return savedMs;
   }
 }

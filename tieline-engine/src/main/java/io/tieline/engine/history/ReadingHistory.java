@@ -29,21 +29,20 @@ public final class ReadingHistory {
    */
   static final class Position {
     /** The next batch and the position after it, once it is recorded. */
-    @Nullable RowBatch nextBatch;
+    @Nullable ReadingBatch nextBatch;
 
     @Nullable Position nextPosition;
   }
 
   final PendingImports imports = new PendingImports();
   final FreezeIds freezeIds = new FreezeIds();
-  final SealLog seals = new SealLog();
   final FastClocks fastClocks = new FastClocks();
   TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
 
   /** The log index of the last applied {@link ImportProgress}. It is not part of a snapshot. */
   long lastProgressIndex;
 
-  private final List<UnsealedBatch> unsealedBatches = new ArrayList<>();
+  private final List<ReadingBatch> unsealedBatches = new ArrayList<>();
   private SegmentCatalog catalog = SegmentCatalog.EMPTY;
   private Incarnations incarnations = new Incarnations();
   private Position endPosition = new Position();
@@ -69,7 +68,7 @@ public final class ReadingHistory {
     long maxSavedMs =
         LongStream.concat(
                 catalog.segments().stream().mapToLong(Segment::maxSavedMs),
-                unsealedBatches.stream().mapToLong(UnsealedBatch::getSavedMs))
+                unsealedBatches.stream().mapToLong(ReadingBatch::getSavedMs))
             .max()
             .orElse(0);
     freezeIds.addFreeze(getLastBatch(), wallClockMs, maxSavedMs);
@@ -87,33 +86,9 @@ public final class ReadingHistory {
     return new HistoryReference(parts, fastClocks.containsHandle(handle));
   }
 
-  /**
-   * Returns whether this partition, which has exported {@code range}, has lost none of it since.
-   */
-  boolean containsRange(RemoteRange range) {
-    return freezeIds.containsId(range.freezeId()) || seals.containsId(range.sealId());
-  }
-
-  /** Returns the first saved time of the unsealed readings that this partition has saved itself. */
-  long findUnsealedFromMs() {
-    return findMinSavedMs(unsealedBatches);
-  }
-
-  private static long findMinSavedMs(List<UnsealedBatch> batches) {
-    return batches.stream()
-        .filter(ReadingBatch.class::isInstance)
-        .mapToLong(UnsealedBatch::getSavedMs)
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
-  /** Stores the included readings of a source that has just been added, and imports the others. */
+  /** Starts to import the readings of a source that has just been added. */
   public void importSource(int handle, HistoryReference reference) {
     imports.addSource(getSeries(handle), reference);
-    seals.addArrival(getSeries(handle), reference);
-    if (reference.readings.getReadingCount() > 0) {
-      addBatch(reference.readings.withSeries(getSeries(handle)));
-    }
     if (reference.hasFastClock) {
       fastClocks.addHandle(handle);
     }
@@ -122,7 +97,7 @@ public final class ReadingHistory {
   /** Applies an entry of {@link PartitionHistory.Host#proposeImportProgress}. */
   public void applyImportProgress(long index, WireReader input) {
     ImportProgress progress = ImportProgress.read(input);
-    imports.applyProgress(progress, seals::recordImportStep);
+    imports.applyProgress(progress);
     catalog =
         Objects.requireNonNull(
             catalog.applyEdit(new CatalogEdit(List.of(), List.of(), progress.retainedFromMs())));
@@ -168,7 +143,7 @@ public final class ReadingHistory {
     return ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
   }
 
-  private void addBatch(UnsealedBatch batch) {
+  private void addBatch(ReadingBatch batch) {
     unsealedBatches.add(batch);
     unsealedBytes += batch.getByteCount();
     unsealedReadingCount += batch.getReadingCount();
@@ -184,13 +159,10 @@ public final class ReadingHistory {
     if (edited == null) {
       return;
     }
-    List<UnsealedBatch> sealed =
+    List<ReadingBatch> sealed =
         unsealedBatches.subList(0, (int) (edited.lastSealedBatch() - catalog.lastSealedBatch()));
     importCount += sealed.isEmpty() && edit.removedIds().isEmpty() ? 1 : 0;
-    if (!sealed.isEmpty()) {
-      seals.addSeal(edit.addedSegments().getFirst().id(), findMinSavedMs(sealed));
-    }
-    for (UnsealedBatch batch : sealed) {
+    for (ReadingBatch batch : sealed) {
       unsealedBytes -= batch.getByteCount();
       unsealedReadingCount -= batch.getReadingCount();
     }
@@ -256,18 +228,12 @@ public final class ReadingHistory {
     catalogOffset = output.getLength();
     catalog.write(output).writeVarLong(unsealedBatches.size());
     Incarnations previous = new Incarnations();
-    for (UnsealedBatch batch : unsealedBatches) {
-      switch (batch) {
-        case MovedBatch moved -> moved.write(output.writeBoolean(true));
-        case ReadingBatch logged -> {
-          logged.write(previous, output.writeBoolean(false));
-          previous = logged.incarnations;
-        }
-      }
+    for (ReadingBatch batch : unsealedBatches) {
+      batch.write(previous, output);
+      previous = batch.incarnations;
     }
     incarnations.writeChanges(previous, output);
     freezeIds.writeSnapshot(output);
-    seals.writeSnapshot(output);
     imports.writeSnapshot(output);
     fastClocks.writeSnapshot(output);
     takeoverBounds.write(output);
@@ -285,17 +251,12 @@ public final class ReadingHistory {
   public void restoreSnapshot(WireReader input) {
     catalog = SegmentCatalog.read(input);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      if (input.readBoolean()) {
-        addBatch(MovedBatch.read(input));
-      } else {
-        ReadingBatch batch = ReadingBatch.read(incarnations, input);
-        incarnations = batch.incarnations;
-        addBatch(batch);
-      }
+      ReadingBatch batch = ReadingBatch.read(incarnations, input);
+      incarnations = batch.incarnations;
+      addBatch(batch);
     }
     incarnations = incarnations.readChanges(input);
     freezeIds.restoreSnapshot(input);
-    seals.restoreSnapshot(input);
     imports.restoreSnapshot(input);
     fastClocks.restoreSnapshot(input);
     takeoverBounds = TakeoverBounds.read(input);

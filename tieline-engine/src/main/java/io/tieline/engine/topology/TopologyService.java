@@ -8,6 +8,8 @@ import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.partition.owner.TransitAge;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
@@ -82,11 +84,6 @@ public final class TopologyService {
     void writeReply(int partitionId, PartitionState state, WireReader request, WireWriter reply);
   }
 
-  private interface AsyncOwnerHandler {
-    CompletableFuture<WireWriter> createReply(
-        int partitionId, PartitionState state, WireReader request);
-  }
-
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final PartitionHost host;
@@ -101,7 +98,6 @@ public final class TopologyService {
   private final ChangeWatchdog watchdog;
   private final MapSizeLimiter mapSizeLimiter;
   private final PhaseWaiter phaseWaiter;
-  private final StandbyLagMonitor standbyLags;
 
   // The ids of the changes for which a coordinator is running.
   private final Set<Long> coordinatedChangeIds = new HashSet<>();
@@ -136,23 +132,17 @@ public final class TopologyService {
     host.addOwnershipListener(partitionId -> requestCheck.run());
     host.setChangeListener(requestCheck);
     phaseWaiter = new PhaseWaiter(loop, host);
-    standbyLags = new StandbyLagMonitor(directory, host, admin);
     registerWaitingMethod(
         server,
         STATUS_METHOD,
-        arrivalNs ->
-            (partitionId, state, request) ->
-                CompletableFuture.completedFuture(
-                    state.getChange().getStatus().write(new WireWriter())));
+        waitedNs ->
+            (partitionId, state, request, reply) -> state.getChange().getStatus().write(reply));
     registerWaitingMethod(
         server,
         EXPORT_METHOD,
-        arrivalNs ->
-            (partitionId, state, request) ->
-                new StateExporter(loop, host, partitionId, state, request)
-                    .exportChunk(
-                        standbyLags.getMaxLagMs(getMap(), getMap().getHomeSite(partitionId)),
-                        arrivalNs));
+        waitedNs ->
+            (partitionId, state, request, reply) ->
+                writeExport(partitionId, state, request, waitedNs, reply));
     registerMethod(
         server,
         PROGRESS_METHOD,
@@ -263,24 +253,15 @@ public final class TopologyService {
     server.register(
         method,
         Role.ADMIN,
-        (request, reply) ->
-            handleRequest(
-                request.readVarInt(),
-                request,
-                reply,
-                (partitionId, state, arguments) -> {
-                  WireWriter body = new WireWriter();
-                  handler.writeReply(partitionId, state, arguments, body);
-                  return CompletableFuture.completedFuture(body);
-                }));
+        (request, reply) -> handleRequest(request.readVarInt(), request, reply, handler));
   }
 
   /**
    * Registers a method whose arguments start with the status for which it waits. {@code
-   * handlerFactory} gets the time at which a request arrived.
+   * handlerFactory} gets the nanoseconds that a request has waited.
    */
   private void registerWaitingMethod(
-      ControlServer server, String method, LongFunction<AsyncOwnerHandler> handlerFactory) {
+      ControlServer server, String method, LongFunction<OwnerHandler> handlerFactory) {
     server.register(
         method,
         Role.ADMIN,
@@ -296,31 +277,25 @@ public final class TopologyService {
                       partitionId,
                       new WireReader(arguments),
                       reply,
-                      handlerFactory.apply(arrivalNs)));
+                      handlerFactory.apply(loop.getNowNs() - arrivalNs)));
         });
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void handleRequest(
-      int partitionId, WireReader request, ControlCallback reply, AsyncOwnerHandler handler) {
+      int partitionId, WireReader request, ControlCallback reply, OwnerHandler handler) {
     PartitionState state = host.findOwnedState(partitionId);
     if (state == null) {
       reply.onFailure("this node does not own partition " + partitionId);
       return;
     }
+    WireWriter body = new WireWriter();
     try {
-      handler
-          .createReply(partitionId, state, request)
-          .whenComplete((body, failure) -> {
-            if (failure == null) {
-              reply.onSuccess(body);
-            } else {
-              reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
-            }
-          });
+      handler.writeReply(partitionId, state, request, body);
     } catch (IllegalArgumentException | MalformedDataException exception) {
       reply.onFailure(String.valueOf(exception.getMessage()));
+      return;
     }
+    reply.onSuccess(body);
   }
 
   private static void writeAncestors(
@@ -346,13 +321,40 @@ public final class TopologyService {
             Math.min(2 * ChangeCommands.CHUNK_BYTES, topology.getLength() - offset));
   }
 
+  private void writeExport(
+      int partitionId, PartitionState state, WireReader request, long waitedNs, WireWriter reply) {
+    PartitionOwner owner = Objects.requireNonNull(host.findOwner(partitionId));
+    WireWriter states = new WireWriter();
+    WireWriter rules = new WireWriter();
+    int nextPosition =
+        state
+            .getChange()
+            .exportStates(
+                ChangeStatus.read(request),
+                Objects.requireNonNull(state.getGraph()),
+                state.getRules(),
+                request.readVarInt(),
+                request.readVarInt(),
+                states,
+                rules);
+    reply
+        .writeVarLong(nextPosition + 1)
+        .writeBytes(states.toByteArray())
+        .writeBytes(rules.toByteArray())
+        .writeList(owner.listTransitAges(), TransitAge::write);
+    owner
+        .readClocks()
+        .write(reply)
+        .writeVarLong(owner.getGraph().getTimeMs())
+        .writeVarLong(waitedNs);
+  }
+
   private void checkPartitions() {
     repairer.requestProbe();
     reconciler.checkPartitions();
     verifier.checkPartitions();
     archiveCopier.checkSites();
     exportReleaser.scheduleCheck();
-    standbyLags.schedulePoll();
     watchdog.checkPartitions();
     mapSizeLimiter.checkMap();
     phaseWaiter.checkRequests();

@@ -191,6 +191,7 @@ final class ReconciliationTest {
 
   @Test
   void aTakeoverRecreatesAPartitionThatOnlyAnUnreachableSiteKnew() {
+    topology.allowLostHistory();
     cluster.getNetwork().isolate("b");
     splitPartition();
     topology.draft.transformers[0] = 6;
@@ -246,6 +247,7 @@ final class ReconciliationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLostMoveWhoseVersionWasUsedAgainIsReplayed(boolean movesTransformer) {
+    topology.allowLostHistory();
     topology.draft.transformers[0] = 6;
     topology.draft.transformers[21] = 2;
     topology.draft.sites[1] = movesTransformer ? "c" : "a";
@@ -282,6 +284,7 @@ final class ReconciliationTest {
 
   @Test
   void aMovedMeterKeepsItsStateIfBothSitesAreTakenOverFromOneBackup() {
+    topology.allowLostHistory();
     topology.draft.transformers[12] = 0;
     topology.applyDraft();
     fixture.world.runFor(1_000 * MS);

@@ -376,22 +376,31 @@ public final class ChangeState {
   }
 
   /**
-   * Returns the states that move to {@code destinationId}; none once all of them are imported.
+   * Writes one chunk of the states that move to {@code destinationId}, from the departure at {@code
+   * position} on. The positions after the departures are their rules, which go to {@code
+   * ruleOutput}. Returns the next position, or -1 if nothing remains to be imported.
    *
    * @throws IllegalArgumentException if this replica has not yet reached the phase of {@code
    *     change}
    */
-  public ExportedStates openExport(
-      ChangeStatus change, ActorGraph graph, RuleBook rules, int destinationId) {
+  public int exportStates(
+      ChangeStatus change,
+      ActorGraph graph,
+      RuleBook rules,
+      int destinationId,
+      int position,
+      WireWriter output,
+      WireWriter ruleOutput) {
     if (status.version() > change.version()
         || (status.isSameChange(change) && !status.phase().isBefore(Phase.SEALED))) {
-      return new ExportedStates(null, graph, rules, destinationId);
+      return -1;
     }
     if (!status.isSameChange(change)) {
       throw createConflictException();
     }
     requirePhase(change.phase(), Phase.DELEGATED);
-    return new ExportedStates(getEdit(), graph, rules, destinationId);
+    return ExportedStates.writeChunk(
+        getEdit(), graph, rules, destinationId, position, output, ruleOutput);
   }
 
   private void requirePhase(Phase first, Phase last) {
