@@ -163,7 +163,8 @@ public final class Node {
     ingestRouter = new IngestRouter(loop, directory);
     AdminClient salvageAdmin =
         new AdminClient(loop, controlClient, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
-    new SalvageService(
+    getHistoryService().getFiles().getInventory().setLinkedFiles(logStore.getDeposedHistories()::getLinkedFileLengths);
+new SalvageService(
             disk,
             logStore.getDeposedHistories(),
             new SalvageTarget(salvageAdmin, directory, ingestRouter, application))

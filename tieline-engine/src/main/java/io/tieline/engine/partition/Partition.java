@@ -204,7 +204,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     if (!serving || inPlaceEditPending) {
       return;
     }
-    byte[] command = HistoryEntries.encodeActivation(createDiscontinuity());
+    byte[] command = HistoryEntries.encodeActivation(createDiscontinuity(), !state.getChange().listDiscardedActors().isEmpty());
     if (state.getChange().isEditInPlace()) {
       inPlaceEditPending = replica.propose(command) >= 0;
     } else {
@@ -252,7 +252,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
         && runner.checkpoints.deferCommand();
   }
 
-  @Override
+  @Override public boolean discardsData(WireReader command) { return HistoryEntries.discardsReadings(command); }
+
+@Override
   public void apply(long index, WireReader command) {
     EntryType type = command.readEnum(EntryType.VALUES);
     if (type == EntryType.HISTORY_EDIT) {
@@ -407,7 +409,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   @Override
-  public List<String> listDataFiles(long afterIndex) {
+  public List<String> listDataFiles() {
     return history.listFileNames();
   }
 

@@ -1,4 +1,6 @@
 package io.tieline.raft.storage;
+import java.util.stream.Collectors;
+import java.util.Collections;
 
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.disk.Disk;
@@ -30,7 +32,8 @@ public final class DeposedHistories {
 
   private final Disk disk;
   private final Map<String, DeposedHistory> historiesById = new TreeMap<>();
-  private final Set<String> pendingIds = new HashSet<>();
+  private final Map<String, Long> fileLengthsByName = new HashMap<>();
+private final Set<String> pendingIds = new HashSet<>();
 
   /** By group id: the tasks that wait for the links of the group's latest history. */
   private final Map<Integer, List<Runnable>> waitingTasks = new HashMap<>();
@@ -71,7 +74,8 @@ public final class DeposedHistories {
             files,
             name -> log.logWarning("ignored file " + name + ": it is corrupt; its links are kept"))
         .forEach(history -> historiesById.put(history.id(), history));
-    Set<String> names = new TreeSet<>(files.listFiles());
+    historiesById.values().forEach(history -> addLengths(measureFiles(files, history)));
+Set<String> names = new TreeSet<>(files.listFiles());
     for (String name : names) {
       int separatorIndex = name.indexOf(LINK_SEPARATOR);
       if (name.startsWith(NAME_PREFIX)
@@ -94,10 +98,8 @@ public final class DeposedHistories {
     }
     List<Runnable> tasks = new ArrayList<>();
     waitingTasks.put(history.groupId(), tasks);
-    disk.submit(
-        Disk.JobQueue.LOG,
-        files -> writeHistory(files, history),
-        () -> {
+    Map<String, Long> lengths = new HashMap<>();
+disk.submit(Disk.JobQueue.LOG, files -> { writeHistory(files, history); lengths.putAll(measureFiles(files, history)); }, () -> { addLengths(lengths);
           pendingIds.remove(history.id());
           historiesById.put(history.id(), history);
           if (waitingTasks.get(history.groupId()) == tasks) {
@@ -107,7 +109,18 @@ public final class DeposedHistories {
         });
   }
 
-  private static void writeHistory(FileOperations files, DeposedHistory history) {
+  /** Returns the length of each file that a history links to, by its original name. */
+public Map<String, Long> getLinkedFileLengths() { return Collections.unmodifiableMap(fileLengthsByName); }
+
+private static Map<String, Long> measureFiles(FileOperations files, DeposedHistory history) {
+ Map<String, Long> lengths = new HashMap<>();
+ for (String name : history.fileNames()) { lengths.put(name, Math.max(0, files.getFileLength(history.getLinkName(name)))); }
+ return lengths;
+}
+
+private void addLengths(Map<String, Long> lengths) { lengths.forEach((name, length) -> fileLengthsByName.merge(name, length, Math::max)); }
+
+private static void writeHistory(FileOperations files, DeposedHistory history) {
     for (String name : history.fileNames()) {
       files.deleteFile(history.getLinkName(name));
       files.linkFile(name, history.getLinkName(name));
@@ -141,6 +154,7 @@ public final class DeposedHistories {
         },
         () -> {
           historiesById.remove(history.id());
+fileLengthsByName.keySet().retainAll(historiesById.values().stream().flatMap(kept -> kept.fileNames().stream()).collect(Collectors.toSet()));
           callback.run();
         });
   }
