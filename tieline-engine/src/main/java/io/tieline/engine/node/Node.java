@@ -163,8 +163,7 @@ public final class Node {
     ingestRouter = new IngestRouter(loop, directory);
     AdminClient salvageAdmin =
         new AdminClient(loop, controlClient, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
-    getHistoryService().getFiles().getInventory().setLinkedFiles(logStore.getDeposedHistories()::getLinkedFileLengths);
-new SalvageService(
+    new SalvageService(
             disk,
             logStore.getDeposedHistories(),
             new SalvageTarget(salvageAdmin, directory, ingestRouter, application))

@@ -204,7 +204,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     if (!serving || inPlaceEditPending) {
       return;
     }
-    byte[] command = HistoryEntries.encodeActivation(createDiscontinuity(), !state.getChange().listDiscardedActors().isEmpty());
+    byte[] command = HistoryEntries.encodeActivation(createDiscontinuity());
     if (state.getChange().isEditInPlace()) {
       inPlaceEditPending = replica.propose(command) >= 0;
     } else {
@@ -252,9 +252,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
         && runner.checkpoints.deferCommand();
   }
 
-  @Override public boolean discardsData(WireReader command) { return HistoryEntries.discardsReadings(command); }
-
-@Override
+  @Override
   public void apply(long index, WireReader command) {
     EntryType type = command.readEnum(EntryType.VALUES);
     if (type == EntryType.HISTORY_EDIT) {
@@ -409,7 +407,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   @Override
-  public List<String> listDataFiles() {
+  public List<String> listDataFiles(long afterIndex) {
     return history.listFileNames();
   }
 

@@ -1,6 +1,4 @@
 package io.tieline.engine.salvage;
-import io.tieline.api.ActorAddress;
-import java.util.Set;
 
 import io.tieline.api.Application;
 import io.tieline.engine.history.ReadingHistory;
@@ -65,10 +63,7 @@ final class ReplayedPartition implements StoredLogVisitor {
     return state.getGraph();
   }
 
-  /** Returns the actors that the reconciliation after the log's end deletes with their readings. */
-Set<ActorAddress> listDiscardedActors() { return state.getChange().listDiscardedActors(); }
-
-ReadingHistory getHistory() {
+  ReadingHistory getHistory() {
     ActorGraph graph = state.getGraph();
     return graph == null ? new ReadingHistory() : graph.getSources().getHistory();
   }

@@ -30,10 +30,7 @@ import java.util.function.Supplier;
  */
 final class StoredReadings {
 
-  /** A wider reading counts as several, so that a chunk fits into one batch. */
-private static final int COLUMNS_PER_READING = 8;
-
-private final FileOperations files;
+  private final FileOperations files;
   private final StoredLog log;
   private final EventLog damageLog;
   private final Set<Long> liveSegmentIds;
@@ -53,13 +50,11 @@ private final FileOperations files;
       EventLog damageLog) {
     this.files = files;
     this.log = log;
-    
+    this.liveSegmentIds = liveSegmentIds;
     this.damageLog = damageLog;
     partition = new ReplayedPartition(application, this::hasFile, damageLog);
     StoredLogVisitor.replayLog(files, log, partition);
-    // The live partition no longer reads the rows of a discarded source in its segments.
-this.liveSegmentIds = partition.listDiscardedActors().isEmpty() ? liveSegmentIds : Set.of();
-partition.listParts().forEach(this::addPart);
+    partition.listParts().forEach(this::addPart);
     partition.listBatches().forEach(this::addBatch);
   }
 
@@ -106,7 +101,7 @@ partition.listParts().forEach(this::addPart);
               .computeIfAbsent(handle, key -> describeSource(graph, key))
               .rows()
               .add(rows.copyColumns(row));
-          count += Math.ceilDiv(rows.getColumnCount(), COLUMNS_PER_READING);
+          count++;
         }
       }
     }

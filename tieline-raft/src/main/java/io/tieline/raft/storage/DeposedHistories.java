@@ -1,6 +1,4 @@
 package io.tieline.raft.storage;
-import java.util.stream.Collectors;
-import java.util.Collections;
 
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.disk.Disk;
@@ -32,8 +30,7 @@ public final class DeposedHistories {
 
   private final Disk disk;
   private final Map<String, DeposedHistory> historiesById = new TreeMap<>();
-  private final Map<String, Long> fileLengthsByName = new HashMap<>();
-private final Set<String> pendingIds = new HashSet<>();
+  private final Set<String> pendingIds = new HashSet<>();
 
   /** By group id: the tasks that wait for the links of the group's latest history. */
   private final Map<Integer, List<Runnable>> waitingTasks = new HashMap<>();
@@ -74,8 +71,7 @@ private final Set<String> pendingIds = new HashSet<>();
             files,
             name -> log.logWarning("ignored file " + name + ": it is corrupt; its links are kept"))
         .forEach(history -> historiesById.put(history.id(), history));
-    historiesById.values().forEach(history -> addLengths(measureFiles(files, history)));
-Set<String> names = new TreeSet<>(files.listFiles());
+    Set<String> names = new TreeSet<>(files.listFiles());
     for (String name : names) {
       int separatorIndex = name.indexOf(LINK_SEPARATOR);
       if (name.startsWith(NAME_PREFIX)
@@ -98,8 +94,10 @@ Set<String> names = new TreeSet<>(files.listFiles());
     }
     List<Runnable> tasks = new ArrayList<>();
     waitingTasks.put(history.groupId(), tasks);
-    Map<String, Long> lengths = new HashMap<>();
-disk.submit(Disk.JobQueue.LOG, files -> { writeHistory(files, history); lengths.putAll(measureFiles(files, history)); }, () -> { addLengths(lengths);
+    disk.submit(
+        Disk.JobQueue.LOG,
+        files -> writeHistory(files, history),
+        () -> {
           pendingIds.remove(history.id());
           historiesById.put(history.id(), history);
           if (waitingTasks.get(history.groupId()) == tasks) {
@@ -109,18 +107,7 @@ disk.submit(Disk.JobQueue.LOG, files -> { writeHistory(files, history); lengths.
         });
   }
 
-  /** Returns the length of each file that a history links to, by its original name. */
-public Map<String, Long> getLinkedFileLengths() { return Collections.unmodifiableMap(fileLengthsByName); }
-
-private static Map<String, Long> measureFiles(FileOperations files, DeposedHistory history) {
- Map<String, Long> lengths = new HashMap<>();
- for (String name : history.fileNames()) { lengths.put(name, Math.max(0, files.getFileLength(history.getLinkName(name)))); }
- return lengths;
-}
-
-private void addLengths(Map<String, Long> lengths) { lengths.forEach((name, length) -> fileLengthsByName.merge(name, length, Math::max)); }
-
-private static void writeHistory(FileOperations files, DeposedHistory history) {
+  private static void writeHistory(FileOperations files, DeposedHistory history) {
     for (String name : history.fileNames()) {
       files.deleteFile(history.getLinkName(name));
       files.linkFile(name, history.getLinkName(name));
@@ -154,7 +141,6 @@ private static void writeHistory(FileOperations files, DeposedHistory history) {
         },
         () -> {
           historiesById.remove(history.id());
-fileLengthsByName.keySet().retainAll(historiesById.values().stream().flatMap(kept -> kept.fileNames().stream()).collect(Collectors.toSet()));
           callback.run();
         });
   }

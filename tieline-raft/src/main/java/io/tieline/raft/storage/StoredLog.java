@@ -127,7 +127,7 @@ public final class StoredLog {
           && entry.index() == nextIndex
           && entry.term() == index.getTerm(nextIndex)) {
         nextIndex++;
-        if (deposed == null || entry.index() <= deposed.lastIndex()) { consumer.accept(entry); }
+        consumer.accept(entry);
       }
     }
   }

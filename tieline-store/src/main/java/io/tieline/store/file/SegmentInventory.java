@@ -1,5 +1,4 @@
 package io.tieline.store.file;
-import java.util.function.Supplier;
 
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
@@ -75,10 +74,6 @@ public final class SegmentInventory {
   private final List<Predicate<SegmentName>> retainers = new ArrayList<>();
   private @Nullable SegmentName sweepCursor;
   private long configuredLimitBytes;
-private Supplier<Map<String, Long>> linkedFileLengths = Map::of;
-
-/** The size of the linked files that {@link #files} does not have, at the last sweep. */
-private long linkedBytes;
 
   /** The free space plus {@link #totalBytes}, at the last sweep. */
   private long usableBytes;
@@ -116,27 +111,13 @@ private long linkedBytes;
     configuredLimitBytes = maxBytes;
   }
 
-  /**
- * Counts the files that hard links keep toward the configured limit, up to half of it. {@code lengthsByName} gives them by their original names.
- */
-public void setLinkedFiles(Supplier<Map<String, Long>> lengthsByName) { linkedFileLengths = lengthsByName; }
-
-private long countLinkedBytes() {
- long byteCount = 0;
- for (Map.Entry<String, Long> file : linkedFileLengths.get().entrySet()) {
-  SegmentName name = SegmentName.parse(file.getKey());
-  byteCount += name != null && files.containsKey(name) ? 0 : file.getValue();
- }
- return byteCount;
-}
-
-public long getLimitBytes() {
+  public long getLimitBytes() {
     long reservedBytes =
         configuredLimitBytes > 0
             ? RESERVED_BYTES
             : Math.max(RESERVED_BYTES, usableBytes / 100 * DEFAULT_RESERVED_PERCENT);
     long limitBytes = Math.max(usableBytes / 4, usableBytes - reservedBytes);
-    return configuredLimitBytes > 0 ? Math.min(Math.max(configuredLimitBytes / 2, configuredLimitBytes - linkedBytes), limitBytes) : limitBytes;
+    return configuredLimitBytes > 0 ? Math.min(configuredLimitBytes, limitBytes) : limitBytes;
   }
 
   /**
@@ -260,7 +241,7 @@ public long getLimitBytes() {
         operations -> freeBytes[0] = operations.getFreeBytes(),
         () -> {
           usableBytes = freeBytes[0] + measuredTotalBytes;
-          sweepFiles(); linkedBytes = countLinkedBytes();
+          sweepFiles();
           enforceLimit();
           updateExpiryCutoff();
           checkExpiryProgress();

@@ -1,9 +1,4 @@
 package io.tieline.testkit.topology;
-import io.tieline.store.file.SegmentInventory;
-import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.admin.AdminClient;
-import io.tieline.engine.topology.LossAcknowledgement;
-import io.tieline.engine.standby.operation.SiteTakeover;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,49 +96,7 @@ final class SalvageTest {
     topology.checkConvergence();
   }
 
-  @ParameterizedTest
-@ValueSource(ints = {5_000, 25_000})
-void theReadingsOfAnObsoleteCopyOutliveItsReconciliation(int servingMs) {
- cluster.getNetwork().isolate("b");
- topology.draft.transformers[0] = 6;
- topology.applyDraftFrom("a");
- fixture.destroySite("a");
- cluster.getNetwork().heal();
- cluster.getNetwork().isolate("c");
- AdminClient admin = cluster.createAdminClient("b");
- ClusterMap map = cluster.waitForResult(new SiteTakeover(admin, cluster.getNewestMap("b"), "a", null).takeOverSite()).map();
- cluster.waitForResult(LossAcknowledgement.skipVerification(admin, map, "a"));
- world.runFor(servingMs * MS);
- topology.checkSaving(0);
- cluster.getNetwork().heal();
- fixture.waitUntilFresh(15_000);
- world.runFor(20_000 * MS);
- salvageDirectories(SalvageOptions.DEFAULT);
-
- SalvageReport report = salvage.salvageHistories(SalvageOptions.DEFAULT);
-
- assertThat(report.isComplete()).as("%s", report).isTrue();
- assertThat(report.savedCount()).isPositive();
- topology.captureDisks("b").run();
- world.runFor(5_000 * MS);
- assertThat(cluster.listNodes("b")).flatMap(SalvageTest::listDeposedFiles).isEmpty();
- topology.checkConvergence();
-}
-
-@Test
-void aDeposedHistoryCountsTowardTheHistoryLimitUntilItIsReleased() {
- recoverBesideRunningMajority();
- SegmentInventory inventory = nodes.getLast().getNode().getHistoryService().getFiles().getInventory();
- inventory.setMaxBytes(1 << 30);
- assertThat(inventory.getLimitBytes()).isStrictlyBetween(1L << 29, 1L << 30);
-
- salvage.salvageHistories(SalvageOptions.DEFAULT);
- world.runFor(1_000 * MS);
-
- assertThat(inventory.getLimitBytes()).isEqualTo(1 << 30);
-}
-
-@Test
+  @Test
   void deposedHistoriesRepairAForcedRecoveryBesideARunningMajority() {
     recoverBesideRunningMajority();
     // The histories outlast power losses and the recycling of the log's segments.
