@@ -28,3 +28,21 @@ On 74cc2c36, 3 of 1,000 new seeds failed, 200 each of five workloads. On 8a838e9
 | 74cc2c36, `history` 8100026 | A meter is silent 2.6 s after its gateway's clock stepped 3.8 s ahead | Not traced |
 | 8a838e99, `ground-truth` 7000094, 7000297, 7000783 | `WRONG_HELD_POWER` twice, and `WRONG_HELD_COUNT` | Not traced. [Four bounds of the oracle](../identity-oracles.md) were corrected later |
 | f261feec, `site-loss` 101 | Two readings cannot be read back after a salvage. The site was destroyed 1 s into a move | Not traced; it resembles [the loss in a move](../history-transfer.md) |
+
+## 20,000 seeds of `ground-truth`
+
+On 85e26708, 30 of the seeds from 9100000 failed.
+
+| Count | Example | Cause | State |
+|---|---|---|---|
+| 2 | 9106319 | A reading whose look-up was overtaken lost against an earlier `measured_ms` | Fixed; `VerdictOrderTest` |
+| 1 | 9104937 | The router took every refusal of a single event for a move, so the feed confirmed past that event and those deferred behind it | Fixed; `FeedTest` |
+| 11 | 9100367 | A counter restarts while its clock stands still, and is held for a probation | Bounds widened, limit documented; `AmbiguousReadingTest` |
+| 10 | 9100553 | A wrong clock keeps its first reading's delay in its usual offset, so it needs a probation after a gap | The same |
+| 2 | 9100275 | A new instance of a lost feed is lost until its confirmation is logged | Bounds widened |
+| 2 | 9104077 | An owner changes just after an adoption, by its timing | Bounds widened |
+| 1 | 9106209 | A restarted simulated gateway took the token of a reply to its former process | Workload corrected |
+| 1 | 9114458 | `FROZEN_HOLD` | Not traced |
+
+On 3b3de2b8, which lacks the router's fix, 5 of the 20,000 seeds from 9200000 failed. None is traced: `HIDDEN_READING` in 9203010, 9203883 and 9208104,
+`FROZEN_HOLD` in 9208639, and `WRONG_HELD_POWER` in 9208858.

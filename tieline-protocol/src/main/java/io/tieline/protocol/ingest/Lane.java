@@ -98,7 +98,12 @@ final class Lane {
               != stream.sources.computeChecksum(source, (int) decoded.getHandles()[index])) {
         batch.sources()[index] = Batch.REDIRECTED;
         stream.locator.relocateEvent(
-            source, queue, createRow(batch, decoded, index), batch.oldestNs(), true, false);
+            source,
+            queue,
+            createRow(batch, decoded, index),
+            batch.oldestNs(),
+            EventResult.DEPARTED,
+            false);
       }
     }
     replaceBatch(batch, decoded, Integer.MAX_VALUE);
@@ -194,7 +199,7 @@ final class Lane {
             queue,
             createRow(batch, decoded, index),
             batch.oldestNs(),
-            result == EventResult.DEPARTED,
+            result,
             result == EventResult.MOVED && stride != 0);
       } else {
         reportResult(batch, index, result);

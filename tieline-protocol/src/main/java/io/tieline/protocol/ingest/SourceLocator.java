@@ -201,20 +201,18 @@ final class SourceLocator {
   }
 
   /**
-   * Takes back an event that {@code queue} refused because its source is frozen, moved or removed.
-   * If it has {@code departed}, or the route is outdated, the move may be over, so the event holds
-   * back its feed like any that is being located. Otherwise it does not, because no confirmation
-   * covers a source in transit.
+   * Takes back an event that {@code queue} refused for {@code reason}. It holds back its feed like
+   * any that is being located, unless its source is in transit, which no confirmation covers.
    */
   void relocateEvent(
       int source,
       PartitionQueue queue,
       long[] row,
       long acceptedNs,
-      boolean departed,
+      EventResult reason,
       boolean frozen) {
     boolean moving =
-        !departed
+        reason == EventResult.MOVED
             && !stream.verifier.getOutdatedRoutes().containsSource(source)
             && !stream.verifier.hasMoved(source, queue);
     long route = stream.sources.getRoute(source);
@@ -225,10 +223,10 @@ final class SourceLocator {
     } else if (route >>> 32 == queue.queueIndex) {
       lookup.frozenLocation = Directory.createLocation(queue.partitionId, (int) route);
     }
-    if (departed) {
+    if (reason == EventResult.DEPARTED) {
       lookup.formerPartitionId = queue.partitionId;
     }
-    if (moving || (departed && lookup.absentSites == ALL_SITES)) {
+    if (moving || (reason != EventResult.MOVED && lookup.absentSites == ALL_SITES)) {
       countLookup(lookup, -1);
       lookup.absentSites = moving ? ALL_SITES : 0;
       countLookup(lookup, 1);

@@ -87,6 +87,18 @@ class FeedTest {
   }
 
   @Test
+  void stopsConfirmingWhileTheOwnerRefusesASingleEvent() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(500, "a1");
+    local.savedEvents.forEach(event -> local.overloadedHandles.add(event.handle()));
+    gateway.writeFor(2000, "a1");
+    assertThat(local.getFeedAgeMs()).isGreaterThan(1900);
+    local.overloadedHandles.clear();
+    gateway.writeFor(1000, "a1");
+    assertThat(local.getFeedAgeMs()).isLessThan(300);
+  }
+
+  @Test
   void stopsConfirmingWhileBehind() {
     ScriptedGateway gateway = startGateway();
     gateway.writeFor(500, "a1");

@@ -28,6 +28,7 @@ final class ScriptedPartition {
   final Set<SavedEvent> savedEvents = new LinkedHashSet<>();
   final Set<Long> movedHandles = new HashSet<>();
   final Set<Long> frozenHandles = new HashSet<>();
+  final Set<Long> overloadedHandles = new HashSet<>();
   final Set<String> feeds = new HashSet<>();
   String owner;
   long commitDelayNs = ScriptedCluster.MS;
@@ -111,6 +112,10 @@ final class ScriptedPartition {
     byte[] results = new byte[events.getCount()];
     for (int index = 0; index < results.length; index++) {
       SavedEvent event = new SavedEvent(events.getHandles()[index], events.getSequences()[index]);
+      if (overloadedHandles.contains(event.handle())) {
+        results[index] = (byte) EventResult.OVERLOADED.ordinal();
+        continue;
+      }
       EventResult result =
           movedHandles.contains(event.handle())
               ? EventResult.DEPARTED
