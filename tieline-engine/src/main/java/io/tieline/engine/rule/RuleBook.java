@@ -283,6 +283,7 @@ public final class RuleBook {
     for (RuleState state : rules.values()) {
       if (state.historyId != historyId) {
         state.forgetShed();
+        state.baselineLost = true;
         if (state.lastAction != Action.NONE) {
           state.forgetAction(index, wallClockMs);
         }

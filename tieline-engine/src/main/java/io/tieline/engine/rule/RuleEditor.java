@@ -140,6 +140,7 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
       return;
     }
     if (!state.rule.field().equals(rule.field()) || state.rule.shedsAbove() != rule.shedsAbove()) {
+      state.baselineLost |= state.baseline != null;
       state.baseline = null;
     }
     state.formerRule = unrestored && !rule.armed() ? state.getCommandRule() : null;

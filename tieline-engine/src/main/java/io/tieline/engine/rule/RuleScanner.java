@@ -31,7 +31,7 @@ final class RuleScanner {
   int failureCount;
 
   private final RuleContext context;
-  private final Rule rule;
+  private final RuleState state;
   private final WatchedView view;
   private final long minIntervalMs;
   private Scope lastScope = Scope.COUNTS;
@@ -43,9 +43,9 @@ final class RuleScanner {
   private long lastEndMs = Long.MIN_VALUE;
   private long nextRecordingMs;
 
-  RuleScanner(RuleContext context, Rule rule, WatchedView view, long minIntervalMs) {
+  RuleScanner(RuleContext context, RuleState state, WatchedView view, long minIntervalMs) {
     this.context = context;
-    this.rule = rule;
+    this.state = state;
     this.view = view;
     this.minIntervalMs = minIntervalMs;
   }
@@ -92,7 +92,9 @@ final class RuleScanner {
         return;
       }
       long value = computeValue(request, reply.proven(), rowValue);
-      lastResult = new ScanResult(rule, request, reply, value, nowMs, lastEndMs);
+      lastResult =
+          new ScanResult(
+              state.rule, state.mayHaveShedPartially(), request, reply, value, nowMs, lastEndMs);
       callback.accept(lastResult);
     });
   }
@@ -126,6 +128,6 @@ final class RuleScanner {
     return context
         .scans()
         .get()
-        .scanActors(context.replica().getGroupId(), request, List.of(), List.of(rule.view()));
+        .scanActors(context.replica().getGroupId(), request, List.of(), List.of(state.rule.view()));
   }
 }

@@ -62,6 +62,9 @@ final class RuleState {
   /** That of the sheds since the last restore; null if there is none, or if it is unknown. */
   @Nullable ShedBaseline baseline;
 
+  /** Whether an edit or a lost history has discarded the {@link #baseline} of a standing shed. */
+  boolean baselineLost;
+
   /** The owner time since which the sources cannot show whether the shed is still needed. */
   long awaitingSinceMs = NOT_AWAITING;
 
@@ -100,6 +103,14 @@ final class RuleState {
     return getCommandRule().armed() && clusterId != NO_CLUSTER && clusterId != runningClusterId;
   }
 
+  /**
+   * Returns whether the standing shed may have lowered the load of an energized source. One of
+   * formats 1 to 3 had no {@link Rule#shedEffectMs}, and so has no effect on such a source.
+   */
+  boolean mayHaveShedPartially() {
+    return rule.mayShedPartially() && (baseline != null || baselineLost);
+  }
+
   void startRevision(long index) {
     revision = index;
     hold = null;
@@ -114,6 +125,7 @@ final class RuleState {
 
   void forgetShed() {
     baseline = null;
+    baselineLost = false;
     awaitingSinceMs = NOT_AWAITING;
   }
 
@@ -139,7 +151,8 @@ final class RuleState {
     if (formerRule != null) {
       formerRule.write(output);
     }
-    ShedBaseline.writeOptional(output, baseline).writeBoolean(awaitingSinceMs != NOT_AWAITING);
+    ShedBaseline.writeOptional(output, baseline).writeBoolean(baselineLost);
+    output.writeBoolean(awaitingSinceMs != NOT_AWAITING);
     if (awaitingSinceMs != NOT_AWAITING) {
       output.writeSignedVarLong(baseMs - awaitingSinceMs);
     }
@@ -171,6 +184,7 @@ final class RuleState {
     removed = input.readBoolean();
     formerRule = input.readBoolean() ? Rule.read(input, Rule.FORMAT_VERSION) : null;
     baseline = ShedBaseline.readOptional(input);
+    baselineLost = input.readBoolean();
     awaitingSinceMs = input.readBoolean() ? baseMs - input.readSignedVarLong() : NOT_AWAITING;
   }
 }

@@ -64,7 +64,7 @@ final class RuleWatch {
         predecessor != null && predecessor.revision == revision ? predecessor : null;
     view = new WatchedView(context, rule, continued == null ? null : continued.view);
     tracker = new HoldTracker(context, state, view, continued == null ? null : continued.tracker);
-    scanner = new RuleScanner(context, rule, view, tracker.sampleMs);
+    scanner = new RuleScanner(context, state, view, tracker.sampleMs);
     scanner.lastResult = predecessor == null ? null : predecessor.scanner.lastResult;
     ActorType type =
         context.owner().getGraph().getType(context.getSettings().findTypeIndex(rule.view().type()));

@@ -8,12 +8,19 @@ import io.tieline.engine.rule.RuleStatus.Reason;
 /**
  * A complete scan of a rule's view, and what it shows about the condition of its request.
  *
+ * @param shedPartially see {@link RuleState#mayHaveShedPartially}
  * @param value {@link ProvenValue#value}, or its substitute for a field that is not decomposable
  * @param startMs when the scan started, in owner time
  * @param endMs when its last reply arrived
  */
 record ScanResult(
-    Rule rule, ScanRequest request, ScanReply reply, long value, long startMs, long endMs) {
+    Rule rule,
+    boolean shedPartially,
+    ScanRequest request,
+    ScanReply reply,
+    long value,
+    long startMs,
+    long endMs) {
   /** Returns the value that decides: for a restore, with the load that was lost since the shed. */
   long computeDecisiveValue() {
     long missingWeight = computeMissingWeight();
@@ -82,7 +89,7 @@ record ScanResult(
   private long computeMissingWeight() {
     ShedBaseline baseline = request.baseline();
     if (request.action() == Action.RESTORE
-        && rule.mayShedPartially()
+        && shedPartially
         && (baseline == null || (!isAdditive() && !baseline.isSettled()))) {
       return FrozenValues.MAX_WEIGHT;
     }
