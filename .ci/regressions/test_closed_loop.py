@@ -15,9 +15,7 @@ class ClosedLoopTest(ClusterTest):
     def start_breaker(self, node_count: int = 1, host: str = "127.0.0.1") -> None:
         """Starts an overloaded region, and a webhook that de-energizes all of its meters."""
         self.start_cluster(("a", METERS), node_count=node_count)
-        if node_count > 1:
-            self.url = self.get_node("a-2" if self.find_owner() == "a-1" else "a-1")["http_url"]
-        gateway = self.start_gateway(METERS, DEMAND_W, "gateway")
+        self.gateway = gateway = self.start_gateway(METERS, DEMAND_W, "gateway")
         self.commands: dict[str, dict[str, Any]] = {}
         self.answer_delay_s = 0.0
         self.answer_status = 204
@@ -59,7 +57,10 @@ class ClosedLoopTest(ClusterTest):
         self.answer_delay_s = 1.3
         self.apply_rules({"restore_after_ms": 15_000})
         self.wait_until(lambda: self.read_rule("state", "delivery", "awaiting_restore"), ["shed", "confirmed", True])
-        self.kill_node(self.find_owner())
+        # Ownership can move at any time, and a view whose gateway posts to a dead node is stale.
+        owner = self.find_owner()
+        self.url = self.gateway.url = self.get_node("a-2" if owner == "a-1" else "a-1")["http_url"]
+        self.kill_node(owner)
         self.wait_until(lambda: self.list_commands()[:3], ["shed condition", "restore restore_after", "shed condition"], 30)
         shed, restore, *_ = self.commands.values()
         self.assertEqual((shed["threshold"], shed["proven_value"]), (50_000, 60_000))
