@@ -94,15 +94,29 @@ public final class ViewChecker implements AutoCloseable {
     return mismatches;
   }
 
-  private @Nullable String describeDifference(
-      Subscription subscription,
-      Map<String, Long> expected,
-      Predicate<String> isCompared,
-      long startNs) {
-    ViewSnapshot snapshot = subscription.getSnapshot();
-    if (snapshot == null) {
-      return "no copy, state " + subscription.getState();
-    }
+  /**
+   * Describes the copies that {@code filter} accepts now, and that differ from {@code expected}.
+   */
+  public List<String> findWrongCopies(
+      Map<ActorAddress, Map<String, Long>> expected, Predicate<ViewSnapshot> filter) {
+    List<String> descriptions = new ArrayList<>();
+    expected.forEach((address, fields) -> {
+      for (Copy copy : copies.getOrDefault(address, List.of())) {
+        ViewSnapshot snapshot = copy.subscription().getSnapshot();
+        String difference =
+            snapshot != null && filter.test(snapshot)
+                ? describeWrongField(snapshot, fields, _ -> true)
+                : null;
+        if (difference != null) {
+          descriptions.add(address + " in " + copy.site() + ": " + difference);
+        }
+      }
+    });
+    return descriptions;
+  }
+
+  private static @Nullable String describeWrongField(
+      ViewSnapshot snapshot, Map<String, Long> expected, Predicate<String> isCompared) {
     for (Map.Entry<String, Long> field : expected.entrySet()) {
       if (isCompared.test(field.getKey())
           && snapshot.getField(field.getKey()) != field.getValue()) {
@@ -112,6 +126,22 @@ public final class ViewChecker implements AutoCloseable {
             + ", expected "
             + field.getValue();
       }
+    }
+    return null;
+  }
+
+  private @Nullable String describeDifference(
+      Subscription subscription,
+      Map<String, Long> expected,
+      Predicate<String> isCompared,
+      long startNs) {
+    ViewSnapshot snapshot = subscription.getSnapshot();
+    if (snapshot == null) {
+      return "no copy, state " + subscription.getState();
+    }
+    String wrongField = describeWrongField(snapshot, expected, isCompared);
+    if (wrongField != null) {
+      return wrongField;
     }
     long nowNs = NettyLoop.readClockNs();
     Freshness freshness = snapshot.getFreshness(nowNs, System.currentTimeMillis());

@@ -111,7 +111,7 @@ final class BinaryGateway {
 
   private void sendReadings() {
     GatewayTraffic started = getTraffic();
-    started.collectReadings(nextSendMs);
+    nextSendMs = started.collectReadings(nextSendMs, SEND_INTERVAL_MS);
     isBehind =
         started.isLost(nextSendMs) || !currentWriter.offerReadings(started.currentTags::pollLong);
     if (!isBehind) {

@@ -68,6 +68,7 @@ final class GatewayTraffic {
   private long backlogResultCount;
   private long refusalCount;
   private long oldestResultMs = Long.MAX_VALUE;
+  private boolean hasEnded;
   private volatile boolean isStopped;
   private volatile boolean isDrained;
 
@@ -137,12 +138,15 @@ final class GatewayTraffic {
   }
 
   /**
-   * Queues the readings that are due at {@code dueMs}, the time for which the call was scheduled.
+   * Queues the readings of all send times that have passed, and returns the last of those times. A
+   * late gateway thus confirms its feed only after it has sent everything that it has.
    */
-  void collectReadings(long dueMs) {
-    timeline.recordValue(Series.GENERATOR_DELAY_MS, dueMs, model.clock.getNowMs() - dueMs);
+  long collectReadings(long scheduledMs, int intervalMs) {
+    long delayMs = Math.max(0, model.clock.getNowMs() - scheduledMs);
+    timeline.recordValue(Series.GENERATOR_DELAY_MS, scheduledMs, delayMs);
+    long dueMs = scheduledMs + delayMs - delayMs % intervalMs;
     boolean wasStopped = isStopped;
-    while (!wasStopped) {
+    while (!hasEnded) {
       int meter = metersByPhase[meterIndex];
       long timeMs = model.getTimeMs(meter, cycle);
       if (timeMs > dueMs) {
@@ -156,12 +160,14 @@ final class GatewayTraffic {
         cycle++;
       }
     }
+    hasEnded = wasStopped;
     // A stopped gateway abandons the rest of its backlog, which the report counts as unsaved.
     dueBacklogShare = wasStopped ? 0 : model.getDueBacklogShare(dueMs);
     for (long tag; (tag = undeclaredBacklog.pollTag()) != NO_TAG; ) {
       currentTags.addLong(tag);
     }
     isDrained = wasStopped && pendingCount == 0;
+    return dueMs;
   }
 
   /** Returns the next reading to send as backfill, or {@link #NO_TAG}. */

@@ -130,7 +130,10 @@ final class HttpConnection {
   private void closeChannel(Channel channel) {
     if (isCurrent(channel)) {
       connection = null;
-      channel.close();
+      // A socket that could not be created has no event loop to close it.
+      if (channel.isRegistered()) {
+        channel.close();
+      }
       completeRequest(MissingNode.getInstance());
     }
   }

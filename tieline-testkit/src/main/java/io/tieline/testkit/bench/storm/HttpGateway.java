@@ -87,7 +87,7 @@ final class HttpGateway {
   }
 
   private void sendReadings() {
-    traffic.collectReadings(nextSendMs);
+    nextSendMs = traffic.collectReadings(nextSendMs, SEND_INTERVAL_MS);
     if (!traffic.isLost(nextSendMs)) {
       if (preferredConnection.isBusy() && !alternateConnection.isBusy() && !newestToken.isEmpty()) {
         HttpConnection lateConnection = preferredConnection;

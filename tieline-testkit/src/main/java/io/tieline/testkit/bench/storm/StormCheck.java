@@ -6,11 +6,15 @@ import io.tieline.devtools.load.ExpectedViews;
 import io.tieline.devtools.load.ViewChecker;
 import io.tieline.devtools.process.JsonFiles;
 import io.tieline.devtools.process.Polling;
+import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.bench.storm.MeterModel.Reading;
 import io.tieline.testkit.bench.storm.StormPlan.GatewayPlan;
 import io.tieline.testkit.bench.storm.StormPlan.Role;
+import io.tieline.transport.NettyLoop;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -40,6 +44,8 @@ final class StormCheck {
 
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final int MAX_CHECKED_METER_COUNT = 20_000;
+
   /** By then every meter without supply or radio link has been silent for the default timeout. */
   private static final long OUTAGE_DETECTION_MS =
       ClusterSettings.DEFAULT_SILENT_AFTER_MS + 2L * StormSchedule.CYCLE_MS;
@@ -61,8 +67,21 @@ final class StormCheck {
   private final StormPlan plan;
   private final ClusterAccess cluster;
   private final ErrorLog errors;
+  private final Duration liveTimeout;
+  private final Duration countTimeout;
 
   StormCheck(StormPlan plan, ClusterAccess cluster, ErrorLog errors) {
+    this(plan, cluster, errors, LIVE_TIMEOUT, COUNT_TIMEOUT);
+  }
+
+  StormCheck(
+      StormPlan plan,
+      ClusterAccess cluster,
+      ErrorLog errors,
+      Duration liveTimeout,
+      Duration countTimeout) {
+    this.liveTimeout = liveTimeout;
+    this.countTimeout = countTimeout;
     this.plan = plan;
     this.cluster = cluster;
     this.errors = errors;
@@ -76,7 +95,7 @@ final class StormCheck {
         ViewChecker.open(cluster, plan.shape.listSites().subList(0, 1), addresses)) {
       if (!Polling.waitUntil(
           () -> checker.readField(addresses, "reading_count").size() == addresses.size(),
-          COUNT_TIMEOUT)) {
+          countTimeout)) {
         throw new IOException("the cluster lacks transformers of the generated grid " + plan.shape);
       }
       return addresses.stream().map(checker.readField(addresses, "reading_count")::get).toList();
@@ -206,9 +225,61 @@ final class StormCheck {
   /** Checks every view while the meters repeat their final values, and that no outage is listed. */
   void checkLiveViews(MeterModel model, List<Transformer> transformers)
       throws IOException, InterruptedException {
-    compareViews(transformers, index -> computeFinalFields(model, index), false);
+    for (var site :
+        expectViews(transformers, index -> computeFinalFields(model, index)).entrySet()) {
+      try (ViewChecker checker = openChecker(site.getKey(), site.getValue())) {
+        List<String> mismatches = checker.findMismatches(site.getValue(), _ -> true, liveTimeout);
+        if (!mismatches.isEmpty()) {
+          addErrors("a view was not live and exact after the window", mismatches);
+          addErrors(
+              "a view without held meters was wrong",
+              checker.findWrongCopies(
+                  site.getValue(),
+                  snapshot -> isFresh(snapshot) && snapshot.getField("held_meter_count") == 0));
+          checkFreshMeters(model, site.getKey(), checker, site.getValue());
+          break;
+        }
+      }
+    }
     compareOutages(
-        Map.of(), Set.of(), model.clock, model.clock.getNowMs() + COUNT_TIMEOUT.toMillis());
+        Map.of(), Set.of(), model.clock, model.clock.getNowMs() + countTimeout.toMillis());
+  }
+
+  /** Checks the meters of the transformers whose power is wrong: only a held one may be. */
+  private void checkFreshMeters(
+      MeterModel model,
+      String site,
+      ViewChecker views,
+      Map<ActorAddress, Map<String, Long>> expectedViews)
+      throws IOException, InterruptedException {
+    Map<ActorAddress, Long> powersW = views.readField(expectedViews.keySet(), "power_w");
+    Map<ActorAddress, Map<String, Long>> expected = new HashMap<>();
+    Reading reading = new Reading();
+    for (int index = 0;
+        index < plan.getTransformerCount() && expected.size() < MAX_CHECKED_METER_COUNT;
+        index++) {
+      Map<String, Long> fields = expectedViews.get(plan.getAddress(index));
+      if (fields != null
+          && !Objects.equals(fields.get("power_w"), powersW.get(plan.getAddress(index)))) {
+        for (int meter : plan.streamMeters(index).toArray()) {
+          model.computeReading(meter, plan.schedule.getFinalCycle(), reading);
+          expected.put(
+              new ActorAddress(GridTypes.METER, plan.getMeterId(meter)),
+              Map.of("power_w", reading.fields[0], "energy_wh", reading.fields[2]));
+        }
+      }
+    }
+    try (ViewChecker checker = openChecker(site, expected)) {
+      Polling.waitUntil(
+          () -> checker.readField(expected.keySet(), "power_w").size() == expected.size(),
+          countTimeout);
+      addErrors("a fresh meter was wrong", checker.findWrongCopies(expected, StormCheck::isFresh));
+    }
+  }
+
+  private static boolean isFresh(ViewSnapshot snapshot) {
+    return snapshot.getFreshness(NettyLoop.readClockNs(), System.currentTimeMillis()).status()
+        == ViewStatus.FRESH;
   }
 
   private Map<String, Long> computeFinalFields(MeterModel model, int transformer) {
@@ -231,19 +302,43 @@ final class StormCheck {
     return fields;
   }
 
-  /** Checks every view's {@code reading_count} after the load, and returns the number of views. */
-  int checkReadingCounts(List<Transformer> transformers, IntToLongFunction readingCounts)
+  /**
+   * Checks every view's {@code reading_count} after the load, and returns the number of views. A
+   * transformer whose meters did not restart must also have its final sums, however late the
+   * readings were.
+   */
+  int checkFinalViews(
+      MeterModel model, List<Transformer> transformers, IntToLongFunction readingCounts)
       throws IOException, InterruptedException {
-    return compareViews(
-        transformers, index -> Map.of("reading_count", readingCounts.applyAsLong(index)), true);
+    var viewsBySite =
+        expectViews(
+            transformers, index -> Map.of("reading_count", readingCounts.applyAsLong(index)));
+    for (int index = 0; index < transformers.size(); index++) {
+      if (plan.getRole(index) != Role.DARK) {
+        Map<String, Long> fields = computeFinalFields(model, index);
+        fields.keySet().retainAll(List.of("power_w", "energy_wh"));
+        fields.put("reading_count", readingCounts.applyAsLong(index));
+        Objects.requireNonNull(viewsBySite.get(transformers.get(index).site()))
+            .put(plan.getAddress(index), fields);
+      }
+    }
+    for (var site : viewsBySite.entrySet()) {
+      try (ViewChecker checker = openChecker(site.getKey(), site.getValue())) {
+        checker.allowLostFeeds();
+        List<String> mismatches = checker.findMismatches(site.getValue(), _ -> true, countTimeout);
+        if (!mismatches.isEmpty()) {
+          addErrors("a view was wrong after the load", mismatches);
+          break;
+        }
+      }
+    }
+    return (int)
+        viewsBySite.values().stream().flatMap(views -> views.keySet().stream()).distinct().count();
   }
 
-  /** Reads each transformer in its own site, and every view above them in every site. */
-  private int compareViews(
-      List<Transformer> transformers,
-      IntFunction<Map<String, Long>> fieldsByTransformer,
-      boolean hasLoadEnded)
-      throws IOException, InterruptedException {
+  /** Returns by site its own transformers, and every view above any transformer. */
+  private Map<String, Map<ActorAddress, Map<String, Long>>> expectViews(
+      List<Transformer> transformers, IntFunction<Map<String, Long>> fieldsByTransformer) {
     List<String> sites = plan.shape.listSites();
     Map<ActorAddress, Map<String, Long>> areas = new HashMap<>();
     Map<String, Map<ActorAddress, Map<String, Long>>> viewsBySite = new TreeMap<>();
@@ -255,27 +350,16 @@ final class StormCheck {
       ExpectedViews.listAncestors(transformers.get(index), sites)
           .forEach(address -> ExpectedViews.addPart(areas, address, fields));
     }
-    for (var site : viewsBySite.entrySet()) {
-      site.getValue().putAll(areas);
-      try (ViewChecker checker =
-          ViewChecker.open(cluster, List.of(site.getKey()), site.getValue().keySet())) {
-        if (hasLoadEnded) {
-          checker.allowLostFeeds();
-        }
-        List<String> mismatches =
-            checker.findMismatches(
-                site.getValue(), _ -> true, hasLoadEnded ? COUNT_TIMEOUT : LIVE_TIMEOUT);
-        mismatches.forEach(mismatch ->
-            errors.addError(
-                hasLoadEnded
-                    ? "a view was wrong after the load"
-                    : "a view was wrong after the window",
-                () -> mismatch));
-        if (!mismatches.isEmpty()) {
-          break;
-        }
-      }
-    }
-    return transformers.size() + areas.size();
+    viewsBySite.values().forEach(views -> views.putAll(areas));
+    return viewsBySite;
+  }
+
+  private ViewChecker openChecker(String site, Map<ActorAddress, Map<String, Long>> expected)
+      throws IOException, InterruptedException {
+    return ViewChecker.open(cluster, List.of(site), expected.keySet());
+  }
+
+  private void addErrors(String kind, List<String> examples) {
+    examples.forEach(example -> errors.addError(kind, () -> example));
   }
 }

@@ -114,7 +114,8 @@ public final class StormReport {
     ErrorLog errors = new ErrorLog();
     int viewCount =
         new StormCheck(plan, cluster, errors)
-            .checkReadingCounts(
+            .checkFinalViews(
+                new MeterModel(plan, new StormClock(0, control.windowStartUnixMs(), 0)),
                 finalTransformers,
                 index ->
                     results.stream().mapToLong(result -> result.readingCounts().get(index)).sum());

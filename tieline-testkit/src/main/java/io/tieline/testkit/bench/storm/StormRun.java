@@ -56,6 +56,7 @@ final class StormRun {
   private final ClusterMap map;
   private final ErrorLog errors = new ErrorLog();
   private final StormCheck check;
+  private final ShardProcesses children = new ShardProcesses();
   private final Timeline timeline;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("storm-", 0).daemon().factory());
@@ -63,7 +64,6 @@ final class StormRun {
   /** Pushes what the caller must release onto {@code closeActions}. */
   StormRun(BenchOptions options, StormPlan plan, Deque<Runnable> closeActions)
       throws IOException, InterruptedException {
-    this.options = options;
     this.plan = plan;
     this.closeActions = closeActions;
     switch (options.target()) {
@@ -71,10 +71,13 @@ final class StormRun {
         testbed = LocalTestbed.start(options, local, plan.topology);
         closeActions.push(testbed::close);
         access = testbed.createAccess();
+        closeActions.push(children::close);
+        this.options = children.startChildren(options, plan, testbed.getCluster());
       }
       case BenchOptions.Remote remote -> {
         testbed = null;
         access = remote.access();
+        this.options = options;
       }
     }
     session = new AdminSession(access.credentials(), STEP_TIMEOUT);
@@ -101,7 +104,11 @@ final class StormRun {
     StormClock clock = StormClock.create(start.timeNs(), options.warmUp());
     MeterModel model = new MeterModel(plan, clock);
     // On an existing cluster, a higher generation supersedes the readings of earlier runs.
-    fleet.start(model, testbed == null ? clock.windowStartUnixMs() / 10_000 : 0, timeline, errors);
+    fleet.start(
+        model,
+        options.target() instanceof BenchOptions.Remote ? clock.windowStartUnixMs() / 10_000 : 0,
+        timeline,
+        errors);
     List<StormSubscribers> subscribers = startSubscribers(model);
     options
         .progress()
@@ -227,14 +234,15 @@ final class StormRun {
   }
 
   private Report createReport(StormResult result) throws IOException, InterruptedException {
-    if (result.shard().count() > 1) {
+    if (testbed == null && result.shard().count() > 1) {
       return new Report()
           .putNumber("generator_cpu_cores", result.generatorCores())
           .putValue(StormResult.KEY, result)
           .addErrors(result.errors());
     }
-    Report report =
-        new StormReport(List.of(result), List.of()).createReport(access, options.progress());
+    List<StormResult> results = new ArrayList<>(List.of(result));
+    results.addAll(children.waitForResults());
+    Report report = new StormReport(results, List.of()).createReport(access, options.progress());
     if (testbed != null) {
       testbed.completeReport(report);
     }
