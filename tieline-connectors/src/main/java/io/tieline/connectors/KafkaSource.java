@@ -1,6 +1,7 @@
 package io.tieline.connectors;
 
 import io.tieline.client.EventWriter;
+import io.tieline.formats.EventReader;
 import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
 import java.time.Duration;
@@ -400,6 +401,7 @@ public final class KafkaSource implements Source {
       if (record.value() != null) {
         sink.writeMessage(
             record.value(),
+            Objects.requireNonNullElse(record.key(), EventReader.NO_KEY),
             offset >= firstCurrentOffset ? MessageAge.CURRENT : MessageAge.BACKLOG,
             id -> !replay.removals.precedesRemoval(id, offset),
             delivery,

@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.tieline.formats.EventReader;
 import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
 import java.time.Duration;
@@ -150,6 +151,7 @@ final class LossReplayer implements AutoCloseable {
         if (range != null && offset < range.endOffset() && record.value() != null) {
           sink.replayMessage(
               record.value(),
+              Objects.requireNonNullElse(record.key(), EventReader.NO_KEY),
               replay.createIdFilter(offset, lossFilter),
               delivery,
               () -> partition + " offset " + offset);

@@ -108,6 +108,20 @@ public final class MessageSink implements AutoCloseable {
    */
   public MessageSink(TielineClient client, String type, EventFormat format, String feed)
       throws InterruptedException {
+    this(
+        client,
+        type,
+        format,
+        new EventLayout(
+            Objects.requireNonNull(client.getMap().getSettings().selectSourceType(type).events())),
+        feed);
+  }
+
+  /** Reads messages with {@code layout}, which is of {@code type} and may have a mapping. */
+  public MessageSink(
+      TielineClient client, String type, EventFormat format, EventLayout layout, String feed)
+      throws InterruptedException {
+    layout.checkFormat(format);
     this.client = client;
     this.feed = feed;
     settings = client.getMap().getSettings();
@@ -121,7 +135,7 @@ public final class MessageSink implements AutoCloseable {
                 TopologyQueries.forClient(client)::sendReport,
                 CompletableFuture.delayedExecutor(REPORT_DELAY_MS, TimeUnit.MILLISECONDS)));
     batchCodec = new DeferredBatchCodec(typeName, schema.fields().size());
-    layout = new EventLayout(schema);
+    this.layout = layout;
     this.format = format;
     knownZeros = new KnownZeroDetector(settings, sourceType);
     initialLosses = listLosses();
@@ -241,28 +255,30 @@ public final class MessageSink implements AutoCloseable {
   }
 
   /** Writes a message's events. {@code origin} names the message in the log. */
-  void writeMessage(byte[] payload, MessageAge age, Delivery delivery, Supplier<String> origin)
+  void writeMessage(
+      byte[] payload, byte[] key, MessageAge age, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
-    writeMessage(payload, age, id -> true, delivery, origin);
+    writeMessage(payload, key, age, id -> true, delivery, origin);
   }
 
   /** Writes a message's events of {@code ids}. */
   void writeMessage(
       byte[] payload,
+      byte[] key,
       MessageAge age,
       Predicate<String> ids,
       Delivery delivery,
       Supplier<String> origin)
       throws IOException, InterruptedException {
     statistics.recordMessage();
-    writeEvents(payload, age, delivery, origin, ids);
+    writeEvents(payload, key, age, delivery, origin, ids);
   }
 
   /** Writes a message's events of {@code ids} again, as backfill. */
   void replayMessage(
-      byte[] payload, Predicate<String> ids, Delivery delivery, Supplier<String> origin)
+      byte[] payload, byte[] key, Predicate<String> ids, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
-    writeEvents(payload, MessageAge.UNKNOWN, delivery, origin, ids);
+    writeEvents(payload, key, MessageAge.UNKNOWN, delivery, origin, ids);
   }
 
   /**
@@ -302,6 +318,7 @@ public final class MessageSink implements AutoCloseable {
 
   private void writeEvents(
       byte[] payload,
+      byte[] key,
       MessageAge age,
       Delivery delivery,
       Supplier<String> origin,
@@ -310,7 +327,7 @@ public final class MessageSink implements AutoCloseable {
     delivery.proof = prover.requestProof();
     long lineNumber = 1;
     try {
-      EventReader reader = format.openMessageReader(payload, layout);
+      EventReader reader = format.openMessageReader(payload, key, layout);
       while (reader.readEvent()) {
         lineNumber = reader.getLineNumber();
         String error = reader.getError();

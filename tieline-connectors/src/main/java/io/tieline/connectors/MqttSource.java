@@ -5,6 +5,7 @@ import io.tieline.protocol.ingest.SourceReport.Warning;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -287,7 +288,8 @@ public final class MqttSource implements Source {
           "the message has %d bytes, and needs a heap of %d times that"
               .formatted(message.receivedBytes(), HEAP_TO_PAYLOAD_RATIO));
     } else {
-      sink.writeMessage(message.payload(), age, delivery, origin);
+      sink.writeMessage(
+          message.payload(), topic.getBytes(StandardCharsets.UTF_8), age, delivery, origin);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.api.ActorAddress;
+import io.tieline.api.EventSchema;
 import io.tieline.api.Graph;
 import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
@@ -16,12 +17,17 @@ import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.formats.EventFormat;
+import io.tieline.formats.EventLayout;
+import io.tieline.formats.EventMapping;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +37,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.awaitility.core.ThrowingRunnable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +54,9 @@ abstract class ClusterTestBase {
 
   @SuppressWarnings("NullAway.Init")
   private TielineClient client;
+
+  private @Nullable Path mappingFile;
+  private EventMapping.Input mappingInput = EventMapping.Input.FILE;
 
   @BeforeEach
   void startCluster() throws Exception {
@@ -123,8 +133,21 @@ abstract class ClusterTestBase {
     }
   }
 
+  /** Applies to the sinks that are created afterwards. */
+  void setMapping(String mapping, EventMapping.Input input) throws IOException {
+    mappingFile = Files.writeString(directory.resolve("mapping.yaml"), mapping);
+    mappingInput = input;
+  }
+
   MessageSink createSink(EventFormat format, String feed) throws InterruptedException {
-    return new MessageSink(client, "", format, feed);
+    EventSchema schema = client.getMap().getSettings().selectSourceType("").events();
+    try {
+      EventLayout layout =
+          EventMapping.loadLayout(Objects.requireNonNull(schema), mappingFile, mappingInput);
+      return new MessageSink(client, "", format, layout, feed);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   View getTransformer() throws Exception {

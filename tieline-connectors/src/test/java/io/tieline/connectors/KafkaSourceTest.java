@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.devtools.process.JavaProcess;
 import io.tieline.devtools.process.PortAllocator;
+import io.tieline.formats.EventMapping;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,8 +112,13 @@ class KafkaSourceTest extends SourceTestBase {
   @Override
   void publishMessage(String text) throws Exception {
     Objects.requireNonNull(producer)
-        .send(new ProducerRecord<>(TOPIC, messageCount++ % 2, "", text))
+        .send(new ProducerRecord<>(TOPIC, messageCount++ % 2, "M1", text))
         .get();
+  }
+
+  @Override
+  void mapIdFromMessageKey() throws IOException {
+    setMapping("fields: {meter_id: {kafka_key: true}}", EventMapping.Input.KAFKA);
   }
 
   @Override

@@ -17,7 +17,8 @@ class MessageSinkTest extends ClusterTestBase {
       MessageSink sink, MessageAge age, String text) throws Exception {
     CompletableFuture<Boolean> answered = new CompletableFuture<>();
     Delivery delivery = new Delivery(() -> answered.complete(true));
-    sink.writeMessage(text.getBytes(StandardCharsets.UTF_8), age, delivery, () -> "test");
+    sink.writeMessage(
+        text.getBytes(StandardCharsets.UTF_8), new byte[0], age, delivery, () -> "test");
     delivery.removeReference();
     return answered;
   }

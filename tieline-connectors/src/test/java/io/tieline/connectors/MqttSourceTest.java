@@ -9,6 +9,7 @@ import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import io.tieline.devtools.process.PortAllocator;
+import io.tieline.formats.EventMapping;
 import io.tieline.protocol.link.ViewStatus;
 import java.io.File;
 import java.io.IOException;
@@ -103,10 +104,15 @@ class MqttSourceTest extends SourceTestBase {
   void publishMessage(String text) {
     Objects.requireNonNull(publisher)
         .publishWith()
-        .topic("meters/1")
+        .topic("meters/M1")
         .qos(MqttQos.AT_LEAST_ONCE)
         .payload(text.getBytes(StandardCharsets.UTF_8))
         .send();
+  }
+
+  @Override
+  void mapIdFromMessageKey() throws IOException {
+    setMapping("fields: {meter_id: {topic_level: 2}}", EventMapping.Input.MQTT);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tieline.client.View;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +31,11 @@ abstract class SourceTestBase extends ClusterTestBase {
   abstract void publishMessage(String text) throws Exception;
 
   abstract Source createSource(MessageSink sink);
+
+  /**
+   * Sets a mapping that takes the id from the key or topic, which {@link #publishMessage} makes M1.
+   */
+  abstract void mapIdFromMessageKey() throws IOException;
 
   /** Checks that each wrong credential or TLS setting stops the source with its cause. */
   abstract void checkRefusals() throws Exception;
@@ -116,6 +122,16 @@ abstract class SourceTestBase extends ClusterTestBase {
     assertThat(view.getField("reading_count")).isEqualTo(1);
     assertThat(view.getField("held_power_w")).isEqualTo(9_000);
     second.stop();
+    checkMappedId();
+  }
+
+  private void checkMappedId() throws Exception {
+    applyMeters("M1", "M3");
+    mapIdFromMessageKey();
+    RunningSource source = new RunningSource(this::createSource);
+    publishMessage("{\"timestamp_ms\": \"%s\", \"power_w\": 20.4}".formatted(Instant.now()));
+    waitUntil(() -> assertThat(getTransformer().getField("power_w")).isEqualTo(9_020));
+    source.stop();
   }
 
   void assertRefused(Function<MessageSink, Source> factory, String cause) throws Exception {

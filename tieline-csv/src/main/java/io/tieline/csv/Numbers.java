@@ -59,12 +59,16 @@ public final class Numbers {
 
   /** Parses a number with an optional decimal point or comma. {@code name} is for messages. */
   public static BigDecimal parseDecimal(String name, String text) {
+    return parseDecimal(name, text, "write it without a thousands separator or three decimals");
+  }
+
+  /** The message for an ambiguous separator ends with {@code remedy}. */
+  public static BigDecimal parseDecimal(String name, String text, String remedy) {
     if (text.length() > MAX_LENGTH) {
       throw createError(name, text, "is too long for a number");
     }
     if (GROUPED.matcher(text).matches()) {
-      throw createError(
-          name, text, "is ambiguous; write it without a thousands separator or three decimals");
+      throw createError(name, text, "is ambiguous; " + remedy);
     }
     if (EXPONENT.matcher(text).matches()) {
       throw createError(

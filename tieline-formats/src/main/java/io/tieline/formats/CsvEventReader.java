@@ -19,10 +19,7 @@ final class CsvEventReader extends EventReader {
     List<String> required = new ArrayList<>(List.of(schema.idField()));
     List<String> optional = new ArrayList<>();
     for (int index = 0; index < valueNames.size(); index++) {
-      boolean isRequired =
-          index == TIMESTAMP
-              || (index >= FIRST_FIELD && schema.fields().get(index - FIRST_FIELD).required());
-      (isRequired ? required : optional).add(valueNames.get(index));
+      (layout.isRequired(index) ? required : optional).add(valueNames.get(index));
     }
     columnIndexes =
         valueNames.stream()

@@ -38,10 +38,14 @@ public enum EventFormat {
    * @throws MalformedInputException if the input does not start as this format requires
    */
   public EventReader openReader(InputStream input, EventLayout layout) throws IOException {
+    layout.checkFormat(this);
     return switch (this) {
       case JSON -> new JsonArrayReader(input, layout);
       case JSON_LINES -> new JsonLinesReader(input, layout);
-      case CSV -> new CsvEventReader(input, layout);
+      case CSV ->
+          layout.mapping == null
+              ? new CsvEventReader(input, layout)
+              : new MappedCsvReader(input, layout, layout.mapping);
     };
   }
 
@@ -49,15 +53,20 @@ public enum EventFormat {
    * Starts reading a broker's message, which cannot be refused as a whole: a JSON syntax error
    * invalidates only its element. Trailing zero bytes, as of a C string, are ignored.
    *
+   * @param key the Kafka record's key or the MQTT message's topic, for a mapping
    * @throws MalformedInputException if a CSV message has no valid header
    */
-  public EventReader openMessageReader(byte[] message, EventLayout layout) throws IOException {
+  public EventReader openMessageReader(byte[] message, byte[] key, EventLayout layout)
+      throws IOException {
     int length = message.length;
     while (length > 0 && message[length - 1] == 0) {
       length--;
     }
-    return this == CSV
-        ? openReader(new ByteArrayInputStream(message, 0, length), layout)
-        : new JsonMessageReader(message, length, this == JSON, layout);
+    EventReader reader =
+        this == CSV
+            ? openReader(new ByteArrayInputStream(message, 0, length), layout)
+            : new JsonMessageReader(message, length, this == JSON, layout);
+    reader.messageKey = key;
+    return reader;
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What readers derive from a schema. That costs more than parsing one event, so the readers of many
@@ -27,7 +28,15 @@ public final class EventLayout {
   /** By the same index, each name as a JSON key: quoted, and followed by a colon. */
   final byte[][] jsonKeys;
 
+  /** Null if the input has the schema's own names and units. */
+  final @Nullable EventMapping mapping;
+
   public EventLayout(EventSchema schema) {
+    this(schema, null);
+  }
+
+  EventLayout(EventSchema schema, @Nullable EventMapping mapping) {
+    this.mapping = mapping;
     this.schema = schema;
     validator = new EventValidator(schema);
     valueNames =
@@ -43,6 +52,24 @@ public final class EventLayout {
             .toArray(byte[][]::new);
     Map.copyOf(keyIndexes)
         .forEach((name, index) -> keyIndexes.putIfAbsent(ColumnNames.normalizeName(name), index));
+  }
+
+  boolean isRequired(int valueIndex) {
+    return valueIndex == EventReader.TIMESTAMP
+        || (valueIndex >= EventReader.FIRST_FIELD
+            && schema.fields().get(valueIndex - EventReader.FIRST_FIELD).required());
+  }
+
+  /** Returns whether one JSON object of the input holds several events. */
+  public boolean hasEnvelope() {
+    return mapping != null && mapping.recordsPointer != null;
+  }
+
+  /** Throws {@link IllegalArgumentException} if the mapping cannot apply to {@code format}. */
+  public void checkFormat(EventFormat format) {
+    if (mapping != null) {
+      mapping.checkFormat(format);
+    }
   }
 
   public int getFieldCount() {

@@ -25,6 +25,7 @@ public abstract class EventReader {
   static final int TIMESTAMP = 2;
   private static final int MEASURED_TIME = 3;
   static final int FIRST_FIELD = 4;
+  public static final byte[] NO_KEY = {};
   public static final int MAX_IGNORED_NAME_COUNT = 1_000;
 
   final EventSchema schema;
@@ -35,6 +36,9 @@ public abstract class EventReader {
 
   int idLength;
   long lineNumber;
+
+  /** A Kafka record's key or an MQTT message's topic, in UTF-8. */
+  byte[] messageKey = NO_KEY;
 
   private final EventValidator validator;
   private final long[] values;

@@ -8,22 +8,29 @@ import java.io.InputStream;
  * the input.
  */
 final class JsonArrayReader extends JsonEventReader {
+  /** False for the consecutive objects that a mapping also accepts. */
+  private final boolean isArray;
+
   private boolean started;
   private boolean finished;
 
   JsonArrayReader(InputStream input, EventLayout layout) throws IOException {
-    super(new JsonScanner(input, true), layout);
+    super(new JsonScanner(input, true, layout.hasEnvelope()), layout);
     skipWhitespace();
-    if (!scanner.skipToken('[')) {
+    isArray = scanner.skipToken('[');
+    if (!isArray && layout.mapping == null) {
       throw new MalformedInputException(
           "expected a JSON array of objects; one object per line is JSON Lines (application/x-ndjson)");
     }
   }
 
   @Override
-  boolean parseEvent() throws IOException {
+  boolean parseElement() throws IOException {
     skipWhitespace();
-    if (finished || (started ? !scanner.skipToken(',') : scanner.peekToken() == ']')) {
+    if (!isArray && scanner.isAtLimit()) {
+      return false;
+    }
+    if (isArray && (finished || (started ? !scanner.skipToken(',') : scanner.peekToken() == ']'))) {
       finishArray();
       return false;
     }

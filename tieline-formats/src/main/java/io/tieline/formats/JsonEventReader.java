@@ -2,10 +2,12 @@ package io.tieline.formats;
 
 import io.tieline.csv.ColumnNames;
 import io.tieline.csv.CsvException;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an event from a JSON object. Unknown keys are ignored, and null means absent. */
 abstract class JsonEventReader extends EventReader {
@@ -25,15 +27,40 @@ abstract class JsonEventReader extends EventReader {
   /** Caches {@link #findKeyIndex} for the keys that are not spelled as in the schema. */
   private final Map<String, Integer> otherKeyIndexes = new HashMap<>();
 
+  private final @Nullable MappedDocument document;
+
   JsonEventReader(JsonScanner scanner, EventLayout layout) {
     super(layout);
     this.scanner = scanner;
     this.layout = layout;
     expectedKeyIndexes = new int[layout.jsonKeys.length + 1];
+    document = layout.mapping == null ? null : new MappedDocument(layout.mapping, scanner, this);
+  }
+
+  /** Consumes the next element or line, with {@link #parseObject}. Returns false at the end. */
+  abstract boolean parseElement() throws IOException;
+
+  @Override
+  final boolean parseEvent() throws IOException {
+    if (document == null) {
+      return parseElement();
+    }
+    while (!document.readRecord()) {
+      document.clearRecords();
+      boolean hasElement = parseElement();
+      if (!hasElement || getError() != null) {
+        document.clearRecords();
+        return hasElement;
+      }
+    }
+    return true;
   }
 
   /** Consumes one JSON value, and returns false at a syntax error. */
   final boolean parseObject() {
+    if (document != null && scanner.peekToken() == '{') {
+      return document.scanObject();
+    }
     if (!scanner.skipToken('{')) {
       int start = scanner.position;
       boolean valid = scanner.skipValue(0);

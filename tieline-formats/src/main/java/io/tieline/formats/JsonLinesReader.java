@@ -6,11 +6,11 @@ import java.io.InputStream;
 /** Reads one object from each line that is not blank. A syntax error ends only its line. */
 final class JsonLinesReader extends JsonEventReader {
   JsonLinesReader(InputStream input, EventLayout layout) throws IOException {
-    super(new JsonScanner(input, false), layout);
+    super(new JsonScanner(input, false, layout.hasEnvelope()), layout);
   }
 
   @Override
-  boolean parseEvent() throws IOException {
+  boolean parseElement() throws IOException {
     while (true) {
       scanner.markElement();
       lineNumber = scanner.lineNumber;

@@ -17,7 +17,7 @@ final class JsonMessageReader extends JsonEventReader {
   }
 
   @Override
-  boolean parseEvent() {
+  boolean parseElement() {
     if (skippedObjectCount > 0) {
       skippedObjectCount--;
       rejectEvent("invalid JSON: an object cannot be separated from the invalid one before it");

@@ -24,6 +24,9 @@ final class JsonScanner {
   /** The limit on the length of an array element or a line. */
   static final int MAX_ELEMENT_BYTES = 16 << 20;
 
+  /** The same for an object that holds many events. */
+  static final int MAX_ENVELOPE_BYTES = 512 << 20;
+
   private static final int INITIAL_BUFFER_BYTES = 256;
   private static final int BULK_BUFFER_BYTES = 16 << 10;
   private static final int MAX_DEPTH = 500;
@@ -46,6 +49,7 @@ final class JsonScanner {
 
   private final InputStream input;
   private final boolean spansLines;
+  private final int maxElementBytes;
   private int limit;
   private boolean ended;
   private long lineStart;
@@ -55,7 +59,8 @@ final class JsonScanner {
   private String expectation = "";
 
   /** Skips a byte order mark. Unless {@code spansLines}, a line break is not whitespace. */
-  JsonScanner(InputStream input, boolean spansLines) throws IOException {
+  JsonScanner(InputStream input, boolean spansLines, boolean hasEnvelope) throws IOException {
+    maxElementBytes = hasEnvelope ? MAX_ENVELOPE_BYTES : MAX_ELEMENT_BYTES;
     this.input = input;
     this.spansLines = spansLines;
     while (limit < BYTE_ORDER_MARK.length && !ended) {
@@ -71,6 +76,7 @@ final class JsonScanner {
   /** Takes the first {@code length} bytes of {@code message} as one window. */
   JsonScanner(byte[] message, int length, boolean spansLines) {
     input = InputStream.nullInputStream();
+    maxElementBytes = length;
     this.spansLines = spansLines;
     text = Arrays.copyOf(message, length + Words.SLACK_BYTES);
     text[length] = 0;
@@ -101,9 +107,14 @@ final class JsonScanner {
     byte[] previous = text;
     boolean isFull = limit == text.length - Words.SLACK_BYTES;
     limit -= markPosition;
-    if (limit > MAX_ELEMENT_BYTES) {
+    if (limit > maxElementBytes) {
       throw new MalformedInputException(
-          "line " + markLineNumber + ": one event has more than " + MAX_ELEMENT_BYTES + " bytes");
+          "line "
+              + markLineNumber
+              + (maxElementBytes == MAX_ELEMENT_BYTES ? ": one event" : ": one envelope")
+              + " has more than "
+              + maxElementBytes
+              + " bytes");
     }
     if (isFull && (text.length < BULK_BUFFER_BYTES || 2 * limit > text.length)) {
       text = new byte[Math.max(BULK_BUFFER_BYTES, 2 * text.length)];
@@ -346,6 +357,16 @@ final class JsonScanner {
         Unescaper.FACTORY.createParser(ObjectReadContext.empty(), decodeRange(start, position))) {
       return parser.nextStringValue();
     }
+  }
+
+  /** Like {@link #decodeToken}, for an earlier value of the window. */
+  String decodeValueAt(int start) {
+    int formerPosition = position;
+    position = start;
+    boolean unused = skipValue(0);
+    String value = decodeToken(start);
+    position = formerPosition;
+    return value;
   }
 
   private String decodeRange(int start, int end) {

@@ -35,10 +35,12 @@ class EventReaderTest {
   }
 
   private static List<String> readMessage(EventFormat format, String text) throws IOException {
-    return listEvents(format.openMessageReader(text.getBytes(UTF_8), new EventLayout(SCHEMA)));
+    return listEvents(
+        format.openMessageReader(
+            text.getBytes(UTF_8), EventReader.NO_KEY, new EventLayout(SCHEMA)));
   }
 
-  private static List<String> listEvents(EventReader reader) throws IOException {
+  static List<String> listEvents(EventReader reader) throws IOException {
     List<String> events = new ArrayList<>();
     while (reader.readEvent()) {
       events.add(

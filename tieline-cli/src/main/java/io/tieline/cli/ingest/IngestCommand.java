@@ -10,6 +10,7 @@ import io.tieline.client.TielineClient;
 import io.tieline.csv.CsvException;
 import io.tieline.formats.EventFormat;
 import io.tieline.formats.EventLayout;
+import io.tieline.formats.EventMapping;
 import io.tieline.formats.EventReader;
 import io.tieline.formats.MalformedInputException;
 import java.io.BufferedInputStream;
@@ -65,6 +66,13 @@ public final class IngestCommand implements Callable<Integer> {
   private String type = "";
 
   @Option(
+      names = "--mapping",
+      paramLabel = "FILE",
+      description =
+          "A YAML file that names each field's location and unit in another system's records.")
+  private @Nullable Path mapping;
+
+  @Option(
       names = "--backfill",
       description = "Yield to current events when the cluster is overloaded.")
   private boolean backfill;
@@ -91,9 +99,11 @@ public final class IngestCommand implements Callable<Integer> {
       ActorSchema schema = client.getMap().getSettings().selectSourceType(type);
       LineEndTracker lineEnds = new LineEndTracker(source);
       InputStream input = new BufferedInputStream(lineEnds, 1 << 16);
-      EventFormat inputFormat = format == null ? chooseFormat(input) : format;
-      EventReader reader =
-          inputFormat.openReader(input, new EventLayout(Objects.requireNonNull(schema.events())));
+      EventLayout layout =
+          EventMapping.loadLayout(
+              Objects.requireNonNull(schema.events()), mapping, EventMapping.Input.FILE);
+      EventFormat inputFormat = format == null ? chooseFormat(input, layout) : format;
+      EventReader reader = inputFormat.openReader(input, layout);
       long size = !isStandardInput && Files.isRegularFile(file) ? Files.size(file) : 0;
       Upload upload =
           new Upload(
@@ -135,14 +145,15 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private static EventFormat chooseFormat(InputStream input) throws IOException {
+  private static EventFormat chooseFormat(InputStream input, EventLayout layout)
+      throws IOException {
     input.mark(PREVIEW_BYTES);
     String start =
         new String(input.readNBytes(PREVIEW_BYTES), StandardCharsets.UTF_8)
             .replace('\ufeff', ' ')
             .strip();
     input.reset();
-    return start.startsWith("[")
+    return start.startsWith("[") || (start.startsWith("{") && layout.hasEnvelope())
         ? EventFormat.JSON
         : start.startsWith("{") ? EventFormat.JSON_LINES : EventFormat.CSV;
   }

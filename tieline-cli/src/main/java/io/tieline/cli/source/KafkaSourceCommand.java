@@ -3,6 +3,7 @@ package io.tieline.cli.source;
 import io.tieline.cli.OutputOptions;
 import io.tieline.connectors.KafkaSource;
 import io.tieline.connectors.MessageSink;
+import io.tieline.formats.EventMapping;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
@@ -66,6 +67,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Map<String, String> properties = readProperties();
     return source.runSource(
+        EventMapping.Input.KAFKA,
         settings -> feed != null ? feed : createOptions(settings, properties).createFeedName(),
         output,
         sink -> createSource(sink, properties));

@@ -3,6 +3,7 @@ package io.tieline.cli.source;
 import io.tieline.cli.OutputOptions;
 import io.tieline.connectors.MqttSource;
 import io.tieline.connectors.MqttTls;
+import io.tieline.formats.EventMapping;
 import io.tieline.protocol.cluster.ClusterSettings;
 import java.io.IOException;
 import java.net.URI;
@@ -80,6 +81,7 @@ final class MqttSourceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     return source.runSource(
+        EventMapping.Input.MQTT,
         settings -> feed != null ? feed : createOptions(settings).createFeedName(),
         output,
         sink -> new MqttSource(createOptions(sink.getSettings()), sink));

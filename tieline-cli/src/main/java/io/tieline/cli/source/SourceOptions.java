@@ -1,5 +1,6 @@
 package io.tieline.cli.source;
 
+import io.tieline.api.EventSchema;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
@@ -9,12 +10,17 @@ import io.tieline.connectors.Source;
 import io.tieline.connectors.SourceCounts;
 import io.tieline.connectors.SourceNames;
 import io.tieline.formats.EventFormat;
+import io.tieline.formats.EventLayout;
+import io.tieline.formats.EventMapping;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.ingest.RouterOptions;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -40,6 +46,13 @@ final class SourceOptions {
           "A message's format: json (an object or an array; the default), json_lines, or csv with a header.")
   private EventFormat format = EventFormat.JSON;
 
+  @Option(
+      names = "--mapping",
+      paramLabel = "FILE",
+      description =
+          "A YAML file that names each field's location and unit in another system's records.")
+  private @Nullable Path mapping;
+
   /**
    * Returns a default name for the position that a broker stores. Sources that could not process
    * each other's messages get different ones.
@@ -51,14 +64,22 @@ final class SourceOptions {
   }
 
   /** Runs a source until the process gets SIGINT or SIGTERM, then prints its counts. */
-  int runSource(FeedNameFactory feed, OutputOptions output, Function<MessageSink, Source> factory)
+  int runSource(
+      EventMapping.Input input,
+      FeedNameFactory feed,
+      OutputOptions output,
+      Function<MessageSink, Source> factory)
       throws IOException, InterruptedException {
     CountDownLatch finished = new CountDownLatch(1);
     try (TielineClient client =
             JsonClient.connectClient(connection, "ingest", createRouterOptions());
         MessageSink sink =
             new MessageSink(
-                client, type, format, feed.createFeedName(client.getMap().getSettings()))) {
+                client,
+                type,
+                format,
+                loadLayout(client, input),
+                feed.createFeedName(client.getMap().getSettings()))) {
       Source source = factory.apply(sink);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopSource(source, finished)));
       source.run();
@@ -76,6 +97,12 @@ final class SourceOptions {
     } finally {
       finished.countDown();
     }
+  }
+
+  private EventLayout loadLayout(TielineClient client, EventMapping.Input input)
+      throws IOException {
+    EventSchema schema = client.getMap().getSettings().selectSourceType(type).events();
+    return EventMapping.loadLayout(Objects.requireNonNull(schema), mapping, input);
   }
 
   private static RouterOptions createRouterOptions() {

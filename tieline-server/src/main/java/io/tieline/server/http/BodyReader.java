@@ -12,9 +12,13 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
+import java.util.zip.GZIPInputStream;
 
 /**
  * Receives request bodies within one memory budget. Bytes count from their arrival until the
@@ -26,6 +30,8 @@ final class BodyReader {
   private static final int SMALL_BODY_BYTES = 2 << 20;
   private static final long LARGE_BUDGET_BYTES = 34 << 20;
   private static final long TOTAL_BUDGET_BYTES = 48 << 20;
+  private static final int GZIP_BUFFER_BYTES = 8 << 10;
+  private static final int DECOMPRESSED_CHUNK_BYTES = 64 << 10;
   private static final int CHUNK_OVERHEAD_BYTES = 64;
 
   /** Chunks are merged up to this size, so that their overhead does not count against a body. */
@@ -73,6 +79,31 @@ final class BodyReader {
                   + " MiB that this node's heap has for a request; split it, or use 'tieline ingest'");
     }
 
+    /** Replaces the gzip data of an unread body by its content, under the same limits. */
+    void decompress() {
+      List<Buffer> decompressedChunks = new ArrayList<>();
+      int decompressedLength = 0;
+      try (InputStream content = new GZIPInputStream(this, GZIP_BUFFER_BYTES)) {
+        for (byte[] bytes; (bytes = content.readNBytes(DECOMPRESSED_CHUNK_BYTES)).length > 0; ) {
+          decompressedLength += bytes.length;
+          if (decompressedLength > MAX_BODY_BYTES) {
+            throw createTooLarge("decompressed body");
+          }
+          reserveBytes(bytes.length);
+          decompressedChunks.add(Buffer.buffer(bytes));
+        }
+      } catch (IOException exception) {
+        throw new HttpProblem(
+            400,
+            "invalid_body",
+            "Content-Encoding is gzip, but the body is truncated or is not gzip data");
+      }
+      chunks.clear();
+      chunks.addAll(decompressedChunks);
+      chunkOffset = 0;
+      length = decompressedLength;
+    }
+
     /** Returns how often {@code character} occurs in a body that is still unread. */
     int countCharacter(char character) {
       int count = 0;
@@ -115,7 +146,7 @@ final class BodyReader {
     HttpServerRequest request = routing.request();
     String declaredLength = request.getHeader(HttpHeaders.CONTENT_LENGTH);
     if (declaredLength != null && Long.parseLong(declaredLength) > MAX_BODY_BYTES) {
-      throw createTooLarge();
+      throw createTooLarge("body");
     }
     String transferCoding =
         String.join(", ", request.headers().getAll(HttpHeaders.TRANSFER_ENCODING));
@@ -169,7 +200,7 @@ final class BodyReader {
     int cost = chunk.length() + (merges ? 0 : CHUNK_OVERHEAD_BYTES);
     body.length += chunk.length();
     if (body.length > MAX_BODY_BYTES) {
-      complete.fail(createTooLarge());
+      complete.fail(createTooLarge("body"));
     } else if (heldBytes + cost
         > (body.length > SMALL_BODY_BYTES ? LARGE_BUDGET_BYTES : TOTAL_BUDGET_BYTES)) {
       complete.fail(createOverloaded());
@@ -197,11 +228,13 @@ final class BodyReader {
         503, "overloaded", "the node holds too many request bodies; nothing of this one was saved");
   }
 
-  private static HttpProblem createTooLarge() {
+  private static HttpProblem createTooLarge(String subject) {
     return new HttpProblem(
         413,
         "body_too_large",
-        "the body has more than "
+        "the "
+            + subject
+            + " has more than "
             + MAX_BODY_BYTES
             + " bytes (16 MiB); split it, or use 'tieline ingest'");
   }

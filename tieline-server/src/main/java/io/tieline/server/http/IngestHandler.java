@@ -25,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -76,6 +77,7 @@ final class IngestHandler {
       ActorSchema source,
       EventLayout layout,
       EventFormat format,
+      boolean isCompressed,
       String feed,
       boolean backfill,
       @Nullable FeedToken feedToken) {}
@@ -112,7 +114,7 @@ final class IngestHandler {
           long startNs = NettyLoop.readClockNs();
           EventBuffer buffer = buffers.acquireBuffer(submission.layout().getFieldCount());
           Future<ParsedEvents> parsed =
-              body.getLength() <= MAX_INLINE_BYTES
+              body.getLength() <= (submission.isCompressed() ? 0 : MAX_INLINE_BYTES)
                   ? Future.succeededFuture(parseBody(submission, body, buffer))
                   : request
                       .vertx()
@@ -164,6 +166,7 @@ final class IngestHandler {
             schemas.get(typeIndex),
             layouts.computeIfAbsent(schema, EventLayout::new),
             getFormat(request),
+            isCompressed(request),
             feed,
             Parameters.getBoolean(request, "backfill"),
             parseFeedToken(feed, Parameters.getText(request, "feed_token")));
@@ -176,15 +179,6 @@ final class IngestHandler {
    * A browser sends the other types across origins without asking, so they must never be accepted.
    */
   private static EventFormat getFormat(RoutingContext request) {
-    String encoding = request.request().getHeader(HttpHeaders.CONTENT_ENCODING);
-    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-      throw new HttpProblem(
-          415,
-          "unsupported_media_type",
-          "Content-Encoding "
-              + CsvException.quoteText(encoding)
-              + " is not supported; send the body uncompressed");
-    }
     String contentType =
         Objects.requireNonNullElse(request.request().getHeader(HttpHeaders.CONTENT_TYPE), "");
     EventFormat format = EventFormat.findByContentType(contentType);
@@ -196,6 +190,22 @@ final class IngestHandler {
               + CsvException.quoteText(contentType));
     }
     return format;
+  }
+
+  private static boolean isCompressed(RoutingContext request) {
+    String encoding =
+        String.join(", ", request.request().headers().getAll(HttpHeaders.CONTENT_ENCODING));
+    return switch (encoding.toLowerCase(Locale.ROOT)) {
+      case "", "identity" -> false;
+      case "gzip", "x-gzip" -> true;
+      default ->
+          throw new HttpProblem(
+              415,
+              "unsupported_media_type",
+              "Content-Encoding "
+                  + CsvException.quoteText(encoding)
+                  + " is not supported; use gzip, or send the body uncompressed");
+    };
   }
 
   private static @Nullable FeedToken parseFeedToken(String feed, String token) {
@@ -217,6 +227,9 @@ final class IngestHandler {
   }
 
   private static ParsedEvents parseBody(Submission submission, Body body, EventBuffer buffer) {
+    if (submission.isCompressed() && body.getLength() > 0) {
+      body.decompress();
+    }
     body.reserveBytes(buffer.getCapacityBytes());
     buffer.setGrowthListener(body::reserveBytes);
     if (body.getLength() > MAX_UNSIZED_BYTES) {

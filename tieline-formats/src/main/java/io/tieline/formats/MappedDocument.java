@@ -1,0 +1,165 @@
+package io.tieline.formats;
+
+import io.tieline.csv.CsvException;
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * The records of one JSON object. One pass notes where the mapped values start in the scanner's
+ * window, because a value of the envelope may follow the records that use it.
+ */
+final class MappedDocument extends MappedRecord {
+  private static final int ABSENT = -1;
+  private static final int REPEATED = -2;
+
+  // A record's entries in recordEntries, which its slots' positions follow.
+  private static final int LINE_OFFSET = 0;
+  private static final int START_POSITION = 1;
+  private static final int FIRST_SLOT = 2;
+
+  private final JsonScanner scanner;
+  private final EventReader reader;
+  private final int recordLength;
+  private final IntArrayList recordEntries = new IntArrayList(16, Integer.MIN_VALUE);
+  private final int[] envelopePositions;
+  private long firstLineNumber;
+  private int nextRecordOffset;
+  private int recordOffset;
+  private boolean hasRecordsKey;
+  private boolean isString;
+
+  MappedDocument(EventMapping mapping, JsonScanner scanner, EventReader reader) {
+    super(mapping);
+    this.scanner = scanner;
+    this.reader = reader;
+    recordLength = FIRST_SLOT + mapping.recordSlots.size();
+    envelopePositions = new int[mapping.envelopeSlotCount];
+  }
+
+  void clearRecords() {
+    recordEntries.clear();
+    nextRecordOffset = 0;
+  }
+
+  /** Consumes the object at the scanner's position, and returns false at a syntax error. */
+  boolean scanObject() {
+    clearRecords();
+    firstLineNumber = scanner.lineNumber;
+    if (mapping.recordsPointer == null) {
+      return scanRecord(0);
+    }
+    Arrays.fill(envelopePositions, ABSENT);
+    hasRecordsKey = false;
+    boolean valid = scanValue(mapping.envelopeTree, false, 0);
+    if (valid && !hasRecordsKey) {
+      reader.rejectEvent("the object has no value at " + mapping.recordsPointer);
+    }
+    return valid;
+  }
+
+  /** Makes the next record the reader's event, and returns false after the last. */
+  boolean readRecord() {
+    if (nextRecordOffset == recordEntries.size()) {
+      return false;
+    }
+    recordOffset = nextRecordOffset;
+    nextRecordOffset += recordLength;
+    reader.lineNumber = firstLineNumber + recordEntries.getInt(recordOffset + LINE_OFFSET);
+    int start = recordEntries.getInt(recordOffset + START_POSITION);
+    if (scanner.text[start] != '{' && scanner.text[start] != '[') {
+      reader.rejectEvent(
+          "expected a record, got " + CsvException.quoteText(scanner.decodeValueAt(start)));
+    }
+    copyEvent(reader);
+    return true;
+  }
+
+  private boolean scanRecord(int depth) {
+    scanner.peekToken();
+    recordOffset = recordEntries.size();
+    recordEntries.addInt((int) (scanner.lineNumber - firstLineNumber));
+    recordEntries.addInt(scanner.position);
+    for (int index = FIRST_SLOT; index < recordLength; index++) {
+      recordEntries.addInt(ABSENT);
+    }
+    return scanValue(mapping.recordTree, true, depth);
+  }
+
+  private boolean scanValue(PointerTree node, boolean inRecord, int depth) {
+    byte first = scanner.peekToken();
+    if (node.slot != PointerTree.NO_SLOT) {
+      recordPosition(node.slot, inRecord);
+    }
+    hasRecordsKey |= node.holdsRecords;
+    if (node.holdsRecords && first != '[') {
+      return scanRecord(depth);
+    }
+    if ((first != '{' && first != '[') || (node.children.isEmpty() && !node.holdsRecords)) {
+      return scanner.skipValue(depth);
+    }
+    scanner.position++;
+    char closer = first == '{' ? '}' : ']';
+    if (scanner.skipToken(closer)) {
+      return true;
+    }
+    int index = 0;
+    do {
+      if (!(node.holdsRecords
+          ? scanRecord(depth + 1)
+          : scanMember(node, first == '{' ? -1 : index++, inRecord, depth + 1))) {
+        return false;
+      }
+    } while (scanner.skipToken(','));
+    return scanner.skipCloser(closer);
+  }
+
+  /** Consumes the element {@code arrayIndex} of an array, or for -1 a key and its value. */
+  private boolean scanMember(PointerTree parent, int arrayIndex, boolean inRecord, int depth) {
+    String key = arrayIndex < 0 ? scanner.readKey() : Integer.toString(arrayIndex);
+    if (key == null) {
+      return false;
+    }
+    PointerTree node = parent.children.get(key);
+    if (node == null && inRecord && arrayIndex < 0) {
+      reader.addIgnoredName(key);
+    }
+    return node == null ? scanner.skipValue(depth) : scanValue(node, inRecord, depth);
+  }
+
+  private void recordPosition(int slot, boolean inRecord) {
+    int position = getPosition(slot, inRecord) == ABSENT ? scanner.position : REPEATED;
+    if (inRecord) {
+      recordEntries.setInt(recordOffset + FIRST_SLOT + slot, position);
+    } else {
+      envelopePositions[slot] = position;
+    }
+  }
+
+  private int getPosition(int slot, boolean inRecord) {
+    return inRecord
+        ? recordEntries.getInt(recordOffset + FIRST_SLOT + slot)
+        : envelopePositions[slot];
+  }
+
+  @Override
+  String getSlotText(EventMapping.Location location, String name) {
+    int position = getPosition(location.index(), location.scope() == EventMapping.Scope.RECORD);
+    if (position == REPEATED) {
+      throw new InvalidValueException("the key of " + name + " appears twice");
+    }
+    if (position == ABSENT || scanner.text[position] == 'n') {
+      return "";
+    }
+    if (scanner.text[position] == '{' || scanner.text[position] == '[') {
+      throw new InvalidValueException(
+          name + " is mapped to an object or array, not to a value in it");
+    }
+    isString = scanner.text[position] == '"';
+    return scanner.decodeValueAt(position);
+  }
+
+  @Override
+  char getDecimalSeparator() {
+    return isString && mapping.decimalSeparator == ',' ? ',' : '.';
+  }
+}
