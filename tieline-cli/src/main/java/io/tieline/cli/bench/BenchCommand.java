@@ -102,7 +102,8 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--without",
       split = ",",
       paramLabel = "PART",
-      description = "For storm: omit outage, backlog, undeclared, restarts, moves, kills or http.")
+      description =
+          "For storm: omit outage, backlog, undeclared, restarts, moves, kills, http or check.")
   private Set<StormOptions.Part> omittedParts = Set.of();
 
   @Option(names = "--keep-logs", description = "Keep the nodes' logs of a correct run too.")

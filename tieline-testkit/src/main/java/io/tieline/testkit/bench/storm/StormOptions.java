@@ -29,7 +29,9 @@ public record StormOptions(Variant variant, Set<Part> omittedParts) {
     MOVES,
     KILLS,
     /** Without it, every gateway uses the binary protocol. */
-    HTTP
+    HTTP,
+    /** Without it, the run ends with the window and is never correct. That suits profiling. */
+    CHECK
   }
 
   boolean includes(Part part) {

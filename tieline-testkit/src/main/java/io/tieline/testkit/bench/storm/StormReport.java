@@ -111,14 +111,18 @@ public final class StormReport {
     addStaleReads();
     addBacklog();
     addResources();
-    ErrorLog errors = new ErrorLog();
+    ErrorLog errors = new ErrorLog(progress);
     int viewCount =
-        new StormCheck(plan, cluster, errors)
-            .checkFinalViews(
-                new MeterModel(plan, new StormClock(0, control.windowStartUnixMs(), 0)),
-                finalTransformers,
-                index ->
-                    results.stream().mapToLong(result -> result.readingCounts().get(index)).sum());
+        !plan.options.includes(StormOptions.Part.CHECK)
+            ? 0
+            : new StormCheck(plan, cluster, errors)
+                .checkFinalViews(
+                    new MeterModel(plan, new StormClock(0, control.windowStartUnixMs(), 0)),
+                    finalTransformers,
+                    index ->
+                        results.stream()
+                            .mapToLong(result -> result.readingCounts().get(index))
+                            .sum());
     return report
         .putNumber("kill_count", killTimesMs.size())
         .putNumber("topology_change_count", control.changeDurationsMs().size())

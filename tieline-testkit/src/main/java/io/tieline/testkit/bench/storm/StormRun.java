@@ -17,6 +17,7 @@ import io.tieline.testkit.bench.ClientThread;
 import io.tieline.testkit.bench.Harness;
 import io.tieline.testkit.bench.LocalTestbed;
 import io.tieline.testkit.bench.Report;
+import io.tieline.testkit.bench.ServerUsage;
 import io.tieline.testkit.bench.ShardClock;
 import io.tieline.testkit.bench.ShardResult;
 import io.tieline.testkit.bench.storm.StormOptions.Part;
@@ -54,7 +55,7 @@ final class StormRun {
   private final ClusterAccess access;
   private final AdminSession session;
   private final ClusterMap map;
-  private final ErrorLog errors = new ErrorLog();
+  private final ErrorLog errors;
   private final StormCheck check;
   private final ShardProcesses children = new ShardProcesses();
   private final Timeline timeline;
@@ -65,6 +66,7 @@ final class StormRun {
   StormRun(BenchOptions options, StormPlan plan, Deque<Runnable> closeActions)
       throws IOException, InterruptedException {
     this.plan = plan;
+    errors = new ErrorLog(options.progress());
     this.closeActions = closeActions;
     switch (options.target()) {
       case BenchOptions.Local local -> {
@@ -117,16 +119,20 @@ final class StormRun {
         shard.index() == 0 ? executor.submit(() -> controlCluster(model)) : null;
 
     double generatorCores = measureGeneratorCores(clock);
-    options.progress().accept("the window has ended; checking every view");
+    boolean isChecked = plan.options.includes(Part.CHECK);
+    options.progress().accept("the window has ended");
     Polling.waitUntil(
         () -> subscribers.stream().allMatch(StormSubscribers::hasSeenMarkers),
-        Harness.MARKER_TIMEOUT);
+        isChecked ? Harness.MARKER_TIMEOUT : Duration.ofSeconds(2));
     LagHistograms lags = new LagHistograms();
     subscribers.forEach(group -> lags.importHistograms(group.takeLags()));
     subscribers.forEach(StormSubscribers::close);
     Control controlResult = control == null ? null : waitForResult(control);
     shardClock.waitForShards(ShardClock.Barrier.LOAD_END);
-    if (!fleet.stop(STEP_TIMEOUT)) {
+    options.progress().accept("stopping the load");
+    if (!isChecked) {
+      errors.addError("the views were not checked", () -> "--without check");
+    } else if (!fleet.stop(STEP_TIMEOUT)) {
       errors.addError(
           "readings had no result", () -> STEP_TIMEOUT.toSeconds() + " s after the load");
     }
@@ -218,19 +224,25 @@ final class StormRun {
             cluster != null && plan.options.includes(Part.KILLS)
                 ? monitor.killOwners(cluster, clock, plan.schedule, options.progress())
                 : List.of());
-    Future<List<Long>> changes =
-        executor.submit(() -> moves.applyChanges(session, map, clock, errors, options.progress()));
+    Future<?> changes =
+        executor.submit(() -> {
+          moves.applyChanges(session, map, clock, errors, options.progress());
+          return null;
+        });
     Future<Integer> outageCount = executor.submit(() -> check.checkOutages(model));
-    Control control =
-        new Control(
-            clock.windowStartUnixMs(),
-            map.listNodes().stream().map(NodeInfo::name).toList(),
-            monitor.measureWindow(clock, plan.schedule, timeline),
-            waitForResult(kills),
-            waitForResult(changes),
-            waitForResult(outageCount));
-    check.checkLiveViews(model, moves.listTransformers(control.changeDurationsMs().size()));
-    return control;
+    ServerUsage servers = monitor.measureWindow(clock, plan.schedule, timeline);
+    if (plan.options.includes(Part.CHECK)) {
+      waitForResult(changes);
+      options.progress().accept("checking every view");
+      check.checkLiveViews(model, moves.listTransformers(moves.listDurationsMs().size()));
+    }
+    return new Control(
+        clock.windowStartUnixMs(),
+        map.listNodes().stream().map(NodeInfo::name).toList(),
+        servers,
+        waitForResult(kills),
+        moves.listDurationsMs(),
+        waitForResult(outageCount));
   }
 
   private Report createReport(StormResult result) throws IOException, InterruptedException {

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -36,6 +37,7 @@ final class TransformerMoves {
   private static final int MARKER_MOVE_PERIOD = 10;
 
   private final StormPlan plan;
+  private final List<Long> durationsMs = new CopyOnWriteArrayList<>();
 
   /** For each change, the new definitions by transformer index. */
   private final List<Map<Integer, Transformer>> changes = new ArrayList<>();
@@ -112,9 +114,9 @@ final class TransformerMoves {
 
   /**
    * Applies each change when it is due and the previous one has finished, as {@code topology apply
-   * --changes} does. Returns the durations of those that started within the window.
+   * --changes} does.
    */
-  List<Long> applyChanges(
+  void applyChanges(
       AdminSession session,
       ClusterMap map,
       StormClock clock,
@@ -124,7 +126,7 @@ final class TransformerMoves {
     TopologyEditor editor =
         session.runOperation(
             admin -> CompletableFuture.completedFuture(new TopologyEditor(admin, map)));
-    List<Long> durationsMs = new ArrayList<>();
+
     for (int index = 0;
         index < changes.size() && clock.getNowMs() < plan.schedule.windowMs();
         index++) {
@@ -150,7 +152,11 @@ final class TransformerMoves {
       progress.accept(
           "the topology change at " + startMs + " ms took " + durationsMs.getLast() + " ms");
     }
-    return durationsMs;
+  }
+
+  /** Returns the durations of the changes that have finished. */
+  List<Long> listDurationsMs() {
+    return List.copyOf(durationsMs);
   }
 
   private static TopologyChanges createChanges(Collection<Transformer> moved, ClusterMap map)

@@ -76,7 +76,7 @@ class StormCheckTest {
 
   private static List<String> checkLiveViews(ClusterAccess access)
       throws IOException, InterruptedException {
-    ErrorLog errors = new ErrorLog();
+    ErrorLog errors = new ErrorLog(_ -> {});
     new StormCheck(PLAN, access, errors, TIMEOUT, TIMEOUT)
         .checkLiveViews(MODEL, PLAN.topology.transformers());
     return errors.listErrors();
@@ -84,7 +84,7 @@ class StormCheckTest {
 
   private static List<String> checkFinalViews(ClusterAccess access, long countPerMeter)
       throws IOException, InterruptedException {
-    ErrorLog errors = new ErrorLog();
+    ErrorLog errors = new ErrorLog(_ -> {});
     new StormCheck(PLAN, access, errors, TIMEOUT, TIMEOUT)
         .checkFinalViews(
             MODEL, PLAN.topology.transformers(), index -> countPerMeter * PLAN.countMeters(index));
