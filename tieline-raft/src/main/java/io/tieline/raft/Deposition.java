@@ -27,21 +27,31 @@ final class Deposition {
    */
   void setAsideUnlessContinued(LogPosition lastSharedEntry, String reason) {
     LogPosition command = findLastCommand();
-    long sharedIndex = findSharedIndex(lastSharedEntry);
-    List<String> dataFileNames =
-        command.index() <= sharedIndex || command.equals(setAsideCommand)
-            ? null
-            : group.applier.getStateMachine().listDataFiles(sharedIndex);
-    if (dataFileNames != null) {
+    if (command.index() > findSharedIndex(lastSharedEntry) && !command.equals(setAsideCommand)) {
       setAsideCommand = command;
-      group.context.store.setAside(group.getGroupId(), sharedIndex, dataFileNames, reason);
+      setAside(log.getLastIndex(), reason);
+    }
+  }
+
+  /** For a committed command that {@linkplain StateMachine#discardsData discards data}. */
+  void setAsideBefore(long index) {
+    // An earlier process has handled the entries up to its recorded commit.
+    if (log.getPosition(index).isAfter(group.committedEntryAtStart)) {
+      setAside(index - 1, "a reconciliation");
+    }
+  }
+
+  private void setAside(long lastIndex, String reason) {
+    List<String> dataFileNames = group.applier.getStateMachine().listDataFiles();
+    if (dataFileNames != null) {
+      group.context.store.setAside(group.getGroupId(), lastIndex, dataFileNames, reason);
       group
           .context
           .loop
           .getLog()
           .logWarning(
               "group %d: setting the history up to index %d aside after %s; run 'tieline cluster salvage'"
-                  .formatted(group.getGroupId(), command.index(), reason));
+                  .formatted(group.getGroupId(), lastIndex, reason));
     }
   }
 

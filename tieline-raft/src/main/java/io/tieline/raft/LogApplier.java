@@ -178,6 +178,9 @@ final class LogApplier {
       if (group.isLeader()) {
         context.checkpoints.addCommandBytes(byteCount);
       }
+      if (getStateMachine().discardsData(entry.openPayload())) {
+        group.deposition.setAsideBefore(index);
+      }
       if (getStateMachine().deferCommand(entry.openPayload())) {
         defersCommands = true;
       } else {

@@ -39,11 +39,12 @@ final class RaftGroup implements Replica {
   final LatencyMonitor latency;
   final HistoryArbiter arbiter;
   final Deposition deposition;
+  final LogPosition committedEntryAtStart;
   final TakeoverPreparation takeover = new TakeoverPreparation(this);
   final QuorumRound round = new QuorumRound();
 
   private final int groupId;
-  private final LogPosition committedEntryAtStart;
+
   private final ActivityRecorder activity = new ActivityRecorder(this);
   private final Runnable syncListener = this::requestCycle;
   private GroupMetadata metadata;

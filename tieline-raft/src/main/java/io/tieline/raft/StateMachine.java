@@ -35,6 +35,14 @@ public interface StateMachine {
    */
   default void applyDiscontinuity(long index, Discontinuity discontinuity) {}
 
+  /**
+   * Returns whether a committed command deletes data that no other group has. Each replica then
+   * sets its earlier history aside.
+   */
+  default boolean discardsData(WireReader command) {
+    return false;
+  }
+
   /** Applies the report that a member held committed entries which this log does not contain. */
   default void applyLoss(long index, long wallClockMs) {}
 
@@ -116,11 +124,10 @@ public interface StateMachine {
   default void onDivergence(long index, int offset, int length) {}
 
   /**
-   * Returns the immutable files, besides the log and the snapshot, that hold data of the entries
-   * after {@code afterIndex}. Returns null if a deposed history of this group has nothing to
-   * salvage.
+   * Returns the immutable files, besides the log and the snapshot, that hold data of the entries.
+   * Returns null if a deposed history of this group has nothing to salvage.
    */
-  default @Nullable List<String> listDataFiles(long afterIndex) {
+  default @Nullable List<String> listDataFiles() {
     return null;
   }
 

@@ -163,6 +163,10 @@ public final class Node {
     ingestRouter = new IngestRouter(loop, directory);
     AdminClient salvageAdmin =
         new AdminClient(loop, controlClient, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    getHistoryService()
+        .getFiles()
+        .getInventory()
+        .setLinkedFiles(logStore.getDeposedHistories()::getLinkedFileLengths);
     new SalvageService(
             disk,
             logStore.getDeposedHistories(),

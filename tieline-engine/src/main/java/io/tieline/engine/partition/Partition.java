@@ -204,7 +204,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     if (!serving || inPlaceEditPending) {
       return;
     }
-    byte[] command = HistoryEntries.encodeActivation(createDiscontinuity());
+    byte[] command =
+        HistoryEntries.encodeActivation(
+            createDiscontinuity(), !state.getChange().listDiscardedActors().isEmpty());
     if (state.getChange().isEditInPlace()) {
       inPlaceEditPending = replica.propose(command) >= 0;
     } else {
@@ -250,6 +252,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
             || type == EntryType.IMPORT_PROGRESS
             || PartitionState.isRuleEntry(type))
         && runner.checkpoints.deferCommand();
+  }
+
+  @Override
+  public boolean discardsData(WireReader command) {
+    return HistoryEntries.discardsReadings(command);
   }
 
   @Override
@@ -407,7 +414,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   @Override
-  public List<String> listDataFiles(long afterIndex) {
+  public List<String> listDataFiles() {
     return history.listFileNames();
   }
 

@@ -1,5 +1,6 @@
 package io.tieline.engine.salvage;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,11 @@ final class ReplayedPartition implements StoredLogVisitor {
   /** Returns null if the log defines no actors. */
   @Nullable ActorGraph getGraph() {
     return state.getGraph();
+  }
+
+  /** Returns the actors that the reconciliation after the log's end deletes with their readings. */
+  Set<ActorAddress> listDiscardedActors() {
+    return state.getChange().listDiscardedActors();
   }
 
   ReadingHistory getHistory() {

@@ -30,6 +30,9 @@ import java.util.function.Supplier;
  */
 final class StoredReadings {
 
+  /** A wider reading counts as several, so that a chunk fits into one batch. */
+  private static final int COLUMNS_PER_READING = 8;
+
   private final FileOperations files;
   private final StoredLog log;
   private final EventLog damageLog;
@@ -50,10 +53,12 @@ final class StoredReadings {
       EventLog damageLog) {
     this.files = files;
     this.log = log;
-    this.liveSegmentIds = liveSegmentIds;
+
     this.damageLog = damageLog;
     partition = new ReplayedPartition(application, this::hasFile, damageLog);
     StoredLogVisitor.replayLog(files, log, partition);
+    // The live partition no longer reads the rows of a discarded source in its segments.
+    this.liveSegmentIds = partition.listDiscardedActors().isEmpty() ? liveSegmentIds : Set.of();
     partition.listParts().forEach(this::addPart);
     partition.listBatches().forEach(this::addBatch);
   }
@@ -101,7 +106,7 @@ final class StoredReadings {
               .computeIfAbsent(handle, key -> describeSource(graph, key))
               .rows()
               .add(rows.copyColumns(row));
-          count++;
+          count += Math.ceilDiv(rows.getColumnCount(), COLUMNS_PER_READING);
         }
       }
     }

@@ -6,6 +6,7 @@ import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The histories that a node has set aside. Each is a set of hard links to the files that held it,
@@ -30,6 +32,7 @@ public final class DeposedHistories {
 
   private final Disk disk;
   private final Map<String, DeposedHistory> historiesById = new TreeMap<>();
+  private final Map<String, Long> fileLengthsByName = new HashMap<>();
   private final Set<String> pendingIds = new HashSet<>();
 
   /** By group id: the tasks that wait for the links of the group's latest history. */
@@ -71,6 +74,7 @@ public final class DeposedHistories {
             files,
             name -> log.logWarning("ignored file " + name + ": it is corrupt; its links are kept"))
         .forEach(history -> historiesById.put(history.id(), history));
+    historiesById.values().forEach(history -> addLengths(measureFiles(files, history)));
     Set<String> names = new TreeSet<>(files.listFiles());
     for (String name : names) {
       int separatorIndex = name.indexOf(LINK_SEPARATOR);
@@ -94,10 +98,15 @@ public final class DeposedHistories {
     }
     List<Runnable> tasks = new ArrayList<>();
     waitingTasks.put(history.groupId(), tasks);
+    Map<String, Long> lengths = new HashMap<>();
     disk.submit(
         Disk.JobQueue.LOG,
-        files -> writeHistory(files, history),
+        files -> {
+          writeHistory(files, history);
+          lengths.putAll(measureFiles(files, history));
+        },
         () -> {
+          addLengths(lengths);
           pendingIds.remove(history.id());
           historiesById.put(history.id(), history);
           if (waitingTasks.get(history.groupId()) == tasks) {
@@ -105,6 +114,23 @@ public final class DeposedHistories {
           }
           tasks.forEach(Runnable::run);
         });
+  }
+
+  /** Returns the length of each file that a history links to, by its original name. */
+  public Map<String, Long> getLinkedFileLengths() {
+    return Collections.unmodifiableMap(fileLengthsByName);
+  }
+
+  private static Map<String, Long> measureFiles(FileOperations files, DeposedHistory history) {
+    Map<String, Long> lengths = new HashMap<>();
+    for (String name : history.fileNames()) {
+      lengths.put(name, Math.max(0, files.getFileLength(history.getLinkName(name))));
+    }
+    return lengths;
+  }
+
+  private void addLengths(Map<String, Long> lengths) {
+    lengths.forEach((name, length) -> fileLengthsByName.merge(name, length, Math::max));
   }
 
   private static void writeHistory(FileOperations files, DeposedHistory history) {
@@ -141,6 +167,12 @@ public final class DeposedHistories {
         },
         () -> {
           historiesById.remove(history.id());
+          fileLengthsByName
+              .keySet()
+              .retainAll(
+                  historiesById.values().stream()
+                      .flatMap(kept -> kept.fileNames().stream())
+                      .collect(Collectors.toSet()));
           callback.run();
         });
   }

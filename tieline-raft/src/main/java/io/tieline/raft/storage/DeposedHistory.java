@@ -8,14 +8,14 @@ import java.util.List;
  * The manifest of a replica's history that another history has replaced.
  *
  * @param id unique on its node, and the name of the manifest's file
- * @param sharedIndex the successor is known to have the entries up to this index
+ * @param lastIndex later entries in the linked files are not part of the history
  * @param unixMs when the history was set aside
  * @param fileNames the original names of the linked files
  */
 public record DeposedHistory(
     String id,
     int groupId,
-    long sharedIndex,
+    long lastIndex,
     long unixMs,
     String reason,
     LogEnd end,
@@ -37,7 +37,7 @@ public record DeposedHistory(
   WireWriter write(WireWriter output) {
     return output
         .writeVarLong(groupId)
-        .writeVarLong(sharedIndex)
+        .writeVarLong(lastIndex)
         .writeLong(unixMs)
         .writeString(reason)
         .writeVarLong(end.generation())

@@ -44,10 +44,11 @@ public interface LogStore {
   void saveSnapshotWithMetadata(int groupId, Snapshot snapshot, byte[] metadata, Runnable callback);
 
   /**
-   * Keeps the group's snapshot, its durable entries and the immutable files {@code dataFileNames}
-   * as a {@link DeposedHistory}. That is durable before any later write, and changes no log.
+   * Keeps the group's snapshot, its durable entries up to {@code lastIndex} and the immutable files
+   * {@code dataFileNames} as a {@link DeposedHistory}. That is durable before any later write, and
+   * changes no log.
    */
-  void setAside(int groupId, long sharedIndex, List<String> dataFileNames, String reason);
+  void setAside(int groupId, long lastIndex, List<String> dataFileNames, String reason);
 
   DeposedHistories getDeposedHistories();
 

@@ -127,7 +127,9 @@ public final class StoredLog {
           && entry.index() == nextIndex
           && entry.term() == index.getTerm(nextIndex)) {
         nextIndex++;
-        consumer.accept(entry);
+        if (deposed == null || entry.index() <= deposed.lastIndex()) {
+          consumer.accept(entry);
+        }
       }
     }
   }

@@ -143,7 +143,7 @@ public final class WriteAheadLog implements LogStore {
   }
 
   @Override
-  public void setAside(int groupId, long sharedIndex, List<String> dataFileNames, String reason) {
+  public void setAside(int groupId, long lastIndex, List<String> dataFileNames, String reason) {
     GroupIndex group = getGroup(groupId);
     Set<Long> sequences = new TreeSet<>();
     group.collectSegmentSequences(sequences);
@@ -152,12 +152,11 @@ public final class WriteAheadLog implements LogStore {
     sequences.forEach(sequence -> fileNames.add(SegmentFormat.getName(sequence)));
     pool.excludeFromRecycling(fileNames);
     long generation = group.state.generation();
-    long lastIndex = group.getLastIndex();
     deposedHistories.addHistory(
         new DeposedHistory(
             DeposedHistories.createId(groupId, generation, group.getTerm(lastIndex), lastIndex),
             groupId,
-            sharedIndex,
+            lastIndex,
             loop.getWallClockMs(),
             reason,
             new DeposedHistory.LogEnd(

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,10 @@ public final class SegmentInventory {
   private final List<Predicate<SegmentName>> retainers = new ArrayList<>();
   private @Nullable SegmentName sweepCursor;
   private long configuredLimitBytes;
+  private Supplier<Map<String, Long>> linkedFileLengths = Map::of;
+
+  /** The size of the linked files that {@link #files} does not have, at the last sweep. */
+  private long linkedBytes;
 
   /** The free space plus {@link #totalBytes}, at the last sweep. */
   private long usableBytes;
@@ -111,13 +116,33 @@ public final class SegmentInventory {
     configuredLimitBytes = maxBytes;
   }
 
+  /**
+   * Counts the files that hard links keep toward the configured limit, up to half of it. {@code
+   * lengthsByName} gives them by their original names.
+   */
+  public void setLinkedFiles(Supplier<Map<String, Long>> lengthsByName) {
+    linkedFileLengths = lengthsByName;
+  }
+
+  private long countLinkedBytes() {
+    long byteCount = 0;
+    for (Map.Entry<String, Long> file : linkedFileLengths.get().entrySet()) {
+      SegmentName name = SegmentName.parse(file.getKey());
+      byteCount += name != null && files.containsKey(name) ? 0 : file.getValue();
+    }
+    return byteCount;
+  }
+
   public long getLimitBytes() {
     long reservedBytes =
         configuredLimitBytes > 0
             ? RESERVED_BYTES
             : Math.max(RESERVED_BYTES, usableBytes / 100 * DEFAULT_RESERVED_PERCENT);
     long limitBytes = Math.max(usableBytes / 4, usableBytes - reservedBytes);
-    return configuredLimitBytes > 0 ? Math.min(configuredLimitBytes, limitBytes) : limitBytes;
+    return configuredLimitBytes > 0
+        ? Math.min(
+            Math.max(configuredLimitBytes / 2, configuredLimitBytes - linkedBytes), limitBytes)
+        : limitBytes;
   }
 
   /**
@@ -242,6 +267,7 @@ public final class SegmentInventory {
         () -> {
           usableBytes = freeBytes[0] + measuredTotalBytes;
           sweepFiles();
+          linkedBytes = countLinkedBytes();
           enforceLimit();
           updateExpiryCutoff();
           checkExpiryProgress();

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.salvage.SalvageOptions;
 import io.tieline.engine.salvage.SalvageReport;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.LossAcknowledgement;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.control.ControlCallback;
+import io.tieline.store.file.SegmentInventory;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -94,6 +99,53 @@ final class SalvageTest {
       assertThat(salvage.salvageDirectory(disk, SalvageOptions.DEFAULT).rejectedCounts()).isEmpty();
     }
     topology.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 25_000})
+  void theReadingsOfAnObsoleteCopyOutliveItsReconciliation(int servingMs) {
+    cluster.getNetwork().isolate("b");
+    topology.draft.transformers[0] = 6;
+    topology.applyDraftFrom("a");
+    fixture.destroySite("a");
+    cluster.getNetwork().heal();
+    cluster.getNetwork().isolate("c");
+    AdminClient admin = cluster.createAdminClient("b");
+    ClusterMap map =
+        cluster
+            .waitForResult(
+                new SiteTakeover(admin, cluster.getNewestMap("b"), "a", null).takeOverSite())
+            .map();
+    cluster.waitForResult(LossAcknowledgement.skipVerification(admin, map, "a"));
+    world.runFor(servingMs * MS);
+    topology.checkSaving(0);
+    cluster.getNetwork().heal();
+    fixture.waitUntilFresh(15_000);
+    world.runFor(20_000 * MS);
+    salvageDirectories(SalvageOptions.DEFAULT);
+
+    SalvageReport report = salvage.salvageHistories(SalvageOptions.DEFAULT);
+
+    assertThat(report.isComplete()).as("%s", report).isTrue();
+    assertThat(report.savedCount()).isPositive();
+    topology.captureDisks("b").run();
+    world.runFor(5_000 * MS);
+    assertThat(cluster.listNodes("b")).flatMap(SalvageTest::listDeposedFiles).isEmpty();
+    topology.checkConvergence();
+  }
+
+  @Test
+  void aDeposedHistoryCountsTowardTheHistoryLimitUntilItIsReleased() {
+    recoverBesideRunningMajority();
+    SegmentInventory inventory =
+        nodes.getLast().getNode().getHistoryService().getFiles().getInventory();
+    inventory.setMaxBytes(1 << 30);
+    assertThat(inventory.getLimitBytes()).isStrictlyBetween(1L << 29, 1L << 30);
+
+    salvage.salvageHistories(SalvageOptions.DEFAULT);
+    world.runFor(1_000 * MS);
+
+    assertThat(inventory.getLimitBytes()).isEqualTo(1 << 30);
   }
 
   @Test

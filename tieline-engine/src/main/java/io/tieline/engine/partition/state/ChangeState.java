@@ -129,6 +129,19 @@ public final class ChangeState {
     return isEditInPlace() && editBytes.length <= MAX_SMALL_EDIT_BYTES;
   }
 
+  /** Returns the obsolete copies that the sealed edit deletes, if they may have saved readings. */
+  public Set<ActorAddress> listDiscardedActors() {
+    Set<ActorAddress> actors = new HashSet<>();
+    if (edit != null
+        && edit.recovery() != null
+        && status.phase() == Phase.SEALED
+        && getVerification().mayHaveServedObsoleteActors()) {
+      actors.addAll(edit.listRemovedActors());
+      actors.addAll(edit.listReplacedActors());
+    }
+    return actors;
+  }
+
   /** Returns the actors that a staged edit will remove or move away. */
   Set<ActorAddress> listDepartingActors() {
     return edit == null || !status.phase().isBefore(Phase.ACTIVATED)

@@ -21,8 +21,22 @@ public final class HistoryEntries {
     this.change = change;
   }
 
-  public static byte[] encodeActivation(Discontinuity discontinuity) {
-    return startEntry(EntryType.CHANGE_ACTIVATION, discontinuity).writeBoolean(true).toByteArray();
+  public static byte[] encodeActivation(Discontinuity discontinuity, boolean discardsReadings) {
+    return startEntry(EntryType.CHANGE_ACTIVATION, discontinuity)
+        .writeBoolean(true)
+        .writeBoolean(discardsReadings)
+        .toByteArray();
+  }
+
+  /**
+   * Returns whether {@code command} activates an edit with {@link ChangeState#listDiscardedActors}.
+   */
+  public static boolean discardsReadings(WireReader command) {
+    if (EntryType.read(command) != EntryType.CHANGE_ACTIVATION || !command.hasRemaining()) {
+      return false;
+    }
+    Discontinuity.read(command);
+    return command.hasRemaining() && command.readBoolean() && command.readBoolean();
   }
 
   public static byte[] encodeHeldVersion(Discontinuity discontinuity, HeldVersion held) {
