@@ -41,6 +41,8 @@ waits while a site is moving back. A changing list of sites will need the stored
 nothing else lets a running recovered node speak first. No promise rests on it. Versions keep their clock bound, and so does the index of a forced recovery; neither decides between histories.
 
 **No outcome is safe in both** of these, in a site without a standby: four voters start after a power loss that destroyed the fifth, or they start cut off from a fifth that was force-recovered. They serve, and their writes are set aside when they meet it.
+The only fence is to wait for all five, or for an operator. That breaks the promise that a site resumes from a power loss with one node missing, and it would do so for every such power loss, to prevent a fork that needs a forced recovery,
+a cut, and a start against the documented order. `SingleSiteForkTest` runs both histories: the fork is reported, and its salvage is exact. Rule commands of the second owner are not prevented.
 
 ## Wrong guesses
 

@@ -29,12 +29,16 @@ A linked log segment must not be recycled, and the manifest records where the hi
 
 A source keeps the version of the topology change that added it. The archive of removals, which the Kafka source uses, was not chosen: it keeps 32 MiB, and a fork's versions do not compare with it.
 Equality alone would refuse the most likely case, a meter that was added just before the site was lost, because the reconciliation adds it under a new version. Such a stamp is therefore a lower bound.
-The stamp is checked before each attempt, not in the log entry, so a meter that is removed and added again within one attempt of at most 5 s can get a former reading.
+At first the sender fetched the stamps and then used the ingest router, so a meter that was added again between the two got a former reading. The readings now travel with their stamps, and the owner compares them in the task that submits the batch.
+
+## Obsolete copies
+
+A reconciliation deletes the obsolete copy of a moved meter, which may have saved readings after `skip-verification`. Its activation entry says so, and each replica sets its history aside before it applies that entry.
+The salvage of such a history skips no segment, because the live partition still lists them but no longer reads that meter's rows.
 
 ## Not done
 
 - Each replica's copy is sent in full, apart from the segments that the live partition still lists. Once merges have replaced those, a week of history is sent as duplicates.
-- A deposed history does not count toward `max_history_bytes`.
 - Speed and memory were not measured on a large history.
 
 **Tests.** `SalvageTest`, `Format2DataTest.salvagesTheReadingsThatABackupLacks`, `.ci/regressions/test_salvage.py`, and `SalvageChecker` in a third of the site-loss simulation's takeovers.

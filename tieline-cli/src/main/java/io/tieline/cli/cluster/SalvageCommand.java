@@ -11,7 +11,6 @@ import io.tieline.engine.salvage.SalvageTarget;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.RemoteDirectory;
-import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.ControlCharacters;
 import io.tieline.server.disk.StoppedDirectory;
@@ -109,11 +108,7 @@ final class SalvageCommand extends SessionSubcommand {
             directory.getMap() == null
                 ? CompletableFuture.failedFuture(new AdminException(directory.getLastFailure()))
                 : CompletableFuture.completedFuture(
-                    new SalvageTarget(
-                        admin,
-                        directory,
-                        new IngestRouter(admin.getLoop(), directory),
-                        application)));
+                    new SalvageTarget(admin, directory, application)));
   }
 
   private void printOutcome(SalvageOutcome outcome) {

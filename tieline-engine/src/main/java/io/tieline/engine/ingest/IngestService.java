@@ -1,23 +1,33 @@
 package io.tieline.engine.ingest;
 
+import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTargets;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Service;
+import java.nio.ByteBuffer;
 
 /** Accepts ingest connections and hands their batches to the partitions that this node owns. */
 public final class IngestService {
+  private final BackfillPacer backfillPacer;
   private final long[] eventCounts = new long[EventResult.values().length];
 
   public IngestService(EventLoop loop, IngestTargets targets) {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
-    BackfillPacer backfillPacer = new BackfillPacer(loop);
+    backfillPacer = new BackfillPacer(loop);
     HandleVerifier handles = new HandleVerifier();
     loop.listen(
         Service.INGEST,
         connection ->
             new IngestSession(
                 loop, targets, connection, eventCounts, pacer, backfillPacer, handles));
+  }
+
+  /** Paces and submits a batch of backfill that this node has encoded, and that has no feed. */
+  public void submitBackfill(
+      IngestTarget target, ByteBuffer batch, IngestTarget.Callback callback) {
+    backfillPacer.submitBatch(target, "", batch, EventBatchCodec.validate(batch), callback);
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

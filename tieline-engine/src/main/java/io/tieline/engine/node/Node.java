@@ -170,8 +170,8 @@ public final class Node {
     new SalvageService(
             disk,
             logStore.getDeposedHistories(),
-            new SalvageTarget(salvageAdmin, directory, ingestRouter, application))
-        .registerControlMethods(controlServer, partitionHost);
+            new SalvageTarget(salvageAdmin, directory, application))
+        .registerControlMethods(controlServer, partitionHost, ingestService);
   }
 
   private void startReplication() {

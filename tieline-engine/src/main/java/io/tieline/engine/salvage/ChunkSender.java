@@ -1,17 +1,15 @@
 package io.tieline.engine.salvage;
 
-import io.tieline.api.ActorSchema;
-import io.tieline.engine.history.ReadingColumns;
-import io.tieline.engine.partition.state.SourceAdditions;
+import io.tieline.engine.salvage.ReadingReceiver.SourceMatch;
+import io.tieline.engine.topology.PartitionClient;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterSettings;
-import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.ingest.EventResult;
-import io.tieline.protocol.ingest.IngestReply;
-import io.tieline.protocol.ingest.IngestRequest;
-import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,15 +17,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Sends readings of one source type as backfill, until each has a final result. Every attempt first
- * checks that a source is still the device that produced them.
- */
+/** Sends readings of one source type to their {@link ReadingReceiver}s, until each has a result. */
 final class ChunkSender {
-  private static final long ATTEMPT_TIMEOUT_NS = 5_000_000_000L;
-
-  private final OwnerQueries owners;
-  private final IngestRouter router;
+  private final PartitionClient partitions;
+  private final Directory directory;
   private final SalvageOptions options;
   private final int typeIndex;
   private final int fieldCount;
@@ -38,14 +31,14 @@ final class ChunkSender {
 
   /** {@code sources} must not be empty. */
   ChunkSender(
-      OwnerQueries owners,
-      IngestRouter router,
-      ClusterSettings settings,
+      PartitionClient partitions,
+      Directory directory,
       SalvageOptions options,
       List<SourceReadings> sources) {
-    this.owners = owners;
-    this.router = router;
+    this.partitions = partitions;
+    this.directory = directory;
     this.options = options;
+    ClusterSettings settings = Objects.requireNonNull(directory.getMap()).getSettings();
     typeIndex = settings.findTypeIndex(sources.getFirst().address().type());
     fieldCount = Objects.requireNonNull(settings.schemas().get(typeIndex).events()).fields().size();
     pendingSources = sources;
@@ -57,10 +50,13 @@ final class ChunkSender {
 
   /** Fails with an {@link AdminException} if readings remain for another attempt. */
   CompletableFuture<Boolean> runAttempt() {
-    List<String> ids = pendingSources.stream().map(source -> source.address().id()).toList();
-    return owners
-        .fetchStamps(typeIndex, ids)
-        .thenCompose(stamps -> sendReadings(selectSources(stamps)))
+    List<SourceReadings> sources = pendingSources;
+    pendingSources = new ArrayList<>();
+    return groupByPartition(sources)
+        .thenCompose(groups ->
+            AdminClient.collectResults(
+                List.copyOf(groups.entrySet()),
+                group -> sendReadings(group.getKey(), group.getValue())))
         .thenApply(ignored -> {
           if (!pendingSources.isEmpty()) {
             throw new AdminException(
@@ -72,25 +68,32 @@ final class ChunkSender {
         });
   }
 
-  /** Returns the sources to send. Those without a stamp stay pending. */
-  private List<SourceReadings> selectSources(Map<String, Long> stamps) {
-    List<SourceReadings> candidates = pendingSources;
-    List<SourceReadings> selected = new ArrayList<>();
-    pendingSources = new ArrayList<>();
-    for (SourceReadings source : candidates) {
-      Long stamp = stamps.get(source.address().id());
-      if (stamp == null) {
-        pendingSources.add(source);
-      } else if (stamp == OwnerQueries.UNKNOWN_SOURCE) {
-        rejectSource(source, getReason(EventResult.UNKNOWN_SOURCE));
-      } else if (SourceAdditions.isSameDevice(stamp, source.additionStamp())
-          || options.includesReaddedSources()) {
-        selected.add(source);
-      } else {
-        rejectSource(source, SalvageReport.FORMER_DEVICE);
-      }
-    }
-    return selected;
+  /** Rejects the unknown sources, and leaves the unreachable ones pending. */
+  private CompletableFuture<Map<Integer, List<SourceReadings>>> groupByPartition(
+      List<SourceReadings> sources) {
+    Map<Integer, List<SourceReadings>> groups = new TreeMap<>();
+    CompletableFuture<Map<Integer, List<SourceReadings>>> result = new CompletableFuture<>();
+    BitSet answeredIndices = new BitSet();
+    directory.locate(
+        typeIndex,
+        sources.stream().map(source -> source.address().id()).toList(),
+        (index, location) -> {
+          SourceReadings source = sources.get(index);
+          if (location == Directory.UNKNOWN) {
+            rejectSource(source, getReason(EventResult.UNKNOWN_SOURCE));
+          } else if (location == Directory.UNREACHABLE) {
+            pendingSources.add(source);
+          } else {
+            groups
+                .computeIfAbsent(Directory.getPartitionId(location), key -> new ArrayList<>())
+                .add(source);
+          }
+          answeredIndices.set(index);
+          if (answeredIndices.nextClearBit(0) == sources.size()) {
+            result.complete(groups);
+          }
+        });
+    return result;
   }
 
   /** A source that is absent from both histories has lost nothing. */
@@ -104,57 +107,49 @@ final class ChunkSender {
     return result.name().toLowerCase(Locale.ROOT);
   }
 
-  private CompletableFuture<Boolean> sendReadings(List<SourceReadings> sources) {
-    if (sources.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    EventBuffer events = new EventBuffer(fieldCount);
-    long[] fields = new long[fieldCount];
-    for (SourceReadings source : sources) {
-      for (long[] row : source.rows()) {
-        Arrays.fill(fields, ActorSchema.NULL);
-        int storedFieldCount = Math.min(fieldCount, row.length - ReadingColumns.FIRST_FIELD);
-        System.arraycopy(row, ReadingColumns.FIRST_FIELD, fields, 0, storedFieldCount);
-        events.addEvent(
-            source.address().id(),
-            row[ReadingColumns.GENERATION],
-            row[ReadingColumns.SEQUENCE],
-            row[ReadingColumns.TIMESTAMP],
-            row[ReadingColumns.MEASURED],
-            fields,
-            0);
-      }
-    }
-    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
-    router.submit(
-        new IngestRequest(typeIndex, events, "", true, null, ATTEMPT_TIMEOUT_NS), reply::complete);
-    return reply.thenApply(received -> {
-      recordResults(sources, received);
-      return true;
-    });
+  private CompletableFuture<Boolean> sendReadings(int partitionId, List<SourceReadings> sources) {
+    return partitions
+        .callOwnerOnce(
+            partitionId,
+            ReadingReceiver.METHOD,
+            ReadingReceiver.encodeRequest(
+                typeIndex, fieldCount, options.includesReaddedSources(), sources),
+            reply -> recordReply(sources, reply))
+        .exceptionally(failure -> pendingSources.addAll(sources));
   }
 
-  private void recordResults(List<SourceReadings> sources, IngestReply reply) {
-    int eventIndex = 0;
+  private boolean recordReply(List<SourceReadings> sources, WireReader reply) {
+    List<SourceReadings> submittedSources = new ArrayList<>();
     for (SourceReadings source : sources) {
-      List<long[]> remainingRows = new ArrayList<>();
-      for (long[] row : source.rows()) {
-        EventResult result = reply.getResult(eventIndex++);
-        if (result.isSaved()) {
-          savedCount++;
-        } else if (result == EventResult.DUPLICATE) {
-          duplicateCount++;
-        } else if (result.isRetryable()) {
-          remainingRows.add(row);
-        } else {
-          rejectedCounts.merge(getReason(result), 1L, Long::sum);
-        }
+      switch (reply.readEnum(SourceMatch.values())) {
+        case SAME_DEVICE -> submittedSources.add(source);
+        case FORMER_DEVICE -> rejectSource(source, SalvageReport.FORMER_DEVICE);
+        case ABSENT -> pendingSources.add(source);
       }
-      if (!remainingRows.isEmpty()) {
-        pendingSources.add(
-            new SourceReadings(
-                source.address(), source.additionStamp(), source.departed(), remainingRows));
+    }
+    submittedSources.forEach(source -> recordResults(source, reply));
+    return true;
+  }
+
+  private void recordResults(SourceReadings source, WireReader reply) {
+    EventResult[] results = EventResult.values();
+    List<long[]> remainingRows = new ArrayList<>();
+    for (long[] row : source.rows()) {
+      EventResult result = reply.readEnum(results);
+      if (result.isSaved()) {
+        savedCount++;
+      } else if (result == EventResult.DUPLICATE) {
+        duplicateCount++;
+      } else if (result.isRetryable()) {
+        remainingRows.add(row);
+      } else {
+        rejectedCounts.merge(getReason(result), 1L, Long::sum);
       }
+    }
+    if (!remainingRows.isEmpty()) {
+      pendingSources.add(
+          new SourceReadings(
+              source.address(), source.additionStamp(), source.departed(), remainingRows));
     }
   }
 }

@@ -1,13 +1,16 @@
 package io.tieline.engine.salvage;
 
+import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
-import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.raft.storage.StoredLog;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.disk.FileOperations;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -20,7 +23,7 @@ final class LogSalvage {
   private final SalvageTarget target;
   private final FileExecutor executor;
   private final SalvageOptions options;
-  private final OwnerQueries owners;
+  private final PartitionClient partitions;
 
   /** Only the executor's jobs write it. */
   private final DamageLog damageLog = new DamageLog();
@@ -32,7 +35,9 @@ final class LogSalvage {
     this.target = target;
     this.executor = executor;
     this.options = options;
-    owners = new OwnerQueries(target.admin(), target.directory());
+    partitions =
+        new PartitionClient(
+            target.admin(), () -> Objects.requireNonNull(target.directory().getMap()));
   }
 
   SalvageReport getReport() {
@@ -42,8 +47,13 @@ final class LogSalvage {
   /** Call it once. The result is whether the pass reached the end; a failure is in the report. */
   CompletableFuture<Boolean> sendLog(
       int partitionId, BiFunction<FileOperations, EventLog, StoredLog> opener) {
-    return owners
-        .fetchSegmentIds(partitionId)
+    return partitions
+        .callOwnerOnce(
+            partitionId,
+            SalvageService.SEGMENTS_METHOD,
+            new WireWriter(0),
+            reply -> Set.copyOf(reply.readList(WireReader::readLong)))
+        .exceptionally(failure -> Set.of())
         .thenCompose(liveSegmentIds ->
             executor.computeResult(files ->
                 new StoredReadings(
@@ -90,11 +100,11 @@ final class LogSalvage {
             .collect(
                 Collectors.groupingBy(
                     source -> source.address().type(), TreeMap::new, Collectors.toList()));
-    ClusterSettings settings = Objects.requireNonNull(target.directory().getMap()).getSettings();
+
     return AdminClient.runForEach(
         List.copyOf(sourcesByType.values()),
         sources -> {
-          ChunkSender sender = new ChunkSender(owners, target.router(), settings, options, sources);
+          ChunkSender sender = new ChunkSender(partitions, target.directory(), options, sources);
           return target
               .admin()
               .retryStep("send the stored readings", attempt -> sender.runAttempt())

@@ -1,6 +1,8 @@
 package io.tieline.engine.salvage;
 
+import io.tieline.engine.ingest.IngestService;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.raft.storage.DeposedHistories;
 import io.tieline.raft.storage.DeposedHistory;
 import io.tieline.raft.storage.StoredLog;
@@ -10,6 +12,8 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.Segment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,9 @@ public final class SalvageService {
    * {@link SalvageReport}. The first request of a run starts it, and later ones poll it.
    */
   static final String RUN_METHOD = "salvage.run";
+
+  /** Request: a partition id. Reply: the ids of the segments that its owner lists. */
+  static final String SEGMENTS_METHOD = "salvage.segments";
 
   /** The state of one run. Ordinals are sent on the wire. */
   enum Phase {
@@ -43,9 +50,28 @@ public final class SalvageService {
     this.target = target;
   }
 
-  public void registerControlMethods(ControlServer server, PartitionHost partitions) {
-    OwnerQueries.registerMethods(server, partitions);
+  public void registerControlMethods(
+      ControlServer server, PartitionHost partitions, IngestService ingest) {
+    server.register(
+        ReadingReceiver.METHOD, Role.ADMIN, new ReadingReceiver(partitions, ingest)::handleRequest);
+    server.register(
+        SEGMENTS_METHOD,
+        Role.ADMIN,
+        (request, reply) -> listSegments(partitions.findOwner(request.readVarInt()), reply));
     server.register(RUN_METHOD, Role.ADMIN, this::handleRun);
+  }
+
+  private static void listSegments(@Nullable PartitionOwner owner, ControlCallback reply) {
+    if (owner == null || !owner.hasCurrentProof()) {
+      reply.onFailure("not the owner");
+      return;
+    }
+    List<Segment> segments = owner.getGraph().getSources().getHistory().getCatalog().segments();
+    reply.onSuccess(
+        new WireWriter()
+            .writeList(
+                segments.stream().filter(segment -> !segment.lost()).toList(),
+                (output, segment) -> output.writeLong(segment.id())));
   }
 
   private void handleRun(WireReader request, ControlCallback reply) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -74,7 +75,9 @@ public final class DeposedHistories {
             files,
             name -> log.logWarning("ignored file " + name + ": it is corrupt; its links are kept"))
         .forEach(history -> historiesById.put(history.id(), history));
-    historiesById.values().forEach(history -> addLengths(measureFiles(files, history)));
+    historiesById
+        .values()
+        .forEach(history -> addLengths(measureFiles(files, history, history::getLinkName)));
     Set<String> names = new TreeSet<>(files.listFiles());
     for (String name : names) {
       int separatorIndex = name.indexOf(LINK_SEPARATOR);
@@ -102,8 +105,8 @@ public final class DeposedHistories {
     disk.submit(
         Disk.JobQueue.LOG,
         files -> {
+          lengths.putAll(measureFiles(files, history, name -> name));
           writeHistory(files, history);
-          lengths.putAll(measureFiles(files, history));
         },
         () -> {
           addLengths(lengths);
@@ -121,10 +124,11 @@ public final class DeposedHistories {
     return Collections.unmodifiableMap(fileLengthsByName);
   }
 
-  private static Map<String, Long> measureFiles(FileOperations files, DeposedHistory history) {
+  private static Map<String, Long> measureFiles(
+      FileOperations files, DeposedHistory history, UnaryOperator<String> nameResolver) {
     Map<String, Long> lengths = new HashMap<>();
     for (String name : history.fileNames()) {
-      lengths.put(name, Math.max(0, files.getFileLength(history.getLinkName(name))));
+      lengths.put(name, Math.max(0, files.getFileLength(nameResolver.apply(name))));
     }
     return lengths;
   }

@@ -15,6 +15,7 @@ import io.tieline.runtime.control.ControlCallback;
 import io.tieline.store.file.SegmentInventory;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
@@ -85,6 +86,40 @@ final class SalvageTest {
   }
 
   @Test
+  void aMeterThatIsAddedAgainDuringASalvageGetsNoFormerReading() {
+    takeOverRunningSite();
+    topology.getGateway("a").stop();
+    cluster.waitUntil("every reading has a result", 10_000 * MS, topology.getGateway("a")::isIdle);
+    SimulatedClient operator = cluster.addClient("c");
+    CompletableFuture<?> run =
+        salvage.startDirectorySalvage(operator, nodes.getFirst().getDisk(), SalvageOptions.DEFAULT);
+
+    // Each step of the salvage is followed by a pause, in which another meter is replaced.
+    for (int meter = 0; meter < 12; meter++) {
+      long frameCount = operator.getLoop().getSentFrameCount();
+      cluster.waitUntil(
+          "the salvage sends a request",
+          10_000 * MS,
+          () -> run.isDone() || operator.getLoop().getSentFrameCount() > frameCount);
+      operator.getLoop().pause();
+      world.runFor(200 * MS);
+      for (int transformer : List.of(-1, meter / 3)) {
+        topology.draft.transformers[meter] = transformer;
+        topology.applyDraftFrom("c");
+      }
+      operator.getLoop().resume();
+    }
+    cluster.waitForResult(run);
+    world.runFor(3_000 * MS);
+
+    for (int meter = 0; meter < 12; meter++) {
+      assertThat(topology.getSnapshot("b", "meter/M" + meter).getField("reading_count"))
+          .as("M%d", meter)
+          .isZero();
+    }
+  }
+
+  @Test
   void aMeterThatTheReconciliationAddsAgainIsTheSameDevice() {
     topology.draft.transformers[24] = 0;
     Runnable rollback = topology.captureDisks("a");
@@ -107,6 +142,7 @@ final class SalvageTest {
     cluster.getNetwork().isolate("b");
     topology.draft.transformers[0] = 6;
     topology.applyDraftFrom("a");
+    world.runFor(3_000 * MS);
     fixture.destroySite("a");
     cluster.getNetwork().heal();
     cluster.getNetwork().isolate("c");

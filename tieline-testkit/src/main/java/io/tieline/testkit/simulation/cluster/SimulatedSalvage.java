@@ -10,6 +10,8 @@ import io.tieline.grid.GridApplication;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.testkit.runtime.SimulatedDisk;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs {@code cluster salvage} as an operator in {@code site}, and waits for its result. */
 public record SimulatedSalvage(SimulatedCluster cluster, String site) {
@@ -25,7 +27,13 @@ public record SimulatedSalvage(SimulatedCluster cluster, String site) {
 
   /** Salvages the directory of a stopped node of the grid application. */
   public SalvageReport salvageDirectory(SimulatedDisk disk, SalvageOptions options) {
-    SimulatedClient client = cluster.addClient(site);
+    return SalvageOutcome.sumReports(
+        cluster.waitForResult(startDirectorySalvage(cluster.addClient(site), disk, options)));
+  }
+
+  /** Starts {@link #salvageDirectory} in the process {@code client}. */
+  public CompletableFuture<List<SalvageOutcome>> startDirectorySalvage(
+      SimulatedClient client, SimulatedDisk disk, SalvageOptions options) {
     cluster.waitUntil(
         "the operator has a map", MAP_TIMEOUT_NS, () -> client.getDirectory().getMap() != null);
     AdminClient admin =
@@ -33,12 +41,7 @@ public record SimulatedSalvage(SimulatedCluster cluster, String site) {
             client.getLoop(),
             new ControlClient(client.getLoop()),
             AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
-    SalvageTarget target =
-        new SalvageTarget(
-            admin, client.getDirectory(), client.getIngestRouter(), new GridApplication());
-    return SalvageOutcome.sumReports(
-        cluster.waitForResult(
-            new DirectorySalvage(target, disk.getFiles(), options, outcome -> {})
-                .salvageDirectory()));
+    SalvageTarget target = new SalvageTarget(admin, client.getDirectory(), new GridApplication());
+    return new DirectorySalvage(target, disk.getFiles(), options, outcome -> {}).salvageDirectory();
   }
 }
