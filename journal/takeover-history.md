@@ -13,7 +13,23 @@ four ranges of timestamps. A replayed reading within 60 s of one got `retry` for
 
 `HistoryTransferTest.theReplayAfterATakeoverIsSavedAlthoughEverySegmentIsLost` fails without it.
 
-**What remains.** A reading below the marks, such as a backfill that was acknowledged after the copy, is still `expired` inside a lost range. So is any replay into such a range after a day, or after retention has replaced the lost segment by its ranges.
+## A reading below the marks
+
+**Problem.** Such a reading in a lost range got `expired`, although it could be a backfill that was acknowledged after the copy.
+
+Two histories give the standby the same rows. A meter has saved the sequences 1, 2 and 4, or else 1, 3 and 4. Both copies have a count of 3 and a mark of 4, and then sequence 3 is sent.
+
+| Option, compared by reasoning | Verdict |
+|---|---|
+| Replicate the owner's key gaps | Exact for two gaps per meter only. It costs a record for each meter that loses readings, in the apply loop and each checkpoint |
+| A new standby first gets a summary of the keys | The owner would read seven days of segments for it, which takes about as long as sending them |
+| Save and apply it | A Kafka source reads its topic from the start after a restore, so every lost reading would count twice |
+| **Store it and do not apply it** | Chosen. It is stored in both histories, so a resend also repairs the lost range. `reading_count` is exact in one, and too low by one in the other |
+
+The ranges that a move imports for a lost segment carry a flag, so the outcome follows the meter. `HistoryTransferTest.aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice` covers both histories.
+
+The `site-loss` seeds 8100174 and 9100149 shorten the recent period below the 60 s that a look-up reads, so a healthy standby's copy counted without segments that its replay needed, and the replay waited for the loss timeout of 20 s.
+A copy now always needs the segments of its last 120 s. That changes nothing at the default of 15 minutes.
 
 ## The slow return of a site
 

@@ -2,10 +2,10 @@
 
 Found by the backups tester, a model. A node with 100 MB of checkpoints and a heap of 640 MiB exited.
 
-**Cause.** By reading: buffers grow by doubling, and the limit of a sixth of the heap counted only their used length.
+**First guess.** Buffers grow by doubling, and the limit counted only their used length. Trimming them did not fix it.
 
-**Fix.** A buffer is trimmed if it exceeds its checkpoint by over an eighth.
+**Cause.** By a heap dump: besides a sixth of the heap in entries, one reusable buffer per partition stayed outside the limit, which was another 100 MB. Entries over the limit were dropped, so a backup and a standby's copy could also evict each other's checkpoints.
 
-**Cost.** One more copy of a checkpoint that has outgrown its buffer.
+**Fix.** `CheckpointCache` counts entries and spare buffers against one eighth of the heap. A created checkpoint beyond that moves to a temporary file, and the next one waits for that write.
 
-**Tests.** None in the simulator, which has no heap per node. On real processes, `recovery/backups_9_backup_exhausts_heap.py` passes.
+**Tests.** `BackupTest.checkpointsBeyondTheHeapShareAreServedFromTemporaryFiles`. On real processes, `recovery/backups_9_backup_exhausts_heap.py` failed at the first backup, and now completes eight.

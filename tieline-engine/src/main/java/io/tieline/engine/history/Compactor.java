@@ -95,10 +95,7 @@ final class Compactor {
     }
   }
 
-  /**
-   * Logs that no node has the file. Look-ups in its range then get {@code expired} instead of
-   * {@code retry}.
-   */
+  /** Logs that no node has the file. Look-ups in its range then stop waiting for it. */
   void recordLoss(Segment segment) {
     publisher.publishEdit(
         CatalogEdit.createReplacement(List.of(segment), segment.withLost(true)),

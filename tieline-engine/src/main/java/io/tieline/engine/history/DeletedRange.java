@@ -6,7 +6,8 @@ import io.tieline.store.Rows;
  * Bounds on the generations, sequences and timestamps of deleted readings of one source. All are
  * included. A reading without a sequence has {@link #NO_SEQUENCE}.
  *
- * @param stepMs the usual time between its readings, if they have no sequences; 0 if unknown
+ * @param stepMs the usual time between its readings, if they have no sequences; 0 if unknown, and
+ *     {@link #LOST_STEP} if the range only bounds the readings of a lost segment
  */
 record DeletedRange(
     long minGeneration,
@@ -17,6 +18,7 @@ record DeletedRange(
     long maxTimestampMs,
     long stepMs) {
   static final long NO_SEQUENCE = -1;
+  static final long LOST_STEP = -1;
 
   static DeletedRange createForReading(Rows readings, int row) {
     long generation = readings.get(row, ReadingColumns.GENERATION);
@@ -56,6 +58,10 @@ record DeletedRange(
     return maxSequence != NO_SEQUENCE;
   }
 
+  boolean isLost() {
+    return stepMs == LOST_STEP;
+  }
+
   boolean containsReading(Rows readings, int row) {
     return mergeWith(createForReading(readings, row), stepMs).equals(this);
   }
@@ -68,7 +74,7 @@ record DeletedRange(
         Math.max(maxSequence, other.maxSequence),
         Math.min(minTimestampMs, other.minTimestampMs),
         Math.max(maxTimestampMs, other.maxTimestampMs),
-        newStepMs);
+        isLost() || other.isLost() ? LOST_STEP : newStepMs);
   }
 
   /**

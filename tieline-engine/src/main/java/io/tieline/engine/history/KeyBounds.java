@@ -34,7 +34,7 @@ public record KeyBounds(long generation, long sequence, long timestampMs) {
                 Long.MAX_VALUE,
                 Math.max(0, range.fromMs()),
                 range.toMs(),
-                0)
+                DeletedRange.LOST_STEP)
             .encodeRow(series, output);
       }
       if (range.fromMs() <= timestampMs) {
@@ -45,7 +45,7 @@ public record KeyBounds(long generation, long sequence, long timestampMs) {
                 sequence,
                 Math.max(0, range.fromMs()),
                 Math.min(range.toMs(), timestampMs),
-                0)
+                DeletedRange.LOST_STEP)
             .encodeRow(series, output);
       }
     }

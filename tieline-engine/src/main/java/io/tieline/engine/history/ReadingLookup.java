@@ -38,6 +38,10 @@ public final class ReadingLookup {
     SAME_KEY_NOT_FAR_EARLIER,
     /** An equal reading may have been deleted or lost. */
     DELETED,
+    /**
+     * With {@link #DELETED}: its segment was lost, so nothing shows whether it had that reading.
+     */
+    LOST,
     /** An equal reading or a near copy may be in a segment that this node is fetching. */
     UNAVAILABLE
   }
@@ -440,7 +444,7 @@ public final class ReadingLookup {
       DeletedRange range = DeletedRange.decodeRow(rows, row);
       for (int index = group.start; index < group.end; index++) {
         if (range.containsReading(probes, timeOrder[index])) {
-          addFact(timeOrder[index], Fact.DELETED);
+          addDeletion(timeOrder[index], range.isLost());
         }
       }
     }
@@ -459,8 +463,19 @@ public final class ReadingLookup {
                   probes.get(probe, ReadingColumns.GENERATION),
                   probes.get(probe, ReadingColumns.SEQUENCE),
                   getTimestampMs(probe))) {
-        addFact(probe, segment.lost() ? Fact.DELETED : Fact.UNAVAILABLE);
+        if (segment.lost()) {
+          addDeletion(probe, true);
+        } else {
+          addFact(probe, Fact.UNAVAILABLE);
+        }
       }
+    }
+  }
+
+  private void addDeletion(int probe, boolean lost) {
+    addFact(probe, Fact.DELETED);
+    if (lost) {
+      addFact(probe, Fact.LOST);
     }
   }
 

@@ -29,7 +29,10 @@ public enum Verdict {
   DEPARTED(EventResult.DEPARTED),
 
   /** The event needs a look-up. If that succeeds, a later entry has its verdict. */
-  UNDECIDED(EventResult.OVERLOADED);
+  UNDECIDED(EventResult.OVERLOADED),
+
+  /** Stored, but not applied: an equal event may have been applied, whose segment is lost. */
+  STORED_ONLY(EventResult.SAVED);
 
   static final Verdict[] VALUES = values();
 

@@ -39,7 +39,7 @@ public record VerdictRules(
       return Verdict.SEQUENCE_CONFLICT;
     }
     if ((former == Verdict.EXPIRED && !isJustMeasured(event)) || mayBeDeleted(event)) {
-      return Verdict.EXPIRED;
+      return hasFact(event, Fact.LOST) ? Verdict.STORED_ONLY : Verdict.EXPIRED;
     }
     return classifyRestart(event, former);
   }

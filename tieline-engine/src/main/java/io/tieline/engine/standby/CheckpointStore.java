@@ -25,12 +25,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -73,19 +71,8 @@ final class CheckpointStore {
    */
   private static final long SEAL_WAIT_NS = 400_000_000;
 
-  private static final long UNREAD_TIMEOUT_NS = 120_000_000_000L;
-
-  /** Other chunks may still be requested after the last one. */
-  private static final long READ_TIMEOUT_NS = 2_000_000_000L;
-
-  /** The checkpoints in memory, except the newest, take at most the heap divided by this. */
-  private static final int HEAP_DIVISOR = 6;
-
   private static final int HEAP_BYTES_PER_RECEIVED_BYTE = 4;
   private static final int MAX_CHECKPOINT_BYTES = Integer.MAX_VALUE - 8;
-
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Entry(byte[] bytes, int length, long expiryNs) {}
 
   final DiskBacklog backlog;
 
@@ -94,16 +81,12 @@ final class CheckpointStore {
   private final PartitionHost partitions;
   private final CatalogService catalogs;
   private final ReplicationHost replication;
-  private final Timer expiryTimer;
-  private final SequencedMap<String, Entry> entriesByName = new LinkedHashMap<>();
+  private final CheckpointCache cache;
   private final Map<String, CompletableFuture<byte[]>> pendingReads = new HashMap<>();
   private final Map<String, Long> copyIdsByFile = new TreeMap<>();
 
   /** The entries that were read from a file. A write to that file, as in a repair, drops them. */
   private final Set<String> cachedFileNames = new HashSet<>();
-
-  /** By partition id. Allocating megabytes for each checkpoint would start marking cycles. */
-  private final Map<Integer, WireWriter> buffers = new HashMap<>();
 
   private final List<LongPredicate> retainers = new ArrayList<>();
 
@@ -120,7 +103,7 @@ final class CheckpointStore {
     this.partitions = partitions;
     this.catalogs = catalogs;
     this.replication = replication;
-    expiryTimer = loop.createTimer(this::removeExpiredEntries);
+    cache = new CheckpointCache(loop, disk);
     for (String name : disk.getBlockingOperations().listFiles()) {
       Matcher matcher = CheckpointInfo.FILE_NAME.matcher(name);
       if (matcher.matches()) {
@@ -156,7 +139,7 @@ final class CheckpointStore {
             bytes.length,
             () -> {
               if (cachedFileNames.remove(name)) {
-                entriesByName.remove(name);
+                cache.removeEntry(name);
               }
               result.complete(true);
             }));
@@ -212,27 +195,6 @@ final class CheckpointStore {
     }
   }
 
-  private WireWriter takeBuffer(int partitionId) {
-    WireWriter last = buffers.remove(partitionId);
-    if (last == null) {
-      return new WireWriter();
-    }
-    return entriesByName.values().stream().anyMatch(entry -> entry.bytes() == last.getArray())
-        ? createBuffer(last.getLength())
-        : last.reset();
-  }
-
-  private static WireWriter createBuffer(int length) {
-    return new WireWriter(length + length / 16);
-  }
-
-  /** A writer grows by doubling, and the limit on the entries counts only their lengths. */
-  private static WireWriter trimBuffer(WireWriter bytes) {
-    return bytes.getArray().length - bytes.getLength() <= bytes.getLength() / 8
-        ? bytes
-        : createBuffer(bytes.getLength()).writeRaw(bytes.getArray(), 0, bytes.getLength());
-  }
-
   private void handleCreate(WireReader request, ControlCallback reply) {
     int partitionId = request.readVarInt();
     long copyId = request.readLong();
@@ -243,12 +205,13 @@ final class CheckpointStore {
     long pendingSeedId = request.readLong();
     Timer creation =
         loop.createTimer(() ->
-            createPartitionCheckpoint(
-                partitionId,
-                copyId,
-                bytes -> partitions.writeCheckpoint(partitionId, pendingSeedId, bytes),
-                () -> partitions.estimateCheckpointAgeMs(partitionId),
-                reply));
+            cache.runWhenWithinLimit(() ->
+                createPartitionCheckpoint(
+                    partitionId,
+                    copyId,
+                    bytes -> partitions.writeCheckpoint(partitionId, pendingSeedId, bytes),
+                    () -> partitions.estimateCheckpointAgeMs(partitionId),
+                    reply)));
     CompletableFuture<Boolean> sealed = new CompletableFuture<>();
     var unused = sealed.thenRun(() -> creation.scheduleBy(loop.getNowNs()));
     PartitionHistory history = partitions.findHistory(partitionId);
@@ -280,22 +243,23 @@ final class CheckpointStore {
       reply.onFailure(problem);
       return;
     }
-    loop.createTimer(
-            () -> {
-              if (partitions.findReplica(partitionId) == replica
-                  && replica.includesEntry(previousIndex, previousTerm)
-                  && Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex()
-                      > previousIndex) {
-                createPartitionCheckpoint(
-                    partitionId,
-                    copyId,
-                    bytes -> partitions.writeAppliedState(partitionId, bytes),
-                    () -> 0,
-                    reply);
-              } else {
-                reply.onFailure(problem);
-              }
-            })
+    Runnable creation =
+        () -> {
+          if (partitions.findReplica(partitionId) == replica
+              && replica.includesEntry(previousIndex, previousTerm)
+              && Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex()
+                  > previousIndex) {
+            createPartitionCheckpoint(
+                partitionId,
+                copyId,
+                bytes -> partitions.writeAppliedState(partitionId, bytes),
+                () -> 0,
+                reply);
+          } else {
+            reply.onFailure(problem);
+          }
+        };
+    loop.createTimer(() -> cache.runWhenWithinLimit(creation))
         .scheduleBy(loop.getNowNs() + REPLAY_WAIT_NS);
   }
 
@@ -306,15 +270,14 @@ final class CheckpointStore {
       LongSupplier ageMs,
       ControlCallback reply) {
     String name = CheckpointInfo.getFileName(copyId, partitionId);
-    WireWriter bytes = takeBuffer(partitionId);
+    WireWriter bytes = cache.takeBuffer(partitionId);
     PartitionState state = stateWriter.apply(bytes);
     if (state == null) {
       reply.onFailure("this node cannot create a checkpoint of partition " + partitionId + " now");
       return;
     }
-    bytes = trimBuffer(bytes);
-    buffers.put(partitionId, bytes);
-    putEntry(name, bytes.getArray(), bytes.getLength(), UNREAD_TIMEOUT_NS);
+    cachedFileNames.remove(name);
+    cache.putCreatedEntry(name, partitionId, bytes);
     ActorGraph graph = state.getGraph();
     // A sealed edit counts as applied, since a restored partition activates it by itself.
     ChangeStatus status = state.getChange().getStatus();
@@ -363,11 +326,8 @@ final class CheckpointStore {
                   CheckpointInfo.computeChecksum(bytes.getArray(), bytes.getLength()),
                   0,
                   false);
-          putEntry(
-              checkpoint.getFileNameIn(copyId),
-              bytes.getArray(),
-              bytes.getLength(),
-              UNREAD_TIMEOUT_NS);
+          cachedFileNames.remove(checkpoint.getFileNameIn(copyId));
+          cache.putCreatedEntry(checkpoint.getFileNameIn(copyId), groupId, bytes);
           reply.onSuccess(
               checkpoint
                   .write(new WireWriter())
@@ -382,41 +342,27 @@ final class CheckpointStore {
     String name = CheckpointInfo.getFileName(request.readLong(), request.readVarInt());
     int offset = request.readVarInt();
     int length = request.readIndex(ControlClient.MAX_BODY_BYTES);
-    if (entriesByName.containsKey(name) || !copyIdsByFile.containsKey(name)) {
-      sendChunk(name, offset, length, reply);
+    if (cache.hasEntry(name) || !copyIdsByFile.containsKey(name)) {
+      cache.sendChunk(name, offset, length, reply);
       return;
     }
     readFile(name, 0)
         .thenAccept(bytes -> {
-          if (!entriesByName.containsKey(name)) {
-            putEntry(name, bytes, bytes.length, UNREAD_TIMEOUT_NS);
+          if (!cache.hasEntry(name)) {
+            cache.putEntry(name, bytes);
+            cachedFileNames.removeIf(cachedName -> !cache.hasEntry(cachedName));
             cachedFileNames.add(name);
           }
-          sendChunk(name, offset, length, reply);
+          cache.sendChunk(name, offset, length, reply);
         });
-  }
-
-  private void sendChunk(String name, int offset, int length, ControlCallback reply) {
-    Entry entry = entriesByName.get(name);
-    if (entry == null || length > entry.length() - offset) {
-      reply.onFailure(
-          Seed.MISSING_BYTES_PREFIX + length + " bytes at offset " + offset + " of " + name);
-      return;
-    }
-    putEntry(
-        name,
-        entry.bytes(),
-        entry.length(),
-        offset + length == entry.length() ? READ_TIMEOUT_NS : UNREAD_TIMEOUT_NS);
-    reply.onSuccess(new WireReader(entry.bytes(), offset, length));
   }
 
   private void handleUpload(WireReader request, ControlCallback reply) {
     String name = CheckpointInfo.getFileName(request.readLong(), request.readVarInt());
     int offset = request.readVarInt();
     byte[] chunk = request.readBytes();
-    Entry entry = entriesByName.get(name);
-    int length = entry == null ? 0 : entry.length();
+    byte[] received = cache.getSuppliedBytes(name);
+    int length = received.length;
     String problem =
         offset > length
             ? Seed.MISSING_BYTES_PREFIX
@@ -430,9 +376,10 @@ final class CheckpointStore {
       reply.onFailure(problem);
       return;
     }
-    byte[] bytes = Arrays.copyOf(entry == null ? chunk : entry.bytes(), offset + chunk.length);
+    byte[] bytes = Arrays.copyOf(received, offset + chunk.length);
     System.arraycopy(chunk, 0, bytes, offset, chunk.length);
-    putEntry(name, bytes, bytes.length, UNREAD_TIMEOUT_NS);
+    cachedFileNames.remove(name);
+    cache.putEntry(name, bytes);
     reply.onSuccess(new WireWriter(0));
   }
 
@@ -451,28 +398,5 @@ final class CheckpointStore {
             + " bytes, but this node has "
             + loop.getMaxHeapBytes()
             + "; restart it with a larger heap";
-  }
-
-  private long getMaxBytes() {
-    return Math.min(1 << 30, loop.getMaxHeapBytes() / HEAP_DIVISOR);
-  }
-
-  private void putEntry(String name, byte[] bytes, int length, long timeoutNs) {
-    Entry former = entriesByName.remove(name);
-    if (former == null || former.bytes() != bytes) {
-      cachedFileNames.remove(name);
-    }
-    while (entriesByName.values().stream().mapToLong(Entry::length).sum() > getMaxBytes()) {
-      entriesByName.pollFirstEntry();
-    }
-    entriesByName.put(name, new Entry(bytes, length, loop.getNowNs() + timeoutNs));
-    expiryTimer.scheduleBy(loop.getNowNs() + timeoutNs);
-  }
-
-  private void removeExpiredEntries() {
-    buffers.keySet().removeIf(partitionId -> partitions.findOwner(partitionId) == null);
-    entriesByName.values().removeIf(entry -> entry.expiryNs() <= loop.getNowNs());
-    cachedFileNames.retainAll(entriesByName.keySet());
-    entriesByName.values().forEach(entry -> expiryTimer.scheduleBy(entry.expiryNs()));
   }
 }

@@ -2,6 +2,7 @@ package io.tieline.engine.standby;
 
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.history.HistoryService;
+import io.tieline.engine.history.ReadingLookup;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
@@ -42,6 +43,9 @@ final class StandbyHistory {
    * Without an earlier copy of the epoch, a copy with incomplete history counts after this long.
    */
   private static final long FIRST_COPY_WAIT_NS = 10_000_000_000L;
+
+  /** The look-ups of a replay that starts a minute early read segments up to this old. */
+  private static final long REPLAY_SPAN_MS = 60_000 + ReadingLookup.MAX_SKEW_MS;
 
   private final AdminClient admin;
   private final NodeDirectory directory;
@@ -148,7 +152,8 @@ final class StandbyHistory {
       Map<Integer, SegmentCatalog> incoming,
       boolean firstOfEpoch) {
     incomingCatalogs.put(located.copy().id(), incoming);
-    long recentFromMs = located.copy().completeUnixMs() - history.getRecentPeriodMs();
+    long recentFromMs =
+        located.copy().completeUnixMs() - Math.max(REPLAY_SPAN_MS, history.getRecentPeriodMs());
     List<Segment> segments =
         listMissingSegments(incoming).stream()
             .filter(segment ->

@@ -64,6 +64,30 @@ final class BackupTest {
   }
 
   @Test
+  void checkpointsBeyondTheHeapShareAreServedFromTemporaryFiles() {
+    fixture.world.setMaxHeapBytes(8);
+
+    Backup backup = fixture.writeBackup(new HashMap<>());
+
+    for (SiteCopy copy : backup.copies()) {
+      assertThat(copy.checkpoints())
+          .allMatch(checkpoint ->
+              checkpoint.matchesBytes(
+                  backup.storage().readFile(checkpoint.getFileNameIn(copy.id()))));
+    }
+    assertThat(countSpilledFiles()).isPositive();
+    fixture.world.setMaxHeapBytes(1 << 30);
+    cluster.waitUntil("the files are deleted", 10_000 * MS, () -> countSpilledFiles() == 0);
+  }
+
+  private long countSpilledFiles() {
+    return cluster.listNodes().stream()
+        .flatMap(node -> node.getDisk().captureImage().keySet().stream())
+        .filter(name -> name.startsWith("spilled-checkpoint-"))
+        .count();
+  }
+
+  @Test
   void aBackupDuringRulesApplyHasTheRulesOfOneFile() {
     RuleAdministration administration =
         new RuleAdministration(cluster.createAdminClient("a"), fixture.getMap());

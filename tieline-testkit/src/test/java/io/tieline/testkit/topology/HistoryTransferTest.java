@@ -9,7 +9,9 @@ import io.tieline.engine.history.ReadingLookup.Fact;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.HistoryWaiter;
 import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.ingest.EventResult;
 import io.tieline.store.Segment;
 import io.tieline.store.SegmentName;
 import io.tieline.store.file.SegmentFiles;
@@ -23,6 +25,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stored readings follow their meters through moves, standbys, takeovers and backups. */
 final class HistoryTransferTest {
@@ -154,6 +158,48 @@ final class HistoryTransferTest {
   void theReplayAfterATakeoverIsSavedAlthoughEverySegmentIsLost() {
     topology.allowLostHistory();
     runForSeconds(20);
+    long completeUnixMs = takeOverWithoutSegments();
+
+    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.DELETED);
+    // A slow clock gives a reading that was never stored the timestamp of a lost segment.
+    int lastSequence = topology.getGateway(0).listSentSequences(0).getLast();
+    assertThat(readings.lookUpReading(0, lastSequence, topology.getGateway(0).getTimestampMs(1)))
+        .isEmpty();
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
+  /** The copy cannot show whether its lost segments had either reading. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice(boolean movesMeter) {
+    topology.allowLostHistory();
+    runForSeconds(20);
+    MeterGateway gateway = topology.getGateway(0);
+    int copiedSequence = 6;
+    int uncopiedSequence = 7;
+    topology.checksCounts = false;
+    assertThat(gateway.sendBackfill(0, uncopiedSequence)).isEqualTo(EventResult.SAVED);
+    fixture.checkExactAfterReplay(takeOverWithoutSegments());
+    if (movesMeter) {
+      topology.draft.transformers[0] = 6;
+      TopologyEditor editor = topology.createEditor("c");
+      cluster.waitForResult(editor.applyPlan(topology.planDraft(editor)));
+      readings.waitForPage(0);
+    }
+
+    for (int sequence : List.of(copiedSequence, uncopiedSequence)) {
+      assertThat(gateway.sendBackfill(0, sequence)).isEqualTo(EventResult.SAVED);
+      assertThat(gateway.sendBackfill(0, sequence)).isEqualTo(EventResult.DUPLICATE);
+      assertThat(readings.lookUpReading(0, sequence)).contains(Fact.EQUAL);
+    }
+
+    runForSeconds(2);
+    assertThat(topology.getSnapshot("b", "meter/M0").getField("reading_count"))
+        .isEqualTo(gateway.getSentCount(0));
+  }
+
+  /** Takes over site a from holders that lack the segments of M0, and returns the copy's time. */
+  private long takeOverWithoutSegments() {
     int partitionId = locateMeter(0);
     fixture.destroySite("a");
     for (SimulatedNode holder : cluster.listNodes("b")) {
@@ -171,13 +217,7 @@ final class HistoryTransferTest {
 
     long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
     runForSeconds(30);
-
-    assertThat(readings.lookUpReading(0, 1)).containsExactly(Fact.DELETED);
-    // A slow clock gives a reading that was never stored the timestamp of a lost segment.
-    int lastSequence = topology.getGateway(0).listSentSequences(0).getLast();
-    assertThat(readings.lookUpReading(0, lastSequence, topology.getGateway(0).getTimestampMs(1)))
-        .isEmpty();
-    fixture.checkExactAfterReplay(completeUnixMs);
+    return completeUnixMs;
   }
 
   @Test

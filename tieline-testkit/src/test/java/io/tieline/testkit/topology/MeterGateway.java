@@ -129,22 +129,6 @@ final class MeterGateway {
    * Sends every reading again that was not acknowledged before {@code startUnixMs}, as backfill.
    */
   void replayReadings(long startUnixMs) {
-    SimulatedClient client = cluster.addClient("c");
-    cluster.waitUntil(
-        "the client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
-    IngestStream replay =
-        client
-            .getIngestRouter()
-            .openStream(
-                0,
-                feed,
-                true,
-                (tag, result) ->
-                    assertThat(result)
-                        .isIn(
-                            EventResult.SAVED,
-                            EventResult.DUPLICATE,
-                            allowsExpiry ? EventResult.EXPIRED : EventResult.SAVED));
     EventBuffer events = new EventBuffer(3);
     for (int meter = 0; meter < sentCounts.length; meter++) {
       for (int count =
@@ -154,9 +138,31 @@ final class MeterGateway {
         addReading(events, meter, count * 8 / 7, 0);
       }
     }
+    assertThat(sendBackfill(events))
+        .isSubsetOf(
+            EventResult.SAVED,
+            EventResult.DUPLICATE,
+            allowsExpiry ? EventResult.EXPIRED : EventResult.SAVED);
+  }
+
+  /** Sends one reading as backfill, and returns its result. */
+  EventResult sendBackfill(int meter, int sequence) {
+    EventBuffer events = new EventBuffer(3);
+    addReading(events, meter, sequence, 0);
+    return sendBackfill(events).getFirst();
+  }
+
+  private List<EventResult> sendBackfill(EventBuffer events) {
+    SimulatedClient client = cluster.addClient("c");
+    cluster.waitUntil(
+        "the client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
+    List<EventResult> results = new ArrayList<>();
+    IngestStream replay =
+        client.getIngestRouter().openStream(0, feed, true, (tag, result) -> results.add(result));
     assertThat(replay.offer(events, 0)).isEqualTo(events.getCount());
     cluster.waitUntil(
         "the replay is acknowledged", 10_000 * MS, () -> replay.getPendingCount() == 0);
+    return results;
   }
 
   void stop() {

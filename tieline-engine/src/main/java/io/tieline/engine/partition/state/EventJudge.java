@@ -181,7 +181,8 @@ public final class EventJudge {
       verdicts[index] = rules.judgeEvent(event);
       if (verdicts[index].isSaved()) {
         event.addToLookup();
-        if (proposed.isOvertaken(handle, event.getArrivalPosition())) {
+        if (verdicts[index] != Verdict.STORED_ONLY
+            && proposed.isOvertaken(handle, event.getArrivalPosition())) {
           verdicts[index] = Verdict.OVERTAKEN;
         }
       }

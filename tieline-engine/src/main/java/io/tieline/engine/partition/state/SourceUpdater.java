@@ -143,7 +143,25 @@ final class SourceUpdater {
         buffers.refuseEvent(index, verdict);
       } else if (!sources.hasHandle(handle)) {
         buffers.refuseEvent(index, Verdict.DEPARTED);
+      } else if (verdict == Verdict.STORED_ONLY && sources.findRefusal(handle, typeIndex) == null) {
+        skipStoredEvent(values, (int) handle, index);
       }
+    }
+  }
+
+  /** Keeps an event from its source's row, as a rejection does, while the history records it. */
+  private void skipStoredEvent(long[] values, int handle, int index) {
+    long timestampMs = values[EventStage.TIMESTAMPS + index];
+    sources.identities.raiseMarks(
+        handle,
+        values[EventStage.GENERATIONS + index],
+        values[EventStage.SEQUENCES + index],
+        timestampMs);
+    sources.identities.compactMarks(handle);
+    buffers.refuseEvent(index, Verdict.STORED_ONLY);
+    if (!backfill) {
+      buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
+      rejectedEvents.add(new RejectedEvent(handle, timestampMs, Verdict.STORED_ONLY));
     }
   }
 

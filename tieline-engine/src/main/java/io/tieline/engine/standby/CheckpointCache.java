@@ -1,0 +1,236 @@
+package io.tieline.engine.standby;
+
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoints that this node serves for a short time, by name.
+ *
+ * <p>All arrays, except that of the newest entry, fit in one share of the heap. Beyond it spare
+ * buffers are dropped, and then the least recently used entries: those that were created here move
+ * to temporary files, since their readers cannot get the same bytes again.
+ */
+final class CheckpointCache {
+  private static final String SPILL_PREFIX = "spilled-checkpoint-";
+  private static final int HEAP_DIVISOR = 8;
+  private static final long UNREAD_TIMEOUT_NS = 120_000_000_000L;
+
+  /** Other chunks may still be requested after the last one. */
+  private static final long READ_TIMEOUT_NS = 2_000_000_000L;
+
+  private static final class Entry {
+    final int length;
+
+    /** Null once the entry is in {@link #spillName}. */
+    byte @Nullable [] bytes;
+
+    /** The writer of {@link #bytes}, if this node has created the checkpoint. */
+    @Nullable WireWriter buffer;
+
+    int partitionId;
+    String spillName = "";
+    long expiryNs;
+
+    Entry(byte[] bytes, int length) {
+      this.bytes = bytes;
+      this.length = length;
+    }
+  }
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final Timer expiryTimer;
+  private final SequencedMap<String, Entry> entriesByName = new LinkedHashMap<>();
+
+  /** By partition id. Allocating megabytes for each checkpoint would start marking cycles. */
+  private final Map<Integer, WireWriter> spareBuffers = new HashMap<>();
+
+  private final Map<Integer, Integer> lastLengthsByPartition = new HashMap<>();
+  private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+  private int runningSpillCount;
+  private long nextSpillNumber;
+  private long lastCreationNs;
+
+  /** Deletes the temporary files of an earlier process. */
+  CheckpointCache(EventLoop loop, Disk disk) {
+    this.loop = loop;
+    this.disk = disk;
+    expiryTimer = loop.createTimer(this::removeExpiredEntries);
+    disk.getBlockingOperations().listFiles().stream()
+        .filter(name -> name.startsWith(SPILL_PREFIX))
+        .forEach(disk.getBlockingOperations()::deleteFile);
+  }
+
+  /** Runs {@code task}, which may add an entry, once no evicted array awaits the disk. */
+  void runWhenWithinLimit(Runnable task) {
+    waitingTasks.add(task);
+    runWaitingTasks();
+  }
+
+  private void runWaitingTasks() {
+    while (runningSpillCount == 0 && !waitingTasks.isEmpty()) {
+      waitingTasks.remove().run();
+    }
+  }
+
+  /** Returns an empty buffer for the next checkpoint of a partition. */
+  WireWriter takeBuffer(int partitionId) {
+    WireWriter spare = spareBuffers.remove(partitionId);
+    return spare != null
+        ? spare.reset()
+        : createBuffer(lastLengthsByPartition.getOrDefault(partitionId, 256));
+  }
+
+  private static WireWriter createBuffer(int length) {
+    return new WireWriter(length + length / 16);
+  }
+
+  /** Takes the ownership of {@code buffer}, which has a checkpoint that this node has created. */
+  void putCreatedEntry(String name, int partitionId, WireWriter buffer) {
+    int length = buffer.getLength();
+    // A writer grows by doubling.
+    WireWriter trimmed =
+        buffer.getArray().length - length <= length / 8
+            ? buffer
+            : createBuffer(length).writeRaw(buffer.getArray(), 0, length);
+    Entry entry = new Entry(trimmed.getArray(), length);
+    entry.buffer = trimmed;
+    entry.partitionId = partitionId;
+    lastLengthsByPartition.put(partitionId, length);
+    lastCreationNs = loop.getNowNs();
+    putEntry(name, entry);
+  }
+
+  /** Adds bytes that their reader or uploader can supply again. */
+  void putEntry(String name, byte[] bytes) {
+    putEntry(name, new Entry(bytes, bytes.length));
+  }
+
+  private void putEntry(String name, Entry entry) {
+    removeEntry(name);
+    long excessBytes = countHeapBytes() - Math.min(1 << 30, loop.getMaxHeapBytes() / HEAP_DIVISOR);
+    if (excessBytes > 0) {
+      excessBytes -= countSpareBytes();
+      spareBuffers.clear();
+    }
+    for (Map.Entry<String, Entry> oldest : List.copyOf(entriesByName.entrySet())) {
+      byte[] bytes = oldest.getValue().bytes;
+      if (excessBytes > 0 && bytes != null) {
+        excessBytes -= bytes.length;
+        if (oldest.getValue().buffer == null) {
+          removeEntry(oldest.getKey());
+        } else {
+          spillEntry(oldest.getValue(), bytes);
+        }
+      }
+    }
+    renewEntry(name, entry, UNREAD_TIMEOUT_NS);
+  }
+
+  private long countSpareBytes() {
+    return spareBuffers.values().stream().mapToLong(buffer -> buffer.getArray().length).sum();
+  }
+
+  private long countHeapBytes() {
+    return countSpareBytes()
+        + entriesByName.values().stream()
+            .mapToLong(entry -> entry.bytes == null ? 0 : entry.bytes.length)
+            .sum();
+  }
+
+  /** Reads and the deletion use the same queue, so they follow the write. */
+  private void spillEntry(Entry entry, byte[] bytes) {
+    String spillName = SPILL_PREFIX + nextSpillNumber++;
+    entry.spillName = spillName;
+    entry.bytes = null;
+    entry.buffer = null;
+    runningSpillCount++;
+    disk.submit(
+        Disk.JobQueue.BACKGROUND,
+        files -> files.writeFile(spillName, 0, bytes, 0, entry.length),
+        () -> {
+          runningSpillCount--;
+          runWaitingTasks();
+        });
+  }
+
+  private void renewEntry(String name, Entry entry, long timeoutNs) {
+    entry.expiryNs = loop.getNowNs() + timeoutNs;
+    entriesByName.putLast(name, entry);
+    expiryTimer.scheduleBy(entry.expiryNs);
+  }
+
+  boolean hasEntry(String name) {
+    return entriesByName.containsKey(name);
+  }
+
+  /** Returns the bytes of {@link #putEntry(String, byte[])}; empty without such an entry. */
+  byte[] getSuppliedBytes(String name) {
+    Entry entry = entriesByName.get(name);
+    return entry == null || entry.bytes == null || entry.buffer != null ? new byte[0] : entry.bytes;
+  }
+
+  void sendChunk(String name, int offset, int length, ControlCallback reply) {
+    Entry entry = entriesByName.get(name);
+    String problem =
+        Seed.MISSING_BYTES_PREFIX + length + " bytes at offset " + offset + " of " + name;
+    if (entry == null || length > entry.length - offset) {
+      reply.onFailure(problem);
+      return;
+    }
+    renewEntry(name, entry, offset + length == entry.length ? READ_TIMEOUT_NS : UNREAD_TIMEOUT_NS);
+    if (entry.bytes != null) {
+      reply.onSuccess(new WireReader(entry.bytes, offset, length));
+      return;
+    }
+    String spillName = entry.spillName;
+    byte[] chunk = new byte[length];
+    boolean[] found = new boolean[1];
+    disk.submit(
+        Disk.JobQueue.BACKGROUND,
+        files -> found[0] = files.readRange(spillName, offset, chunk, length),
+        () -> {
+          if (found[0]) {
+            reply.onSuccess(new WireReader(chunk));
+          } else {
+            reply.onFailure(problem);
+          }
+        });
+  }
+
+  void removeEntry(String name) {
+    Entry entry = entriesByName.remove(name);
+    if (entry != null && entry.buffer != null) {
+      spareBuffers.put(entry.partitionId, entry.buffer);
+    } else if (entry != null && entry.bytes == null) {
+      String spillName = entry.spillName;
+      disk.submit(Disk.JobQueue.BACKGROUND, files -> files.deleteFile(spillName), () -> {});
+    }
+  }
+
+  private void removeExpiredEntries() {
+    for (Map.Entry<String, Entry> entry : List.copyOf(entriesByName.entrySet())) {
+      if (entry.getValue().expiryNs <= loop.getNowNs()) {
+        removeEntry(entry.getKey());
+      } else {
+        expiryTimer.scheduleBy(entry.getValue().expiryNs);
+      }
+    }
+    if (loop.getNowNs() >= lastCreationNs + UNREAD_TIMEOUT_NS) {
+      spareBuffers.clear();
+    } else {
+      expiryTimer.scheduleBy(lastCreationNs + UNREAD_TIMEOUT_NS);
+    }
+  }
+}
