@@ -29,12 +29,20 @@ collapse, so every step can be repeated.
 **The origin states whether it still has everything.** After its takeover it has the meter's older readings, but not its last ones, and nothing in its files shows that. Batch numbers do not either, since they are used again. It logs an id when it
 freezes the meter; a history that lacks the id reports the whole range as deleted.
 
+**Recent readings move with the state.** The invariant: a state never counts a reading that only the origin's site stores. The export reads what the standby may lack, by the lag that the node last polled, and a
+margin for backups. The destination commits both in one entry. The remaining range names the seal that covers it, so an origin that was taken over proves that it has that range, and the import continues.
+The price is a disk read while the meter is frozen. Without the exemptions, 300 new seeds each of `triggered-faults`, `site-loss` and `rolled-back-commands` passed; `MovedReadingsTest` has the fixed cases.
+
+**An archived state inherits the readings of the copy that it supersedes.** Removing the exemptions showed a second loss. A meter had moved twice, and both later sites returned to an older backup. Its archived
+state referred only to the middle partition, so the readings in the backup were unreachable. Keeping every source's former partitions for ever was rejected for its memory; the reconciliation asks the dropped copy instead.
+
 **An import ends at the time of the freeze.** The first version took everything that the origin had. A reconciliation test then read eight readings twice: the origin had been taken over, had served its obsolete copy after
 `skip-verification`, and had saved readings that the moved state never counted. Importing those would also have turned their replay into duplicates.
 
 | Not chosen | Why |
 |---|---|
 | Leave history in the origin, and look it up remotely | A cut would block late readings of a moved meter for a whole retention period |
-| Carry the last readings in the exported state | It needs disk reads while the meter is frozen, and only covers the loss of the origin's site in the second after a move. Those readings now stay counted, and their resend is `expired` |
+| Move only the state, and pull all readings afterwards | The first design. A takeover of the origin then lost readings that the moved state had counted, and their resend was `expired`. Three oracles exempted that, more broadly than the README said, and hid that readings in flight were refused too |
+| Keep the meter frozen until the origin's standby has the freeze | Seconds of `retry` for each move, and no move during a cut from the standby |
 | Upload a backup's history before the commit | The restore would take as long as the upload |
 | Pin a backup's files | A pin exceeds `max_history_bytes`, so the node would evict its newest files instead. A lease retains within the limit |

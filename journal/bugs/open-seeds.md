@@ -23,11 +23,11 @@ On 74cc2c36, 3 of 1,000 new seeds failed, 200 each of five workloads. On 8a838e9
 
 | Commit, workload and seed | How it shows | Cause |
 |---|---|---|
-| 74cc2c36, `triggered-faults` 8100089 | A site is destroyed 0.9 s into a move, and taken over from a backup. A fresh view has 155 of 156 acknowledged readings | Not traced |
 | 74cc2c36, `site-loss` 8100174 | A reading is not acknowledged 12 s after a takeover | The seed shortens the recent period to 2.5 s, so the standby lacks two segments, and look-ups near them get `retry`. [Fixed](../takeover-history.md#a-reading-below-the-marks) |
+| 74cc2c36, `triggered-faults` 8100089 | A site is destroyed 0.9 s into a move, and taken over from a backup. A fresh view has 155 of 156 acknowledged readings | A reading in flight got `expired`, as the origin had lost the moved range, and the oracle took that for an acknowledgement. [Fixed](../history-transfer.md); `MovedReadingsTest` |
 | 74cc2c36, `history` 8100026 | A meter is silent 2.6 s after its gateway's clock stepped 3.8 s ahead | Not traced |
 | 8a838e99, `ground-truth` 7000094, 7000297, 7000783 | `WRONG_HELD_POWER` twice, and `WRONG_HELD_COUNT` | Not traced. [Four bounds of the oracle](../identity-oracles.md) were corrected later |
-| f261feec, `site-loss` 101 | Two readings cannot be read back after a salvage. The site was destroyed 1 s into a move | Not traced; it resembles [the loss in a move](../history-transfer.md) |
+| f261feec, `site-loss` 101 | Two readings cannot be read back after a salvage. The site was destroyed 1 s into a move | The moved state had counted both, and the standby lacked them. [Fixed](../history-transfer.md); `MovedReadingsTest` |
 
 ## 20,000 seeds of `ground-truth`
 

@@ -78,7 +78,7 @@ final class Extraction {
     series = request.sources().stream().mapToLong(MovedSeries::series).toArray();
     batches = state.listUnsealedBatches();
     retainedFromMs = state.getCatalog().retainedFromMs();
-    if (!state.freezeIds.containsId(request.range().freezeId())) {
+    if (!state.containsRange(request.range())) {
       lostTimestamps = request.range().timestamps();
       retainedFromMs = Math.max(retainedFromMs, request.range().throughMs() + 1);
     }

@@ -10,6 +10,9 @@ import java.util.ArrayDeque;
  * reading loses the id too.
  */
 final class FreezeIds {
+  /** Every partition has this id. */
+  static final long INITIAL_ID = 0;
+
   private static final int MAX_COUNT = 256;
 
   /** An id is the last batch's number above this many bits of the wall clock. */
@@ -28,7 +31,7 @@ final class FreezeIds {
   }
 
   long getLastId() {
-    return ids.isEmpty() ? 0 : ids.getLast();
+    return ids.isEmpty() ? INITIAL_ID : ids.getLast();
   }
 
   /**

@@ -58,6 +58,10 @@ final class HistoryReader {
     batchIndex = new BatchIndex();
   }
 
+  BatchIndex getBatchIndex() {
+    return batchIndex;
+  }
+
   boolean lookUpReadings(ReadingLookup lookup, Runnable callback) {
     return service.lookupQueue.submitLookup(
         lookup.getProbeCount(),

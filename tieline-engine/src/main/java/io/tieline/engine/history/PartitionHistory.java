@@ -9,6 +9,7 @@ import io.tieline.store.SeriesPage;
 import io.tieline.store.file.SeriesRead;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,22 @@ public final class PartitionHistory {
     } else {
       leadership.sealer().requestSeal(callback);
     }
+  }
+
+  /**
+   * Returns the first of {@code references}, as many as fit in a log entry, with their recent
+   * readings.
+   *
+   * @param references results of {@link ReadingHistory#exportSource}
+   * @param standbyLagMs the readings of at least this period are included
+   * @param sourceCount the size of the whole transfer
+   */
+  public CompletableFuture<List<HistoryReference>> includeRecentReadings(
+      List<HistoryReference> references, long standbyLagMs, int sourceCount) {
+    return references.isEmpty()
+        ? CompletableFuture.completedFuture(references)
+        : new RecentReadingExport(service, this, standbyLagMs, sourceCount)
+            .readReadings(references, reader.getBatchIndex());
   }
 
   /** Returns the catalog after the last committed entry, which a follower may not have applied. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /**
  * The readings of moved sources that are still in their former partitions. This is replicated
@@ -67,13 +68,15 @@ final class PendingImports {
     return parts;
   }
 
-  void applyProgress(ImportProgress progress) {
+  /** Passes the series of the import to {@code listener}. */
+  void applyProgress(ImportProgress progress, LongConsumer listener) {
     for (Import pending : imports) {
       // A step that was prepared for fewer sources has not imported the readings of the others.
       if (pending.id == progress.importId()
           && pending.sources.size() == progress.sourceCount()
           && progress.remainder().throughMs() < pending.range.throughMs()) {
         pending.range = progress.remainder();
+        pending.sources.keySet().forEach(listener::accept);
       }
     }
     imports.removeIf(pending -> pending.range.isEmpty());

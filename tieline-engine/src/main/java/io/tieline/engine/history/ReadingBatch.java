@@ -6,7 +6,6 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventStage;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import io.tieline.store.RowBatch;
 import io.tieline.store.Rows;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -14,7 +13,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The saved readings of one log entry: the batch as it was logged, and which events it refused. */
-final class ReadingBatch implements RowBatch {
+final class ReadingBatch implements UnsealedBatch {
   private static final int DECODED_EVENT_COUNT = 256;
   private static final int OVERHEAD_BYTES = 100;
   private static final EventResult[] RESULTS = EventResult.values();
@@ -84,12 +83,13 @@ final class ReadingBatch implements RowBatch {
     reader.closeBatch();
   }
 
-  int getReadingCount() {
+  @Override
+  public int getReadingCount() {
     return eventCount - refusedEvents.cardinality();
   }
 
-  /** Returns the memory that the batch takes. */
-  int getByteCount() {
+  @Override
+  public int getByteCount() {
     return OVERHEAD_BYTES + bytes.length;
   }
 
@@ -183,7 +183,8 @@ final class ReadingBatch implements RowBatch {
         input.readBytes());
   }
 
-  long getSavedMs() {
+  @Override
+  public long getSavedMs() {
     return savedMs;
   }
 }

@@ -29,20 +29,21 @@ public final class ReadingHistory {
    */
   static final class Position {
     /** The next batch and the position after it, once it is recorded. */
-    @Nullable ReadingBatch nextBatch;
+    @Nullable RowBatch nextBatch;
 
     @Nullable Position nextPosition;
   }
 
   final PendingImports imports = new PendingImports();
   final FreezeIds freezeIds = new FreezeIds();
+  final SealLog seals = new SealLog();
   final FastClocks fastClocks = new FastClocks();
   TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
 
   /** The log index of the last applied {@link ImportProgress}. It is not part of a snapshot. */
   long lastProgressIndex;
 
-  private final List<ReadingBatch> unsealedBatches = new ArrayList<>();
+  private final List<UnsealedBatch> unsealedBatches = new ArrayList<>();
   private SegmentCatalog catalog = SegmentCatalog.EMPTY;
   private Incarnations incarnations = new Incarnations();
   private Position endPosition = new Position();
@@ -68,7 +69,7 @@ public final class ReadingHistory {
     long maxSavedMs =
         LongStream.concat(
                 catalog.segments().stream().mapToLong(Segment::maxSavedMs),
-                unsealedBatches.stream().mapToLong(ReadingBatch::getSavedMs))
+                unsealedBatches.stream().mapToLong(UnsealedBatch::getSavedMs))
             .max()
             .orElse(0);
     freezeIds.addFreeze(getLastBatch(), wallClockMs, maxSavedMs);
@@ -86,9 +87,33 @@ public final class ReadingHistory {
     return new HistoryReference(parts, fastClocks.containsHandle(handle));
   }
 
-  /** Starts to import the readings of a source that has just been added. */
+  /**
+   * Returns whether this partition, which has exported {@code range}, has lost none of it since.
+   */
+  boolean containsRange(RemoteRange range) {
+    return freezeIds.containsId(range.freezeId()) || seals.containsId(range.sealId());
+  }
+
+  /** Returns the first saved time of the unsealed readings that this partition has saved itself. */
+  long findUnsealedFromMs() {
+    return findMinSavedMs(unsealedBatches);
+  }
+
+  private static long findMinSavedMs(List<UnsealedBatch> batches) {
+    return batches.stream()
+        .filter(ReadingBatch.class::isInstance)
+        .mapToLong(UnsealedBatch::getSavedMs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Stores the included readings of a source that has just been added, and imports the others. */
   public void importSource(int handle, HistoryReference reference) {
     imports.addSource(getSeries(handle), reference);
+    seals.addArrival(getSeries(handle), reference);
+    if (reference.readings.getReadingCount() > 0) {
+      addBatch(reference.readings.withSeries(getSeries(handle)));
+    }
     if (reference.hasFastClock) {
       fastClocks.addHandle(handle);
     }
@@ -97,7 +122,7 @@ public final class ReadingHistory {
   /** Applies an entry of {@link PartitionHistory.Host#proposeImportProgress}. */
   public void applyImportProgress(long index, WireReader input) {
     ImportProgress progress = ImportProgress.read(input);
-    imports.applyProgress(progress);
+    imports.applyProgress(progress, seals::recordImportStep);
     catalog =
         Objects.requireNonNull(
             catalog.applyEdit(new CatalogEdit(List.of(), List.of(), progress.retainedFromMs())));
@@ -143,7 +168,7 @@ public final class ReadingHistory {
     return ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
   }
 
-  private void addBatch(ReadingBatch batch) {
+  private void addBatch(UnsealedBatch batch) {
     unsealedBatches.add(batch);
     unsealedBytes += batch.getByteCount();
     unsealedReadingCount += batch.getReadingCount();
@@ -159,10 +184,13 @@ public final class ReadingHistory {
     if (edited == null) {
       return;
     }
-    List<ReadingBatch> sealed =
+    List<UnsealedBatch> sealed =
         unsealedBatches.subList(0, (int) (edited.lastSealedBatch() - catalog.lastSealedBatch()));
     importCount += sealed.isEmpty() && edit.removedIds().isEmpty() ? 1 : 0;
-    for (ReadingBatch batch : sealed) {
+    if (!sealed.isEmpty()) {
+      seals.addSeal(edit.addedSegments().getFirst().id(), findMinSavedMs(sealed));
+    }
+    for (UnsealedBatch batch : sealed) {
       unsealedBytes -= batch.getByteCount();
       unsealedReadingCount -= batch.getReadingCount();
     }
@@ -228,12 +256,18 @@ public final class ReadingHistory {
     catalogOffset = output.getLength();
     catalog.write(output).writeVarLong(unsealedBatches.size());
     Incarnations previous = new Incarnations();
-    for (ReadingBatch batch : unsealedBatches) {
-      batch.write(previous, output);
-      previous = batch.incarnations;
+    for (UnsealedBatch batch : unsealedBatches) {
+      switch (batch) {
+        case MovedBatch moved -> moved.write(output.writeBoolean(true));
+        case ReadingBatch logged -> {
+          logged.write(previous, output.writeBoolean(false));
+          previous = logged.incarnations;
+        }
+      }
     }
     incarnations.writeChanges(previous, output);
     freezeIds.writeSnapshot(output);
+    seals.writeSnapshot(output);
     imports.writeSnapshot(output);
     fastClocks.writeSnapshot(output);
     takeoverBounds.write(output);
@@ -251,12 +285,17 @@ public final class ReadingHistory {
   public void restoreSnapshot(WireReader input) {
     catalog = SegmentCatalog.read(input);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      ReadingBatch batch = ReadingBatch.read(incarnations, input);
-      incarnations = batch.incarnations;
-      addBatch(batch);
+      if (input.readBoolean()) {
+        addBatch(MovedBatch.read(input));
+      } else {
+        ReadingBatch batch = ReadingBatch.read(incarnations, input);
+        incarnations = batch.incarnations;
+        addBatch(batch);
+      }
     }
     incarnations = incarnations.readChanges(input);
     freezeIds.restoreSnapshot(input);
+    seals.restoreSnapshot(input);
     imports.restoreSnapshot(input);
     fastClocks.restoreSnapshot(input);
     takeoverBounds = TakeoverBounds.read(input);

@@ -8,22 +8,28 @@ import io.tieline.store.TimeRanges;
  * Readings that another partition stores, and this one has yet to import.
  *
  * @param freezeId identifies the origin's state when it stopped saving for the moved sources
+ * @param sealId identifies an earlier state that also has the whole range; see {@link SealLog}
  * @param throughMs the range has the readings that were saved up to this time, and the deleted
  *     ranges
  * @param timestamps covers the timestamps of those readings and deleted ranges
  */
-record RemoteRange(int partitionId, long freezeId, long throughMs, TimeRanges timestamps) {
+record RemoteRange(
+    int partitionId, long freezeId, long sealId, long throughMs, TimeRanges timestamps) {
   /** The value of {@code throughMs} once everything is imported. */
   static final long NO_TIME = -1;
 
   private static final TimeRanges ALL_TIMESTAMPS = TimeRanges.createUpTo(Long.MAX_VALUE);
 
   static RemoteRange createComplete(int partitionId, long freezeId, long throughMs) {
-    return new RemoteRange(partitionId, freezeId, throughMs, ALL_TIMESTAMPS);
+    return new RemoteRange(partitionId, freezeId, SealLog.UNKNOWN_ID, throughMs, ALL_TIMESTAMPS);
   }
 
   RemoteRange withRemainder(long newThroughMs, TimeRanges newTimestamps) {
-    return new RemoteRange(partitionId, freezeId, newThroughMs, newTimestamps);
+    return new RemoteRange(partitionId, freezeId, sealId, newThroughMs, newTimestamps);
+  }
+
+  RemoteRange withEnd(long newThroughMs, long newSealId) {
+    return new RemoteRange(partitionId, freezeId, newSealId, newThroughMs, timestamps);
   }
 
   boolean isEmpty() {
@@ -35,6 +41,7 @@ record RemoteRange(int partitionId, long freezeId, long throughMs, TimeRanges ti
     output
         .writeVarLong(partitionId)
         .writeVarLong(freezeId)
+        .writeSignedVarLong(sealId)
         .writeSignedVarLong(throughMs)
         .writeBoolean(hasAllTimestamps);
     return hasAllTimestamps ? output : timestamps.write(output);
@@ -44,6 +51,7 @@ record RemoteRange(int partitionId, long freezeId, long throughMs, TimeRanges ti
     return new RemoteRange(
         input.readVarInt(),
         input.readVarLong(),
+        input.readSignedVarLong(),
         input.readSignedVarLong(),
         input.readBoolean() ? ALL_TIMESTAMPS : TimeRanges.read(input));
   }

@@ -92,6 +92,7 @@ final class ChangeSteps {
                               reply.readVarInt() - 1,
                               reply.readBytes(),
                               reply.readBytes(),
+                              reply.readBytes(),
                               reply.readList(TransitAge::read),
                               proofs.convertExportTime(reply)))
                   .thenCompose(chunk ->
@@ -112,6 +113,7 @@ final class ChangeSteps {
   private record ExportChunk(
       int nextPosition,
       byte[] states,
+      byte[] statesWithReadings,
       byte[] rules,
       List<TransitAge> ages,
       CompletableFuture<OptionalLong> timeMs) {}
@@ -141,7 +143,8 @@ final class ChangeSteps {
         .timeMs()
         .thenCompose(timeMs ->
             partitions.submitCommandOnce(
-                partitionId, ChangeCommands.encodeImport(frozen, timeMs, chunk.states())))
+                partitionId,
+                ChangeCommands.encodeImport(frozen, timeMs, chunk.statesWithReadings())))
         .thenCompose(imported ->
             chunk.rules().length == 0
                 ? CompletableFuture.completedFuture(true)

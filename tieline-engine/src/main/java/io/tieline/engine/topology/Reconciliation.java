@@ -1,6 +1,7 @@
 package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
@@ -123,7 +124,7 @@ final class Reconciliation {
             MaskedEdits.findEdits(admin, current)
                 .thenCompose(masked -> readMissedEdits(current, masked))
                 .thenCompose(ignored -> readNamedSources(current)))
-        .thenApply(actual -> new ReconciliationPlanner(actual, missedEdits))
+        .thenCompose(this::createPlanner)
         .thenCompose(planner -> {
           boolean conflicting =
               missedEdits.values().stream().anyMatch(MissedEdits::hasConflict)
@@ -135,6 +136,32 @@ final class Reconciliation {
             new TopologyEditor(admin, map, homeSite)
                 .commitPlan(plan)
                 .thenApply(change -> plan.edits().keySet()));
+  }
+
+  /** Reads where the sources that {@code actual} lists have their stored readings. */
+  private CompletableFuture<ReconciliationPlanner> createPlanner(ClusterTopology actual) {
+    Map<Map.Entry<Integer, ActorAddress>, HistoryReference> references = new HashMap<>();
+    CompletableFuture<?> result = CompletableFuture.completedFuture(true);
+    for (int id : missedEdits.keySet()) {
+      for (List<ActorAddress> batch :
+          actual.getTopology(id).views().stream()
+              .flatMap(view -> view.listSources().stream())
+              .gather(Gatherers.windowFixed(QUERY_ACTOR_COUNT))
+              .toList()) {
+        result =
+            result.thenCompose(ignored ->
+                partitions.callOwner(
+                    id,
+                    TopologyService.REFERENCES_METHOD,
+                    new WireWriter().writeList(batch, MapCodec::writeAddress),
+                    reply -> {
+                      batch.forEach(actor ->
+                          references.put(Map.entry(id, actor), HistoryReference.read(reply)));
+                      return true;
+                    }));
+      }
+    }
+    return result.thenApply(ignored -> new ReconciliationPlanner(actual, missedEdits, references));
   }
 
   private CompletableFuture<ClusterTopology> readTopology(boolean listsSources) {

@@ -1,11 +1,13 @@
 package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.engine.partition.state.ExportedStates;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -37,6 +39,11 @@ final class ReconciliationPlanner {
 
   private final ClusterTopology actual;
   private final Map<Integer, MissedEdits> missedEdits;
+  private final Map<Map.Entry<Integer, ActorAddress>, HistoryReference> references;
+
+  /** The stored readings of dropped copies, which an archived state has counted. */
+  private final Map<ActorAddress, List<HistoryReference>> earlierCopies = new HashMap<>();
+
   private final PlanAssembler assembler;
   private final Map<ActorAddress, List<Location>> actualLocations;
   private final Map<ActorAddress, Location> expectedLocations = new LinkedHashMap<>();
@@ -54,8 +61,13 @@ final class ReconciliationPlanner {
    * @param actual lists every source that a missed edit names, in each partition of {@code
    *     missedEdits}
    * @param missedEdits for each partition that is behind, or that a broken change edits
+   * @param references by partition and source of {@code actual}
    */
-  ReconciliationPlanner(ClusterTopology actual, Map<Integer, MissedEdits> missedEdits) {
+  ReconciliationPlanner(
+      ClusterTopology actual,
+      Map<Integer, MissedEdits> missedEdits,
+      Map<Map.Entry<Integer, ActorAddress>, HistoryReference> references) {
+    this.references = references;
     this.actual = actual;
     this.missedEdits = missedEdits;
     assembler = new PlanAssembler(actual, actual.getNextVersion());
@@ -231,6 +243,12 @@ final class ReconciliationPlanner {
             ? histories.isRecreated(actor, partitionId)
             : histories.isSuperseded(actor, partitionId)) {
           copies.remove(copy);
+          HistoryReference reference = references.get(Map.entry(partitionId, actor));
+          if (reference != null
+              && !reference.isEmpty()
+              && !histories.isRecreated(actor, partitionId)) {
+            earlierCopies.computeIfAbsent(actor, _ -> new ArrayList<>()).add(reference);
+          }
           addToList(removedActorsByPartition, partitionId, actor);
           if (destination == null || destination.partitionId() != partitionId) {
             assembler.getBuilder(partitionId).addDeparture(actor, PartitionEdit.Move.REMOVED);
@@ -284,7 +302,11 @@ final class ReconciliationPlanner {
     if (base == null) {
       addToList(unarchivedActorsByPartition, partitionId, actor);
     } else if (!base.isEmpty()) {
-      addToList(addedStatesByPartition, partitionId, base.bytes());
+      byte[] state = base.bytes();
+      for (HistoryReference earlier : earlierCopies.getOrDefault(actor, List.of())) {
+        state = ExportedStates.addEarlierCopy(state, earlier);
+      }
+      addToList(addedStatesByPartition, partitionId, state);
     }
     if (histories.isRecreated(actor, partitionId)
         || (base != null && histories.hasLeft(actor, partitionId))) {

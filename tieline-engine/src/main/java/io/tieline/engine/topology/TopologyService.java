@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ArchiveKey;
@@ -8,9 +9,8 @@ import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
-import io.tieline.engine.partition.owner.PartitionOwner;
-import io.tieline.engine.partition.owner.TransitAge;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.ExportedStates;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ActorRemoval;
@@ -60,6 +60,9 @@ public final class TopologyService {
    */
   static final String ANCESTORS_METHOD = "topology.ancestors";
 
+  /** Request: a partition id, addresses. Reply: for each, where its stored readings are. */
+  static final String REFERENCES_METHOD = "topology.references";
+
   /** Request: a partition id. Reply: its {@link ChangeProgress}. */
   static final String PROGRESS_METHOD = "topology.progress";
 
@@ -84,6 +87,11 @@ public final class TopologyService {
     void writeReply(int partitionId, PartitionState state, WireReader request, WireWriter reply);
   }
 
+  private interface AsyncOwnerHandler {
+    CompletableFuture<WireWriter> createReply(
+        int partitionId, PartitionState state, WireReader request);
+  }
+
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final PartitionHost host;
@@ -98,6 +106,7 @@ public final class TopologyService {
   private final ChangeWatchdog watchdog;
   private final MapSizeLimiter mapSizeLimiter;
   private final PhaseWaiter phaseWaiter;
+  private final StandbyLagMonitor standbyLags;
 
   // The ids of the changes for which a coordinator is running.
   private final Set<Long> coordinatedChangeIds = new HashSet<>();
@@ -132,17 +141,23 @@ public final class TopologyService {
     host.addOwnershipListener(partitionId -> requestCheck.run());
     host.setChangeListener(requestCheck);
     phaseWaiter = new PhaseWaiter(loop, host);
+    standbyLags = new StandbyLagMonitor(directory, host, admin);
     registerWaitingMethod(
         server,
         STATUS_METHOD,
-        waitedNs ->
-            (partitionId, state, request, reply) -> state.getChange().getStatus().write(reply));
+        arrivalNs ->
+            (partitionId, state, request) ->
+                CompletableFuture.completedFuture(
+                    state.getChange().getStatus().write(new WireWriter())));
     registerWaitingMethod(
         server,
         EXPORT_METHOD,
-        waitedNs ->
-            (partitionId, state, request, reply) ->
-                writeExport(partitionId, state, request, waitedNs, reply));
+        arrivalNs ->
+            (partitionId, state, request) ->
+                new StateExporter(loop, host, partitionId, state, request)
+                    .exportChunk(
+                        standbyLags.getMaxLagMs(getMap(), getMap().getHomeSite(partitionId)),
+                        arrivalNs));
     registerMethod(
         server,
         PROGRESS_METHOD,
@@ -163,6 +178,7 @@ public final class TopologyService {
                     state.getChange().getRetainedExports().findRecord(ArchiveKey.read(request)),
                     new byte[0])));
     registerMethod(server, READ_METHOD, TopologyService::writeTopology);
+    registerMethod(server, REFERENCES_METHOD, TopologyService::writeReferences);
     registerMethod(server, ANCESTORS_METHOD, TopologyService::writeAncestors);
     registerMethod(
         server,
@@ -253,15 +269,24 @@ public final class TopologyService {
     server.register(
         method,
         Role.ADMIN,
-        (request, reply) -> handleRequest(request.readVarInt(), request, reply, handler));
+        (request, reply) ->
+            handleRequest(
+                request.readVarInt(),
+                request,
+                reply,
+                (partitionId, state, arguments) -> {
+                  WireWriter body = new WireWriter();
+                  handler.writeReply(partitionId, state, arguments, body);
+                  return CompletableFuture.completedFuture(body);
+                }));
   }
 
   /**
    * Registers a method whose arguments start with the status for which it waits. {@code
-   * handlerFactory} gets the nanoseconds that a request has waited.
+   * handlerFactory} gets the time at which a request arrived.
    */
   private void registerWaitingMethod(
-      ControlServer server, String method, LongFunction<OwnerHandler> handlerFactory) {
+      ControlServer server, String method, LongFunction<AsyncOwnerHandler> handlerFactory) {
     server.register(
         method,
         Role.ADMIN,
@@ -277,25 +302,31 @@ public final class TopologyService {
                       partitionId,
                       new WireReader(arguments),
                       reply,
-                      handlerFactory.apply(loop.getNowNs() - arrivalNs)));
+                      handlerFactory.apply(arrivalNs)));
         });
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored")
   private void handleRequest(
-      int partitionId, WireReader request, ControlCallback reply, OwnerHandler handler) {
+      int partitionId, WireReader request, ControlCallback reply, AsyncOwnerHandler handler) {
     PartitionState state = host.findOwnedState(partitionId);
     if (state == null) {
       reply.onFailure("this node does not own partition " + partitionId);
       return;
     }
-    WireWriter body = new WireWriter();
     try {
-      handler.writeReply(partitionId, state, request, body);
+      handler
+          .createReply(partitionId, state, request)
+          .whenComplete((body, failure) -> {
+            if (failure == null) {
+              reply.onSuccess(body);
+            } else {
+              reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
+            }
+          });
     } catch (IllegalArgumentException | MalformedDataException exception) {
       reply.onFailure(String.valueOf(exception.getMessage()));
-      return;
     }
-    reply.onSuccess(body);
   }
 
   private static void writeAncestors(
@@ -303,6 +334,14 @@ public final class TopologyService {
     ActorGraph graph = Objects.requireNonNull(state.getGraph());
     state.getChange().getStatus().write(reply).writeVarLong(graph.getNewestVersion());
     state.describeAncestors(request.readList(MapCodec::readAddress)).write(reply);
+  }
+
+  private static void writeReferences(
+      int partitionId, PartitionState state, WireReader request, WireWriter reply) {
+    ActorGraph graph = Objects.requireNonNull(state.getGraph());
+    for (ActorAddress actor : request.readList(MapCodec::readAddress)) {
+      ExportedStates.findReference(graph, partitionId, actor).write(reply);
+    }
   }
 
   private static void writeTopology(
@@ -321,40 +360,13 @@ public final class TopologyService {
             Math.min(2 * ChangeCommands.CHUNK_BYTES, topology.getLength() - offset));
   }
 
-  private void writeExport(
-      int partitionId, PartitionState state, WireReader request, long waitedNs, WireWriter reply) {
-    PartitionOwner owner = Objects.requireNonNull(host.findOwner(partitionId));
-    WireWriter states = new WireWriter();
-    WireWriter rules = new WireWriter();
-    int nextPosition =
-        state
-            .getChange()
-            .exportStates(
-                ChangeStatus.read(request),
-                Objects.requireNonNull(state.getGraph()),
-                state.getRules(),
-                request.readVarInt(),
-                request.readVarInt(),
-                states,
-                rules);
-    reply
-        .writeVarLong(nextPosition + 1)
-        .writeBytes(states.toByteArray())
-        .writeBytes(rules.toByteArray())
-        .writeList(owner.listTransitAges(), TransitAge::write);
-    owner
-        .readClocks()
-        .write(reply)
-        .writeVarLong(owner.getGraph().getTimeMs())
-        .writeVarLong(waitedNs);
-  }
-
   private void checkPartitions() {
     repairer.requestProbe();
     reconciler.checkPartitions();
     verifier.checkPartitions();
     archiveCopier.checkSites();
     exportReleaser.scheduleCheck();
+    standbyLags.schedulePoll();
     watchdog.checkPartitions();
     mapSizeLimiter.checkMap();
     phaseWaiter.checkRequests();

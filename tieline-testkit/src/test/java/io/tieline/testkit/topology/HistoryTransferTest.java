@@ -136,7 +136,7 @@ final class HistoryTransferTest {
 
   @Test
   void aStandbyObeysItsLimitAndWhatItLacksCountsAsDeleted() {
-    topology.allowLostHistory();
+    topology.allowDeletedSegments();
     int maxBytes = 6_000;
     List.of("b-2", "b-3").forEach(holder -> getFiles(holder).getInventory().setMaxBytes(maxBytes));
     runForSeconds(60);
@@ -156,7 +156,7 @@ final class HistoryTransferTest {
 
   @Test
   void theReplayAfterATakeoverIsSavedAlthoughEverySegmentIsLost() {
-    topology.allowLostHistory();
+    topology.allowDeletedSegments();
     runForSeconds(20);
     long completeUnixMs = takeOverWithoutSegments();
 
@@ -172,7 +172,7 @@ final class HistoryTransferTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice(boolean movesMeter) {
-    topology.allowLostHistory();
+    topology.allowDeletedSegments();
     runForSeconds(20);
     MeterGateway gateway = topology.getGateway(0);
     int copiedSequence = 6;

@@ -29,7 +29,6 @@ final class RandomReconciliationTest {
   @MethodSource("listSeeds")
   void takeoversFromAnOldBackupLoseNothing(long seed) {
     SiteLossFixture fixture = new SiteLossFixture(seed);
-    fixture.topology.allowLostHistory();
     SplittableRandom random = new SplittableRandom(seed);
     applyRandomChanges(fixture, random, random.nextInt(3), false);
     Backup backup = fixture.writeBackup(new HashMap<>());

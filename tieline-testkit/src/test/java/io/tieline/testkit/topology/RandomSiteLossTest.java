@@ -36,7 +36,6 @@ final class RandomSiteLossTest {
   void everyMeterHasOneOwnerAndExactCountsAfterTheReplay(long seed) {
     SiteLossFixture fixture = new SiteLossFixture(seed);
     TopologyFixture topology = fixture.topology;
-    topology.allowLostHistory();
     SplittableRandom random = new SplittableRandom(seed);
     String site = random.nextBoolean() ? "a" : "b";
     fixture.world.runFor(random.nextLong(6_000) * MS);

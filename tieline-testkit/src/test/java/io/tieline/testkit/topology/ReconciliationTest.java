@@ -191,7 +191,6 @@ final class ReconciliationTest {
 
   @Test
   void aTakeoverRecreatesAPartitionThatOnlyAnUnreachableSiteKnew() {
-    topology.allowLostHistory();
     cluster.getNetwork().isolate("b");
     splitPartition();
     topology.draft.transformers[0] = 6;
@@ -247,7 +246,6 @@ final class ReconciliationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLostMoveWhoseVersionWasUsedAgainIsReplayed(boolean movesTransformer) {
-    topology.allowLostHistory();
     topology.draft.transformers[0] = 6;
     topology.draft.transformers[21] = 2;
     topology.draft.sites[1] = movesTransformer ? "c" : "a";
@@ -284,7 +282,6 @@ final class ReconciliationTest {
 
   @Test
   void aMovedMeterKeepsItsStateIfBothSitesAreTakenOverFromOneBackup() {
-    topology.allowLostHistory();
     topology.draft.transformers[12] = 0;
     topology.applyDraft();
     fixture.world.runFor(1_000 * MS);

@@ -53,8 +53,6 @@ final class TopologyFixture {
   /** False while lost readings have not been sent again. Versions are still checked. */
   boolean checksCounts = true;
 
-  private boolean allowsLostHistory;
-
   /** The number of updates that were stale because their inputs disagreed. */
   int mixedUpdateCount;
 
@@ -134,9 +132,8 @@ final class TopologyFixture {
     world.runFor(2_000 * MS);
   }
 
-  /** Call in a test that destroys the only copy of some stored readings whose meter survives. */
-  void allowLostHistory() {
-    allowsLostHistory = true;
+  /** Call in a test that deletes or evicts segments. */
+  void allowDeletedSegments() {
     gateways.forEach(gateway -> gateway.allowsExpiry = true);
   }
 
@@ -357,7 +354,7 @@ final class TopologyFixture {
     StoredReadings readings = new StoredReadings(this);
     for (int meter = 0; meter < GridDraft.MAX_METER_COUNT; meter++) {
       if (history.getLast().containsKey(new ActorAddress("meter", "M" + meter))) {
-        readings.checkMeter(meter, allowsLostHistory);
+        readings.checkMeter(meter, getGateway(meter).allowsExpiry);
       }
     }
   }

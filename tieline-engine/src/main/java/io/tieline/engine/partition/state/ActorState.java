@@ -52,7 +52,7 @@ final class ActorState {
   String feedName = "";
   private boolean feedLost;
   private long feedProofWallClockMs;
-  private HistoryReference history = HistoryReference.EMPTY;
+  HistoryReference history = HistoryReference.EMPTY;
   private long additionStamp;
 
   private ActorState(ActorAddress address) {

@@ -389,31 +389,22 @@ public final class ChangeState {
   }
 
   /**
-   * Writes one chunk of the states that move to {@code destinationId}, from the departure at {@code
-   * position} on. The positions after the departures are their rules, which go to {@code
-   * ruleOutput}. Returns the next position, or -1 if nothing remains to be imported.
+   * Returns the states that move to {@code destinationId}; none once all of them are imported.
    *
    * @throws IllegalArgumentException if this replica has not yet reached the phase of {@code
    *     change}
    */
-  public int exportStates(
-      ChangeStatus change,
-      ActorGraph graph,
-      RuleBook rules,
-      int destinationId,
-      int position,
-      WireWriter output,
-      WireWriter ruleOutput) {
+  public ExportedStates openExport(
+      ChangeStatus change, ActorGraph graph, RuleBook rules, int destinationId) {
     if (status.version() > change.version()
         || (status.isSameChange(change) && !status.phase().isBefore(Phase.SEALED))) {
-      return -1;
+      return new ExportedStates(null, graph, rules, destinationId);
     }
     if (!status.isSameChange(change)) {
       throw createConflictException();
     }
     requirePhase(change.phase(), Phase.DELEGATED);
-    return ExportedStates.writeChunk(
-        getEdit(), graph, rules, destinationId, position, output, ruleOutput);
+    return new ExportedStates(getEdit(), graph, rules, destinationId);
   }
 
   private void requirePhase(Phase first, Phase last) {

@@ -53,16 +53,13 @@ public final class RetainedExports {
       graph.publishViews();
     }
     for (int destinationId : destinationIds) {
+      ExportedStates export = new ExportedStates(edit, graph, rules, destinationId);
       for (int position = 0; position >= 0; ) {
-        WireWriter states = new WireWriter();
-        WireWriter ruleStates = new WireWriter();
-        int nextPosition =
-            ExportedStates.writeChunk(
-                edit, graph, rules, destinationId, position, states, ruleStates);
+        ExportedStates.Chunk chunk = export.encodeChunk(position, export.listReferences(position));
         List<Integer> partitionIds = List.of(destinationId, edit.partitionId());
-        addRecord(change, ArchiveKey.Kind.STATES, partitionIds, position, states);
-        addRecord(change, ArchiveKey.Kind.RULES, partitionIds, position, ruleStates);
-        position = nextPosition;
+        addRecord(change, ArchiveKey.Kind.STATES, partitionIds, position, chunk.states());
+        addRecord(change, ArchiveKey.Kind.RULES, partitionIds, position, chunk.rules());
+        position = chunk.nextPosition();
       }
     }
   }
@@ -72,11 +69,11 @@ public final class RetainedExports {
       ArchiveKey.Kind kind,
       List<Integer> partitionIds,
       int position,
-      WireWriter content) {
-    if (content.getLength() > 0) {
+      byte[] content) {
+    if (content.length > 0) {
       records.put(
           new ArchiveKey(change.version(), change.changeId(), kind, partitionIds, position),
-          content.toByteArray());
+          content);
     }
   }
 

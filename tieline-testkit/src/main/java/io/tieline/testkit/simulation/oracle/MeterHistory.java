@@ -34,9 +34,6 @@ public final class MeterHistory implements ReadingHistory {
   private static final int DIGITS_PER_FIELD = DIGIT_COUNT / 2;
   private static final long BASE_TIMESTAMP_MS = 1_700_000_000_000L;
 
-  /** A copy from this long after the end of a move must have the moved history. */
-  private static final long HISTORY_COPY_NS = 3_000_000_000L;
-
   private final String id;
   private final String site;
   private final boolean usesPower;
@@ -66,7 +63,6 @@ public final class MeterHistory implements ReadingHistory {
   private List<MeterHistory> feedDependencies = List.of();
   private long moveEndNs = Long.MIN_VALUE;
   private @Nullable LostReadings loss;
-  private long copyCompleteNs;
 
   /** A restored view also has older copies of its inputs in the surviving sites. */
   private int lastNumberBeforeLoss = -1;
@@ -236,14 +232,7 @@ public final class MeterHistory implements ReadingHistory {
     if (result.isRetryable()) {
       return;
     }
-    if (result == EventResult.EXPIRED && isBackfillIntoLostHistory(number)) {
-      sentNumbers.clear(number);
-      sendTimesNs[number] = NEVER;
-      return;
-    }
-    // A reading that was lost in a move must still count once, as if it were acknowledged.
-    if (!result.isAcknowledged()
-        && !(result == EventResult.EXPIRED && mayBeLostInMove(number, nowNs))) {
+    if (!result.isAcknowledged()) {
       throw new Violation(
           "P5",
           "valid reading "
@@ -269,23 +258,6 @@ public final class MeterHistory implements ReadingHistory {
     recordAcknowledgement(number, nowNs);
   }
 
-  /** A move copies a meter's state first, and its stored readings afterwards. */
-  @Override
-  public boolean mayBeLostInMove(int number, long timeNs) {
-    return loss != null
-        && moveEndNs > copyCompleteNs - HISTORY_COPY_NS
-        && sendTimesNs[number] < Math.min(timeNs, Math.min(moveEndNs, loss.timeNs()));
-  }
-
-  /** No owner can tell that such a reading is new, so it must not count. */
-  private boolean isBackfillIntoLostHistory(int number) {
-    return loss != null
-        && moveEndNs > copyCompleteNs - HISTORY_COPY_NS
-        && withheldNumbers.get(number)
-        && creationTimesNs[number] < Math.min(moveEndNs, loss.timeNs())
-        && sendTimesNs[number] > loss.timeNs();
-  }
-
   /** Withdraws every acknowledgement, if one of {@code lostSites} has owned the meter. */
   public void beginLoss(List<String> lostSites, long nowNs) {
     lastNumberBeforeLoss = createdCount;
@@ -304,7 +276,7 @@ public final class MeterHistory implements ReadingHistory {
     if (loss == null) {
       return;
     }
-    copyCompleteNs = completeNs;
+
     long[] timesNs = acknowledgementTimesNs.clone();
     for (int number = 1; number <= lastNumberBeforeLoss; number++) {
       if (loss.acknowledgementTimesNs()[number] < completeNs) {

@@ -5,7 +5,6 @@ import io.tieline.engine.query.ReadingPage;
 import io.tieline.engine.query.ReadingRequest;
 import io.tieline.engine.query.StoredReading;
 import io.tieline.grid.actors.GridTypes;
-import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -100,13 +99,9 @@ public final class ReadBackChecker {
       }
       storedNumbers.set(number);
     }
-    long retainedFromNs = SimulatedWorld.convertToTrueTimeNs(page.retainedFromUnixMs());
+
     int[] missingNumbers =
-        meter
-            .listDurableNumbers(startNs)
-            .filter(number ->
-                !storedNumbers.get(number) && !meter.mayBeLostInMove(number, retainedFromNs))
-            .toArray();
+        meter.listDurableNumbers(startNs).filter(number -> !storedNumbers.get(number)).toArray();
     if (missingNumbers.length > 0) {
       throw new Violation(
           "READING_NOT_STORED",

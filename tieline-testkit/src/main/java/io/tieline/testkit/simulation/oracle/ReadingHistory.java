@@ -27,11 +27,6 @@ public interface ReadingHistory {
   /** Returns the number of the reading that equals {@code stored} and may be saved, or 0. */
   int findNumber(StoredReading stored);
 
-  /** Returns whether the only copy of a reading sent before {@code timeNs} may be destroyed. */
-  default boolean mayBeLostInMove(int number, long timeNs) {
-    return false;
-  }
-
   /** Returns the readings whose acknowledgement before {@code timeNs} is in effect. */
   IntStream listDurableNumbers(long timeNs);
 }
