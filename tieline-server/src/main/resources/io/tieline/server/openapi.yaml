@@ -316,6 +316,15 @@ paths:
       responses:
         "200": {description: Ready.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/metrics/views:
+    get:
+      operationId: getViewMetrics
+      summary: Get the pinned views in the Prometheus text format. Needs the role viewer.
+      parameters:
+        - {name: type, in: query, description: "Pinned types, separated by commas; all by default.", schema: {type: string}}
+      responses:
+        "200": {description: "The status and age of each view, and the fields of those that are not stale."}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       operationId: getMetrics

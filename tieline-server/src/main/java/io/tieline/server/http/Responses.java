@@ -16,6 +16,7 @@ import tools.jackson.core.json.JsonFactory;
  */
 public final class Responses {
   static final String JSON = "application/json";
+  static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
   private static final JsonFactory FACTORY = JsonFactory.builder().rootValueSeparator("").build();
 
   private Responses() {}

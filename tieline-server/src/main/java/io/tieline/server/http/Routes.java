@@ -100,6 +100,10 @@ final class Routes {
         createGet("/v1/decisions", Access.VIEWER, rules::listDecisions),
         createGet("/v1/feeds", Access.VIEWER, feeds::listFeeds),
         new Route(HttpMethod.DELETE, "/v1/feeds/{id}", Access.ADMIN, feeds::retireFeed),
+        createGet(
+            "/v1/metrics/views",
+            Access.VIEWER,
+            new ViewMetricsHandler(bridge, node.getLinkService(), views)::getViewMetrics),
         createGet("/v1/sites", Access.VIEWER, new SiteHandler(bridge, probe)::listSites),
         createGet("/v1/links", Access.VIEWER, links::openSocket),
         createGet("/v1/cluster", Access.ANY_TOKEN, this::getCluster),
@@ -164,7 +168,7 @@ final class Routes {
         .compose(text ->
             request
                 .response()
-                .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
+                .putHeader(HttpHeaders.CONTENT_TYPE, Responses.PROMETHEUS_TEXT)
                 .end(text));
   }
 }

@@ -166,7 +166,7 @@ final class ViewHandler {
               ids.stream().limit(limit).map(id -> new ActorAddress(type, id)).toList();
           String nextCursor =
               ids.size() > limit ? Cursors.encodePosition(addresses.getLast().id()) : null;
-          return node.<ReadResult[]>callNode(NODE_TIMEOUT_MS, reply -> readAll(addresses, reply))
+          return readViews(addresses)
               .compose(results ->
                   Responses.sendObject(
                       request.response(),
@@ -219,6 +219,11 @@ final class ViewHandler {
                     "a site did not answer or its topology is changing, so a list of type "
                         + schema.name()
                         + " would be incomplete")));
+  }
+
+  /** Completes with one result for each of {@code addresses}, or with a 503 problem. */
+  Future<ReadResult[]> readViews(List<ActorAddress> addresses) {
+    return node.callNode(NODE_TIMEOUT_MS, reply -> readAll(addresses, reply));
   }
 
   private void readAll(List<ActorAddress> addresses, Consumer<ReadResult[]> reply) {
