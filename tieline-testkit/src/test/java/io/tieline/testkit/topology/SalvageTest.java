@@ -90,26 +90,34 @@ final class SalvageTest {
     takeOverRunningSite();
     topology.getGateway("a").stop();
     cluster.waitUntil("every reading has a result", 10_000 * MS, topology.getGateway("a")::isIdle);
-    SimulatedClient operator = cluster.addClient("c");
-    CompletableFuture<?> run =
-        salvage.startDirectorySalvage(operator, nodes.getFirst().getDisk(), SalvageOptions.DEFAULT);
+    SimulatedDisk disk = nodes.getFirst().getDisk();
+    SimulatedClient firstOperator = cluster.addClient("c");
+    long lostCount = fixture.countLostReadings(0);
+    CompletableFuture<?> firstRun =
+        salvage.startDirectorySalvage(firstOperator, disk, SalvageOptions.DEFAULT);
+    cluster.waitUntil(
+        "a reading is salvaged", 10_000 * MS, () -> fixture.countLostReadings(0) < lostCount);
+    long savingFrameCount = firstOperator.getLoop().getSentFrameCount();
+    cluster.waitForResult(firstRun);
 
-    // Each step of the salvage is followed by a pause, in which another meter is replaced.
+    // Each further run pauses one frame earlier, while another meter is replaced.
     for (int meter = 0; meter < 12; meter++) {
-      long frameCount = operator.getLoop().getSentFrameCount();
+      SimulatedClient operator = cluster.addClient("c");
+      CompletableFuture<?> run =
+          salvage.startDirectorySalvage(operator, disk, SalvageOptions.DEFAULT);
+      long frameCount = savingFrameCount - meter;
       cluster.waitUntil(
-          "the salvage sends a request",
+          "the salvage sends its frames",
           10_000 * MS,
-          () -> run.isDone() || operator.getLoop().getSentFrameCount() > frameCount);
+          () -> run.isDone() || operator.getLoop().getSentFrameCount() >= frameCount);
       operator.getLoop().pause();
-      world.runFor(200 * MS);
       for (int transformer : List.of(-1, meter / 3)) {
         topology.draft.transformers[meter] = transformer;
         topology.applyDraftFrom("c");
       }
       operator.getLoop().resume();
+      cluster.waitForResult(run);
     }
-    cluster.waitForResult(run);
     world.runFor(3_000 * MS);
 
     for (int meter = 0; meter < 12; meter++) {
