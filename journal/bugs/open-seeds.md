@@ -25,8 +25,8 @@ On 74cc2c36, 3 of 1,000 new seeds failed, 200 each of five workloads. On 8a838e9
 |---|---|---|
 | 74cc2c36, `site-loss` 8100174 | A reading is not acknowledged 12 s after a takeover | The seed shortens the recent period to 2.5 s, so the standby lacks two segments, and look-ups near them get `retry`. [Fixed](../takeover-history.md#a-reading-below-the-marks) |
 | 74cc2c36, `triggered-faults` 8100089 | A site is destroyed 0.9 s into a move, and taken over from a backup. A fresh view has 155 of 156 acknowledged readings | A reading in flight got `expired`, as the origin had lost the moved range, and the oracle took that for an acknowledgement. [Fixed](../history-transfer.md); `MovedReadingsTest` |
-| 74cc2c36, `history` 8100026 | A meter is silent 2.6 s after its gateway's clock stepped 3.8 s ahead | Not traced |
-| 8a838e99, `ground-truth` 7000094, 7000297, 7000783 | `WRONG_HELD_POWER` twice, and `WRONG_HELD_COUNT` | Not traced. [Four bounds of the oracle](../identity-oracles.md) were corrected later |
+| 74cc2c36, `history` 8100026 | A meter is silent 2.6 s after its gateway's clock stepped 3.8 s ahead | Two of three nodes had slow clocks, which breaks an assumption: by their median, each `measured_ms` was 3.2 s in the future. The oracle now exempts meters that need `measured_ms` in such a site |
+| 8a838e99, `ground-truth` 7000094, 7000297, 7000783 | `WRONG_HELD_POWER` twice, and `WRONG_HELD_COUNT` | A stopped or coarse clock beside a counter reset or a restart of the site, which is [ambiguous](../../docs/guarantees.md#ambiguous-readings). All three pass on that commit with the bounds of 3b3de2b8; `AmbiguousReadingTest` |
 | f261feec, `site-loss` 101 | Two readings cannot be read back after a salvage. The site was destroyed 1 s into a move | The moved state had counted both, and the standby lacked them. [Fixed](../history-transfer.md); `MovedReadingsTest` |
 
 ## 20,000 seeds of `ground-truth`
@@ -42,7 +42,12 @@ On 85e26708, 30 of the seeds from 9100000 failed.
 | 2 | 9100275 | A new instance of a lost feed is lost until its confirmation is logged | Bounds widened |
 | 2 | 9104077 | An owner changes just after an adoption, by its timing | Bounds widened |
 | 1 | 9106209 | A restarted simulated gateway took the token of a reply to its former process | Workload corrected |
-| 1 | 9114458 | `FROZEN_HOLD` | Not traced |
+| 1 | 9114458 | An unproven spike between two scans | [Fixed](../proven-values.md) |
 
-On 3b3de2b8, which lacks the router's fix, 5 of the 20,000 seeds from 9200000 failed. None is traced: `HIDDEN_READING` in 9203010, 9203883 and 9208104,
-`FROZEN_HOLD` in 9208639, and `WRONG_HELD_POWER` in 9208858.
+On 3b3de2b8, which lacks the router's fix, 5 of the 20,000 seeds from 9200000 failed.
+
+| Seeds | Check | Cause | Test of the fix |
+|---|---|---|---|
+| 9203010, 9203883, 9208104 | `HIDDEN_READING` | Counter and clock were reset onto a key that was stored before the newest 24 segments, so the reading seemed late. A timestamp before the meter's first now searches all segments. Doing so for every late reading would make each undeclared backlog read a week of segments | `RebootTest` |
+| 9208639 | `FROZEN_HOLD` | A site's restart delayed a hold's first scan by 1.5 s, and a needed value was unproven only until then. A hold now starts with its first scan | `ProvenValueTest` |
+| 9208858 | `WRONG_HELD_POWER` | A delay of 6.3 s made a clock that was 9.8 s fast look corrected, so the usual offset kept the delay. After backfill, punctual readings were 5 s early, beyond the halved tolerance. Below a confirmed offset the full tolerance applies again; without that condition a draining backlog turned live | `AmbiguousReadingTest` |

@@ -13,6 +13,7 @@ import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,7 @@ public final class ReadingLookup {
   private LongPredicate fastClockCheck = series -> true;
   private TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
   private boolean searchesAllKeys;
+  private final LongHashSet fullySearchedSeries = new LongHashSet();
   private boolean indexed;
 
   /** The probes by series, key and values. */
@@ -126,6 +128,11 @@ public final class ReadingLookup {
    */
   public void searchAllKeys() {
     searchesAllKeys = true;
+  }
+
+  /** Like {@link #searchAllKeys}, for one series, and without a wait for its pending imports. */
+  public void searchAllKeysOf(long series) {
+    fullySearchedSeries.add(series);
   }
 
   public int getProbeCount() {
@@ -262,8 +269,8 @@ public final class ReadingLookup {
     fastClockCheck = check;
   }
 
-  boolean searchesAllKeys() {
-    return searchesAllKeys;
+  boolean searchesAllKeys(SeriesProbes group) {
+    return searchesAllKeys || fullySearchedSeries.contains(group.series);
   }
 
   /** Returns the probes by ascending series. */

@@ -122,7 +122,7 @@ final class SegmentSearch {
   private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
     return secondPass
         && group.hasSequences
-        && (lookup.searchesAllKeys() || newerSegmentCount < RECENT_SEGMENT_COUNT);
+        && (lookup.searchesAllKeys(group) || newerSegmentCount < RECENT_SEGMENT_COUNT);
   }
 
   private boolean needsSegment(ReadingLookup.SeriesProbes group, Segment segment) {

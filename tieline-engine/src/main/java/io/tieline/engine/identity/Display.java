@@ -9,6 +9,7 @@ import static io.tieline.engine.identity.IdentityRow.FLAGS;
 import static io.tieline.engine.identity.IdentityRow.FLAG_MASK;
 import static io.tieline.engine.identity.IdentityRow.GENERATION;
 import static io.tieline.engine.identity.IdentityRow.HAS_AMBIGUOUS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_EARLIER_RUN;
 import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
 import static io.tieline.engine.identity.IdentityRow.HAS_MARKS;
 import static io.tieline.engine.identity.IdentityRow.HAS_OFFSET;
@@ -248,7 +249,10 @@ public final class Display {
     }
     rows[offset + ACTIVITY_MS] = timeMs;
     rows[offset + REPORT_MS] = 0;
-    flags = (flags & ~HAS_AMBIGUOUS_EVENT) | LIVE | (steady || timely ? CONFIRMED_OFFSET : 0);
+    flags =
+        (flags & ~(HAS_AMBIGUOUS_EVENT | HAS_EARLIER_RUN))
+            | LIVE
+            | (steady || timely ? CONFIRMED_OFFSET : 0);
     setFlag(TIMELY, timely);
     if (hasFlag(CONFIRMED_OFFSET)) {
       boolean jitter = delayMs <= liveMs && !steady;
@@ -263,7 +267,9 @@ public final class Display {
   private boolean isCurrent(boolean timely) {
     // After a pause or a restart, a change of a wrong clock can hide a part of the delay.
     long maxDelayMs = timely || (higher && live) ? liveMs : liveMs / 2;
-    if (steady || (Math.abs(delayMs) <= maxDelayMs && (higher || stepMs > 0))) {
+    // Below an offset that is not confirmed, a backlog may still be draining.
+    long minDelayMs = hasFlag(CONFIRMED_OFFSET) ? -liveMs : -maxDelayMs;
+    if (steady || (delayMs >= minDelayMs && delayMs <= maxDelayMs && (higher || stepMs > 0))) {
       return true;
     }
     if (higher && delayMs < 0 && timestampMs >= MIN_MICROSECOND_TIMESTAMP) {
@@ -303,7 +309,7 @@ public final class Display {
   /**
    * Returns whether a counter that fell from {@code high} to {@code low} has probably restarted.
    */
-  private static boolean isFarBelow(long low, long high) {
+  static boolean isFarBelow(long low, long high) {
     return low != NULL && high != NULL && high - low > Math.max(MAX_MISORDER, low);
   }
 

@@ -48,8 +48,9 @@ final class IdentityRow {
   static final long HAS_AMBIGUOUS_EVENT = 1 << 8;
   static final long HAS_MARKS = 1 << 9;
   static final long HAS_LOST_RANGE = 1 << 10;
+  static final long HAS_EARLIER_RUN = 1 << 11;
 
-  static final int LAG_SHIFT = 11;
+  static final int LAG_SHIFT = 12;
   static final long FLAG_MASK = (1L << LAG_SHIFT) - 1;
   static final long RECORD_MASK = FLAG_MASK & -HAS_PROBATION;
 

@@ -1,10 +1,12 @@
 package io.tieline.engine.identity;
 
+import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.engine.identity.IdentityRow.ACTIVITY_MS;
 import static io.tieline.engine.identity.IdentityRow.FIRST_TIMESTAMP_MS;
 import static io.tieline.engine.identity.IdentityRow.FLAGS;
 import static io.tieline.engine.identity.IdentityRow.GENERATION;
 import static io.tieline.engine.identity.IdentityRow.HAS_AMBIGUOUS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_EARLIER_RUN;
 import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
 import static io.tieline.engine.identity.IdentityRow.HAS_LOST_RANGE;
 import static io.tieline.engine.identity.IdentityRow.HAS_MARKS;
@@ -43,6 +45,11 @@ public final class SourceIdentities {
   private static final int LOST_FROM_MS = 2;
   private static final int LOST_THROUGH_MS = 3;
 
+  // A run of events whose timestamps precede the shown one.
+  private static final int RUN_FIRST_TIMESTAMP_MS = 0;
+  private static final int RUN_FIRST_ARRIVAL_MS = 1;
+  private static final int RUN_LAST_ARRIVAL_MS = 2;
+
   long[] rows = new long[0];
   final RecordTable probations =
       new RecordTable(HAS_PROBATION, Probation.LENGTH, Probation.FIRST_ARRIVAL_MS);
@@ -53,8 +60,9 @@ public final class SourceIdentities {
   private final RecordTable ambiguousEvents = new RecordTable(HAS_AMBIGUOUS_EVENT, 1, 0);
   private final RecordTable marks = new RecordTable(HAS_MARKS, Marks.LENGTH, Marks.LENGTH);
   private final RecordTable lostRanges = new RecordTable(HAS_LOST_RANGE, 4, 4);
+  private final RecordTable earlierRuns = new RecordTable(HAS_EARLIER_RUN, 3, RUN_FIRST_ARRIVAL_MS);
   private final List<RecordTable> tables =
-      List.of(probations, restarts, ambiguousEvents, marks, lostRanges);
+      List.of(probations, restarts, ambiguousEvents, marks, lostRanges, earlierRuns);
   private final ArrivalClock clock = new ArrivalClock();
 
   public ArrivalClock getClock() {
@@ -102,6 +110,19 @@ public final class SourceIdentities {
     return getValue(handle, FIRST_TIMESTAMP_MS);
   }
 
+  /**
+   * Returns whether only a stored key, of any age, can show that an event follows a reset of both
+   * counter and clock: it seems late by its sequence, but precedes the source's first timestamp.
+   */
+  public boolean mayRestartAtOldKey(int handle, long sequence, long timestampMs) {
+    return sequence != NULL
+        && sequence < getShownSequence(handle)
+        && !Display.isFarBelow(sequence, getShownSequence(handle))
+        && timestampMs
+            < Math.min(getFirstTimestampMs(handle), getShownTimestampMs(handle))
+                - Timestamps.MAX_SKEW_MS;
+  }
+
   /** Returns the owner time of the last current event; 0 before the first. */
   public long getActivityMs(int handle) {
     return getValue(handle, ACTIVITY_MS);
@@ -137,6 +158,26 @@ public final class SourceIdentities {
     return hasFlag(handle, HAS_AMBIGUOUS_EVENT)
         ? ambiguousEvents.getValue(handle, 0)
         : Long.MIN_VALUE;
+  }
+
+  /**
+   * Records an event that is not shown and has no later timestamp than the shown one. Returns
+   * whether such events have arrived for {@code durationMs} without a pause of that length, and
+   * with timestamps that changed no faster than a clock. Late events and a backlog do not.
+   */
+  public boolean extendEarlierRun(int handle, long timestampMs, long timeMs, long durationMs) {
+    long[] page = earlierRuns.getPage(handle);
+    int offset = earlierRuns.getOffset(handle);
+    long elapsedMs = timeMs - page[offset + RUN_FIRST_ARRIVAL_MS];
+    if (!hasFlag(handle, HAS_EARLIER_RUN)
+        || timeMs - page[offset + RUN_LAST_ARRIVAL_MS] >= durationMs
+        || Math.abs(timestampMs - page[offset + RUN_FIRST_TIMESTAMP_MS]) > elapsedMs + durationMs) {
+      rows[handle * ROW_LENGTH + FLAGS] |= HAS_EARLIER_RUN;
+      page[offset + RUN_FIRST_TIMESTAMP_MS] = timestampMs;
+      page[offset + RUN_FIRST_ARRIVAL_MS] = timeMs;
+    }
+    page[offset + RUN_LAST_ARRIVAL_MS] = timeMs;
+    return timeMs - page[offset + RUN_FIRST_ARRIVAL_MS] >= durationMs;
   }
 
   void copyMarks(int handle, long[] target, int offset) {

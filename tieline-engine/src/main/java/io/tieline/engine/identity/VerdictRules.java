@@ -57,7 +57,9 @@ public record VerdictRules(
   private boolean mayBeDeleted(Cursor event) {
     if (allowsRestarts
         && !events.isBackfill()
-        && !Timestamps.isFromSetClock(event.getTimestampMs())) {
+        && !Timestamps.isFromSetClock(event.getTimestampMs())
+        && !isMeasuredBeforeRetention(event)) {
+      // The source may have rebooted.
       return false;
     }
     return (hasFact(event, Fact.DELETED)
@@ -68,6 +70,11 @@ public record VerdictRules(
                 event.getGeneration(),
                 event.getOptionalSequence(),
                 event.getTimestampMs()));
+  }
+
+  private boolean isMeasuredBeforeRetention(Cursor event) {
+    return event.getMeasuredMs() != NULL
+        && event.getMeasuredMs() <= retainedFromMs + Timestamps.MEASUREMENT_TOLERANCE_MS;
   }
 
   /** An upgrade or a loss of history takes longer than the age of such an event. */

@@ -170,6 +170,10 @@ final class HoldTracker {
 
   /** Restarts {@code current} if it has rested on frozen or old values, or else may confirm it. */
   void applyScan(Hold current, ScanResult scan, @Nullable HeldChange change) {
+    if (current.subtractedSources == null) {
+      // No scan shows which values were proven before this one.
+      current.restartAt(scan.startMs());
+    }
     HeldDeltas deltas = current.action == Action.SHED ? shedDeltas : restoreDeltas;
     restartAfterFailure(current, subtractor.subtractScan(current, deltas, scan, change));
     long previousMs = lastScan == null ? Long.MIN_VALUE : lastScan.startMs();

@@ -19,6 +19,11 @@ final class GroundTruthSimulation implements SeedRun {
   /** The time for which the run continues after the last exemption has ended. */
   private static final long UNEXEMPTED_NS = 2_000 * NS_PER_MS;
 
+  /** One run in this many continues for {@link #LONG_RUN_NS} instead, so that probations end. */
+  private static final int LONG_RUN_INTERVAL = 8;
+
+  private static final long LONG_RUN_NS = 42_000 * NS_PER_MS;
+
   private final SimulatedWorld world;
   private final Scenario scenario;
   private final GroundTruthWorkload workload;
@@ -55,7 +60,8 @@ final class GroundTruthSimulation implements SeedRun {
     try {
       world.runFor(phaseNs);
       long healNs = world.getTimeNs();
-      world.runFor(Disruptions.RECOVERY_NS + UNEXEMPTED_NS);
+      boolean outlastsProbations = world.getRandom().nextInt(LONG_RUN_INTERVAL) == 0;
+      world.runFor(Disruptions.RECOVERY_NS + (outlastsProbations ? LONG_RUN_NS : UNEXEMPTED_NS));
       workload.checkResults(healNs);
       workload.checkStoredReadings();
     } catch (Violation violation) {

@@ -207,7 +207,8 @@ final class ReferenceDisplay {
   private boolean hasExpectedOffset(boolean isHigher) {
     long maxLagMs = isTimely() || (isHigher && wasLive) ? LIVE_MS : LIVE_MS / 2;
     boolean countsMicroseconds = reading.timestampMs() >= 900_000_000_000_000L;
-    return (isAtMost(Math.abs(lagMs), maxLagMs) && (isHigher || stepMs > 0))
+    return (isAtMost(Math.abs(lagMs), lagMs < 0 && state.isOffsetConfirmed() ? LIVE_MS : maxLagMs)
+            && (isHigher || stepMs > 0))
         || (countsMicroseconds && isHigher && lagMs < 0)
         || (isTimely() && ((isHigher && wasLive) || lagMs < 0));
   }

@@ -109,7 +109,9 @@ final class ReferenceHistory {
     boolean isProvenNew =
         delivery.isAttested() && delivery.measuredMs() > deletedThroughMs + MAX_SKEW_MS;
     boolean mayFollowBoot =
-        delivery.reading().timestampMs() < MIN_SET_CLOCK_MS && !delivery.isBackfill();
+        delivery.reading().timestampMs() < MIN_SET_CLOCK_MS
+            && !delivery.isBackfill()
+            && !(delivery.isAttested() && delivery.measuredMs() <= deletedThroughMs + 1_000);
     return !isProvenNew
         && !mayFollowBoot
         && deletedRanges.stream().anyMatch(range -> range.containsReading(delivery.reading()));

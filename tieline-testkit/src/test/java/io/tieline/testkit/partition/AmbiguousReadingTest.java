@@ -59,6 +59,20 @@ class AmbiguousReadingTest {
     meter.assertLive(20, 20);
   }
 
+  /** The delayed reading seems to correct the clock, so its delay becomes the usual offset. */
+  @Test
+  void keepsAFastClockLiveWhenItsDelayEndsAfterBackfill() {
+    meter.clockErrorMs = 10_000;
+    meter.reportReadings(1, 2, true);
+    List<Reading> delayed = meter.measureReadings(3, 5, true);
+    meter.sendReading(delayed.get(0));
+    meter.cluster.runForMs(4_400);
+    meter.sendReadings(false, delayed.subList(1, 3));
+    meter.sendReadings(true, List.of(meter.measureReading(6, 6)));
+    meter.reportReadings(7, 7, true);
+    meter.assertLive(7, 7);
+  }
+
   /** The second history has a corrected series under its old keys. */
   @Test
   void holdsARestartedCounterWhoseClockHasStopped() {

@@ -70,6 +70,25 @@ class FeedAdoptionTest {
   }
 
   @Test
+  void anAdoptedLastGaspIsHeld() {
+    cluster.save(
+        FeedKey.createKey("gateway", 1),
+        List.of(
+            new Reading(
+                "M1", 0, 1, cluster.loop.getWallClockMs(), List.of(0L, 0L, ScriptedCluster.NULL))));
+    cluster.save(
+        FeedKey.createKey("gateway", Long.MAX_VALUE),
+        List.of(cluster.createCurrentReading("M2", 1, 100)));
+    confirmForMs(9_000);
+
+    ActorGraph graph = requireNonNull(cluster.getPartition(0).getHost().findOwner(0)).getGraph();
+    long[] row = new long[RowLayout.MAX_LENGTH];
+    graph.readSourceRow(graph.findHandle(0, "M1"), row);
+    assertThat(row[RowLayout.UNREACHABLE_COUNT]).isZero();
+    assertThat(row[RowLayout.HELD_COUNT]).isOne();
+  }
+
+  @Test
   void aCrashLoopKeepsALimitedNumberOfInstances() {
     for (int index = 0; index < METER_COUNT; index++) {
       cluster.save(

@@ -21,9 +21,12 @@ import io.tieline.protocol.link.RowTable;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What feeds do to the replicated state of their sources, and to the engine's counts. */
 class HeldSourceTest {
@@ -188,9 +191,33 @@ class HeldSourceTest {
       }
       runFeed("gateway", 2_000);
       assertThat(cluster.read("transformer/small").value())
-          .containsEntry("dark_meter_count", darkCount - 1);
+          .containsEntry("dark_meter_count", sequence < 4 ? darkCount : darkCount - 1);
     }
     assertThat(cluster.read("meter/A").value()).containsEntry("power_w", 5L);
+  }
+
+  /** A backlog of {@code count} readings drains at {@code stepMs} of timestamps per second. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "12, 4000", "12, -4000"})
+  void lateReadingsFromBeforeALastGaspDoNotEndTheOutage(int count, long stepMs) {
+    long endMs = cluster.loop.getWallClockMs();
+    cluster.save("gateway", List.of(new Reading("A", 0, NULL, endMs, List.of(0L, 0L, NULL))));
+    runFeed("gateway", 7_000);
+    Map<String, Long> outage = cluster.read("transformer/small").value();
+    assertThat(outage).containsEntry("confirmed_dark_meter_count", 1L);
+
+    for (int index = 0; index < count; index++) {
+      Reading late =
+          new Reading("A", 0, NULL, endMs - 55_000 + index * stepMs, List.of(5L, 230_000L, NULL));
+      assertThat(cluster.save("gateway", List.of(late)))
+          .containsExactly(EventResult.SAVED_NOT_SHOWN);
+      partition.restartFollowerFromSnapshot();
+      runFeed("gateway", 1_000);
+      Map<String, Long> value = cluster.read("transformer/small").value();
+      for (String field : List.of("confirmed_dark_meter_count", "outage_detection_unix_ms")) {
+        assertThat(value).containsEntry(field, requireNonNull(outage.get(field)));
+      }
+    }
   }
 
   @Test

@@ -51,6 +51,26 @@ final class ProvenValueTest {
         .isEqualTo(Justification.createForCondition(1_000, 38 * 27));
   }
 
+  /** The scan of a former hold waits for site b while the second hold needs the unproven value. */
+  @Test
+  void aHoldDoesNotCountTheTimeBeforeItsFirstScan() {
+    fixture.startGateway(1, 40, 25, "");
+    Gateway delayed = fixture.startGateway(0, 1, 10, "", true, DELAY_MS);
+    fixture.applyPowerRule(REGION, 2_000);
+    fixture.runFor(3_000);
+    SimulatedNetwork.Rule cut = fixture.cluster.getNetwork().isolate("b");
+    for (long powerW : new long[] {100, 10, 100}) {
+      delayed.stopAfterReading(powerW);
+      fixture.runFor(50);
+    }
+    fixture.runFor(450);
+    delayed.timestampAgeMs = 0;
+    delayed.stopAfterReading(100);
+    delayed.running = true;
+    cut.remove();
+    assertThat(fixture.waitForCommand()).isGreaterThanOrEqualTo(2_000);
+  }
+
   /** With {@code sign} -1, the rule limits an export. */
   @ParameterizedTest
   @ValueSource(longs = {1, -1})

@@ -131,9 +131,11 @@ public final class EventJudge {
       if (undecided.isEmpty() || undecided.getLast().isFull()) {
         undecided.add(new UndecidedEvents(typeIndex, fieldCount, backfill, allowsRestarts));
       }
-      undecided
-          .getLast()
-          .addEvent(stage, index, sources.getHistory().getSeries(handle), position, verdictIfNew);
+      long series = sources.getHistory().getSeries(handle);
+      undecided.getLast().addEvent(stage, index, series, position, verdictIfNew);
+      if (!backfill && sources.identities.mayRestartAtOldKey(handle, sequence, timestampMs)) {
+        undecided.getLast().getLookup().searchAllKeysOf(series);
+      }
       return Verdict.UNDECIDED;
     }
     if (verdictIfNew != Verdict.NEW) {

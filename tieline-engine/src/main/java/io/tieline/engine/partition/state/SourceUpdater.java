@@ -349,8 +349,7 @@ final class SourceUpdater {
       if (knownZero) {
         newStatus = updateKnownZero(handle, event, effect, newStatus);
       }
-      // A known zero, or an event before it, is no sign of life.
-      if (!backfill && !(knownZero && (effect.isShown() || effect == Effect.LATE))) {
+      if (!backfill && (!knownZero || followsKnownZero(handle, event, effect))) {
         sources.identities.recordReport(handle, graph.getTimeMs());
         newStatus |= (newStatus & SourceTable.SILENT) != 0 ? SourceTable.REPORTING : 0;
       }
@@ -360,6 +359,20 @@ final class SourceUpdater {
     }
     source.setVersion(version);
     evaluator.addSource(source);
+  }
+
+  /**
+   * Returns whether an event that leaves a known zero shown means that its source reports again.
+   */
+  private boolean followsKnownZero(int handle, StagedEvent event, Effect effect) {
+    if (effect.isShown() || effect == Effect.LATE) {
+      return false;
+    }
+    long ageMs = previousTimestampMs - event.getTimestampMs();
+    return ageMs < 0
+        || ageMs >= MAX_RESEND_AGE_MS
+        || sources.identities.extendEarlierRun(
+            handle, event.getTimestampMs(), graph.getTimeMs(), graph.getSettings().silentAfterMs());
   }
 
   /** Returns the status that an event with {@code effect} gives to the cursor's source. */

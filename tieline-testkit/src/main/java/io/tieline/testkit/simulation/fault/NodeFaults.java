@@ -112,6 +112,7 @@ final class NodeFaults {
       host.getLoop().stepWallClock(stepMs);
       if (host instanceof SimulatedNode) {
         context.recordNodeClockStep(host.getSite(), stepMs);
+        context.disruptions.recordNodeClockStep(host.getSite(), host.getName(), stepMs);
       }
       context.beginFault(host + " by " + stepMs + " ms", () -> {});
     }

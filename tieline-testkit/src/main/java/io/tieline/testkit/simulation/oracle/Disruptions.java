@@ -13,6 +13,9 @@ import java.util.Set;
  * the checks of availability and freshness when they apply.
  */
 public final class Disruptions {
+  /** The tolerance on {@code measured_ms}. */
+  private static final long MAX_CLOCK_ERROR_MS = 1_000;
+
   /** The time after a fault in which P5 demands full recovery. */
   public static final long RECOVERY_NS = 10_000_000_000L;
 
@@ -40,6 +43,8 @@ public final class Disruptions {
   private final Map<String, Long> slowEndTimesNsByNode = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
+  private final Map<String, Map<String, Long>> nodeClockErrorsMs = new HashMap<>();
+  private final Set<String> sitesWithSlowMedian = new HashSet<>();
   private long clockStepSumNs;
   private final Map<String, Long> ownerChangeTimesNs = new HashMap<>();
   private final Set<String> relocatedSites = new HashSet<>();
@@ -60,6 +65,21 @@ public final class Disruptions {
   /** A reader can take a step of its wall clock for a sleep. */
   public void recordClockStep(long stepMs) {
     clockStepSumNs += Math.abs(stepMs) * 1_000_000;
+  }
+
+  public void recordNodeClockStep(String site, String nodeName, long stepMs) {
+    Map<String, Long> errorsMs = nodeClockErrorsMs.computeIfAbsent(site, _ -> new HashMap<>());
+    errorsMs.merge(nodeName, stepMs, Long::sum);
+    if (errorsMs.values().stream().filter(errorMs -> errorMs < -MAX_CLOCK_ERROR_MS).count() > 1) {
+      sitesWithSlowMedian.add(site);
+    }
+  }
+
+  /**
+   * Two slow clocks can be the median, for which a correct {@code measured_ms} is in the future.
+   */
+  boolean mayHaveSlowMedianClock(MeterHistory meter) {
+    return meter.getSites().stream().anyMatch(sitesWithSlowMedian::contains);
   }
 
   long getClockStepSumNs() {

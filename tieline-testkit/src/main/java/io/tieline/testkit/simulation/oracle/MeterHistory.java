@@ -42,7 +42,7 @@ public final class MeterHistory implements ReadingHistory {
   private final int swapNumber;
 
   /** Whether the clock is years behind and almost stopped, so the gateway sends measured_ms. */
-  private final boolean hasWrongClock;
+  final boolean hasWrongClock;
 
   private final long[] creationTimesNs = new long[RADIX];
   private final long[] arrivalTimesNs = new long[RADIX];

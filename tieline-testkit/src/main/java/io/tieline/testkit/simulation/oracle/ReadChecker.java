@@ -239,6 +239,7 @@ public final class ReadChecker {
     // Backfill ends no silence.
     return number == 0
         || meter.mayBeSavedAsBackfill(number)
+        || (meter.hasWrongClock && disruptions.mayHaveSlowMedianClock(meter))
         || meter.getCreationTimeNs(number) < nowNs - silentAfterNs + SILENCE_TOLERANCE_NS
         || disruptions.mayHaveLostOwnerTime(meter, meter.getSendTimeNs(number));
   }
