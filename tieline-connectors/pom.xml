@@ -8,9 +8,6 @@
   </parent>
   <artifactId>tieline-connectors</artifactId>
   <description>Sources that copy events from Kafka and MQTT into a cluster</description>
-  <properties>
-    <kafka.version>4.4.0</kafka.version>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tieline</groupId>

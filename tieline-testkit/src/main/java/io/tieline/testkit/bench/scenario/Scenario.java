@@ -3,6 +3,7 @@ package io.tieline.testkit.bench.scenario;
 import io.tieline.formats.EventFormat;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Report;
+import io.tieline.testkit.bench.kafka.KafkaScenario;
 import io.tieline.testkit.bench.storm.StormOptions;
 import io.tieline.testkit.bench.storm.StormScenario;
 import java.io.IOException;
@@ -44,6 +45,7 @@ public interface Scenario {
     scenarios.put("overload", new OverloadScenario());
     scenarios.put("catch-up", new CatchUpScenario());
     scenarios.put("storm", new StormScenario(StormOptions.DEFAULT));
+    scenarios.put("kafka", new KafkaScenario());
     scenarios.put("topology", new TopologyScenario());
     scenarios.put("websocket", new WebSocketScenario());
     scenarios.put("http", new HttpScenario(EventFormat.CSV));
