@@ -77,6 +77,11 @@ public non-sealed interface ViewType extends ActorType {
     return List.of();
   }
 
+  /** Returns the conditions whose starts and ends are logged as events. */
+  default List<Condition> getConditions() {
+    return List.of();
+  }
+
   /** Returns whether a copy of {@code row} that is not stale has the status {@code degraded}. */
   default boolean isDegraded(Row row) {
     return false;

@@ -18,10 +18,16 @@ import java.util.function.Predicate;
 public record MergePolicy(int fanIn, long maxBytes, long maxSpanMs) {
   /** Returns the inputs of the next merge, of the lowest level; empty if none is due. */
   public List<Segment> selectInputs(SegmentCatalog catalog, Predicate<Segment> availabilityCheck) {
+    return selectInputs(catalog, Segment.Kind.ROWS, availabilityCheck);
+  }
+
+  /** Selects among the segments of {@code kind}. */
+  public List<Segment> selectInputs(
+      SegmentCatalog catalog, Segment.Kind kind, Predicate<Segment> availabilityCheck) {
     // A merged segment covers a range of batches, so imported ones merge only with each other.
     Map<Integer, List<Segment>> tiers = new TreeMap<>();
     for (Segment segment : catalog.segments()) {
-      if (segment.kind() == Segment.Kind.ROWS
+      if (segment.kind() == kind
           && segment.byteCount() <= maxBytes / 2
           && !segment.lost()
           && availabilityCheck.test(segment)) {

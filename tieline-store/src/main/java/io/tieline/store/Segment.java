@@ -33,7 +33,16 @@ public record Segment(
     /** The stream's own rows. */
     ROWS,
     /** The ranges of the rows that retention has deleted. They do not expire. */
-    DELETED_RANGES
+    DELETED_RANGES,
+    /** A stream with its own numbers and retention, which the node's limit never evicts. */
+    EVENTS,
+    /** Another such stream. */
+    SAMPLES;
+
+    /** Returns whether the rows are {@link #ROWS}, or the ranges of deleted ones. */
+    public boolean isPrimary() {
+      return this == ROWS || this == DELETED_RANGES;
+    }
   }
 
   /** The part of a descriptor that is known before the file is written. */

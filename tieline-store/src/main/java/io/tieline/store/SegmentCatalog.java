@@ -39,6 +39,19 @@ public record SegmentCatalog(
     return fromMs;
   }
 
+  /** Returns the segments whose kind {@linkplain Segment.Kind#isPrimary is primary}. */
+  public List<Segment> listPrimarySegments() {
+    return segments.stream().filter(segment -> segment.kind().isPrimary()).toList();
+  }
+
+  /** Returns the segments of one kind, in the order of their batches. */
+  public List<Segment> listSegments(Segment.Kind kind) {
+    return segments.stream()
+        .filter(segment -> segment.kind() == kind)
+        .sorted(Comparator.comparingLong(Segment::firstBatch))
+        .toList();
+  }
+
   /** Returns the number of files that no node has. */
   public long countLostSegments() {
     return listLostIds().size();
@@ -79,7 +92,10 @@ public record SegmentCatalog(
     }
     long lastBatch = lastSealedBatch;
     for (Segment added : edit.addedSegments()) {
-      boolean seals = added.firstBatch() > 0 && edit.removedIds().isEmpty();
+      boolean seals =
+          added.kind() == Segment.Kind.ROWS
+              && added.firstBatch() > 0
+              && edit.removedIds().isEmpty();
       if ((seals && added.firstBatch() != lastBatch + 1)
           || edited.stream().anyMatch(segment -> segment.id() == added.id())) {
         return null;

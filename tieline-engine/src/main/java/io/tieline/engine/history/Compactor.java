@@ -161,7 +161,7 @@ final class Compactor {
             replica.getMedianWallClockMs() - service.getRetentionMs(), reports.getExpiryCutoffMs());
     List<Segment> expiring = new ArrayList<>();
     List<Segment> ranges = new ArrayList<>();
-    for (Segment segment : catalog.segments()) {
+    for (Segment segment : catalog.listPrimarySegments()) {
       List<Segment> inputs = segment.kind() == Segment.Kind.ROWS ? expiring : ranges;
       if ((segment.kind() == Segment.Kind.ROWS && segment.maxSavedMs() > cutoffMs)
           || inputs.size() == MAX_EXPIRING_COUNT) {

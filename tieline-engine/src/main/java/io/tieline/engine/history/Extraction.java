@@ -83,7 +83,7 @@ final class Extraction {
       retainedFromMs = Math.max(retainedFromMs, request.range().throughMs() + 1);
     }
     ArrayDeque<Segment> olderSegments = new ArrayDeque<>();
-    for (Segment segment : state.getCatalog().segments().reversed()) {
+    for (Segment segment : state.getCatalog().listPrimarySegments().reversed()) {
       if (segment.kind() == Segment.Kind.ROWS
           && segment.minSavedMs() > request.range().throughMs()) {
         continue;

@@ -24,7 +24,7 @@ public record HistoryStatistics(
             .map(PartitionHistory::getState)
             .toList();
     List<Segment> segments =
-        owned.stream().flatMap(state -> state.getCatalog().segments().stream()).toList();
+        owned.stream().flatMap(state -> state.getCatalog().listPrimarySegments().stream()).toList();
     return new HistoryStatistics(
         segments.stream()
             .filter(segment -> !segment.lost() && segment.kind() == Segment.Kind.ROWS)

@@ -1,5 +1,6 @@
 package io.tieline.engine.history;
 
+import io.tieline.engine.recording.Recording;
 import io.tieline.raft.Replica;
 import io.tieline.store.CatalogEdit;
 import io.tieline.store.Segment;
@@ -34,6 +35,11 @@ public final class PartitionHistory {
      */
     @Nullable ReadingHistory findReadingHistory();
 
+    /** Like {@link #findReadingHistory}, for the events and samples. */
+    default @Nullable Recording findRecording() {
+      return null;
+    }
+
     /** Returns the index of the edit's log entry, or -1 if the partition accepts no command now. */
     long proposeHistoryEdit(CatalogEdit edit);
 
@@ -51,6 +57,7 @@ public final class PartitionHistory {
       EditPublisher publisher,
       Sealer sealer,
       Compactor compactor,
+      StreamCompactor streamCompactor,
       VoterReports reports,
       HistoryImporter importer) {}
 
@@ -131,6 +138,14 @@ public final class PartitionHistory {
         ? CompletableFuture.completedFuture(references)
         : new RecentReadingExport(service, this, standbyLagMs, sourceCount)
             .readReadings(references, reader.getBatchIndex());
+  }
+
+  /**
+   * Returns whether this node has the file of a listed segment. Otherwise it fetches that first.
+   */
+  public boolean prepareSegment(Segment segment) {
+    repairer.demandSegment(segment);
+    return service.getFiles().hasFile(segment);
   }
 
   /** Returns the catalog after the last committed entry, which a follower may not have applied. */
@@ -279,6 +294,7 @@ public final class PartitionHistory {
             publisher,
             new Sealer(service, replica.getGroupId(), this::getState, publisher),
             new Compactor(service, replica, this::getState, publisher, repairer, reports),
+            new StreamCompactor(service, replica, this, publisher),
             reports,
             new HistoryImporter(service, replica.getGroupId(), this, publisher));
   }

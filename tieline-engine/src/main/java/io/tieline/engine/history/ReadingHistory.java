@@ -68,7 +68,7 @@ public final class ReadingHistory {
   public void recordFreeze(long wallClockMs) {
     long maxSavedMs =
         LongStream.concat(
-                catalog.segments().stream().mapToLong(Segment::maxSavedMs),
+                catalog.listPrimarySegments().stream().mapToLong(Segment::maxSavedMs),
                 unsealedBatches.stream().mapToLong(UnsealedBatch::getSavedMs))
             .max()
             .orElse(0);
@@ -138,7 +138,8 @@ public final class ReadingHistory {
   public void recordTakeover(
       int handleCount, IntFunction<KeyBounds> boundsByHandle, long wallClockMs) {
     takeoverBounds =
-        TakeoverBounds.create(catalog.segments(), handleCount, boundsByHandle, wallClockMs);
+        TakeoverBounds.create(
+            catalog.listPrimarySegments(), handleCount, boundsByHandle, wallClockMs);
   }
 
   /** Call this when the handle of a removed source is used again. */
@@ -186,7 +187,8 @@ public final class ReadingHistory {
     }
     List<UnsealedBatch> sealed =
         unsealedBatches.subList(0, (int) (edited.lastSealedBatch() - catalog.lastSealedBatch()));
-    importCount += sealed.isEmpty() && edit.removedIds().isEmpty() ? 1 : 0;
+    boolean primary = edit.addedSegments().stream().allMatch(added -> added.kind().isPrimary());
+    importCount += primary && sealed.isEmpty() && edit.removedIds().isEmpty() ? 1 : 0;
     if (!sealed.isEmpty()) {
       seals.addSeal(edit.addedSegments().getFirst().id(), findMinSavedMs(sealed));
     }

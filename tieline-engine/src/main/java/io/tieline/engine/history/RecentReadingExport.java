@@ -58,7 +58,7 @@ final class RecentReadingExport {
     this.service = service;
     this.history = history;
     state = history.getState();
-    segments = state.getCatalog().segments();
+    segments = state.getCatalog().listPrimarySegments();
     nowMs = Math.min(state.freezeIds.getLastTimeMs(), service.loop.getWallClockMs());
     long lagMs = Math.min(standbyLagMs, MAX_LAG_SOURCE_MS / sourceCount);
     requiredAfterMs = nowMs - lagMs;

@@ -46,7 +46,7 @@ final class SegmentSearch {
   SegmentSearch(ReadingLookup lookup, SegmentCatalog catalog, KeyCache.View cache) {
     this.cache = cache;
     this.lookup = lookup;
-    segments = catalog.segments();
+    segments = catalog.listPrimarySegments();
     segmentIndex = segments.size() - 1;
   }
 

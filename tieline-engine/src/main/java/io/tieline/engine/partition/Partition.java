@@ -8,6 +8,8 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.partition.state.HistoryEntries;
 import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.recorder.Recorder;
+import io.tieline.engine.recording.Recording;
 import io.tieline.engine.rule.RuleBook;
 import io.tieline.engine.rule.RuleContext;
 import io.tieline.engine.rule.RuleEvaluator;
@@ -42,6 +44,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   private boolean leading;
   private @Nullable PartitionOwner owner;
   private @Nullable RuleEvaluator rules;
+  private @Nullable Recorder recorder;
   private boolean serving;
 
   /** The index of the activation that this leader has proposed and not yet applied; otherwise 0. */
@@ -58,6 +61,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   private @Nullable PartitionOwner closedOwner;
 
   private @Nullable RuleEvaluator closedRules;
+  private @Nullable Recorder closedRecorder;
 
   Partition(PartitionHost host, EventLoop loop, Replica replica, PartitionState state) {
     this.host = host;
@@ -153,6 +157,12 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     return graph == null || isStopped() ? null : graph.getSources().getHistory();
   }
 
+  @Override
+  public @Nullable Recording findRecording() {
+    ActorGraph graph = state.getGraph();
+    return graph == null || isStopped() ? null : graph.getRecording();
+  }
+
   private long proposeCommand(byte[] command) {
     return replica.propose(runner.versioned.stampCommand(command));
   }
@@ -222,6 +232,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       resuming = true;
       closedOwner = owner;
       closedRules = rules;
+      closedRecorder = recorder;
       closeOwner();
     }
     return index >= 0;
@@ -250,6 +261,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
             || type == EntryType.CHANGE_STEP
             || type == EntryType.HISTORY_EDIT
             || type == EntryType.IMPORT_PROGRESS
+            || type == EntryType.RECORDING
             || PartitionState.isRuleEntry(type))
         && runner.checkpoints.deferCommand();
   }
@@ -294,6 +306,13 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       }
       if (rules != null) {
         rules.onRulesChanged();
+      }
+      return;
+    }
+    if (type == EntryType.RECORDING) {
+      commands.completeCommand(index, refusal);
+      if (recorder != null) {
+        recorder.onApplied(index);
       }
       return;
     }
@@ -480,6 +499,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     boolean wasServing = serving;
     serving = true;
     updateRuleEvaluator(owner);
+    updateRecorder(owner);
     if (!wasServing) {
       host.notifyOwnershipListeners(replica.getGroupId());
     }
@@ -506,6 +526,25 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     closedRules = null;
   }
 
+  private void updateRecorder(PartitionOwner readyOwner) {
+    if (fence.withholdsState()) {
+      closeRecorder();
+    } else if (recorder == null) {
+      runner.guard.runTask(() ->
+          recorder =
+              new Recorder(
+                  loop, replica, readyOwner, this::proposeSubmittedCommand, closedRecorder));
+    }
+    closedRecorder = null;
+  }
+
+  private void closeRecorder() {
+    if (recorder != null) {
+      recorder.close();
+      recorder = null;
+    }
+  }
+
   @Override
   public long estimateElapsedMs(ActorGraph graph) {
     return ownerTime.estimateElapsedMs(graph, resuming || serving);
@@ -519,6 +558,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   private void closeOwner() {
+    closeRecorder();
     closeRuleEvaluator();
     PartitionOwner formerOwner = owner;
     owner = null;
@@ -552,6 +592,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     heldVersions.endReport();
     closedOwner = null;
     closedRules = null;
+    closedRecorder = null;
     closeOwner();
     commands.failCommands(reason);
   }

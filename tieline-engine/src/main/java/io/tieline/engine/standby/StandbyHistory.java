@@ -157,7 +157,8 @@ final class StandbyHistory {
     List<Segment> segments =
         listMissingSegments(incoming).stream()
             .filter(segment ->
-                segment.kind() == Segment.Kind.ROWS && segment.maxSavedMs() >= recentFromMs)
+                segment.kind() != Segment.Kind.DELETED_RANGES
+                    && segment.maxSavedMs() >= recentFromMs)
             .filter(segment -> hasNewReadings(segment) && findMergeInputs(segment).isEmpty())
             .toList();
     CompletableFuture<Boolean> download =
@@ -219,6 +220,7 @@ final class StandbyHistory {
             mergeInputs.stream())
         .filter(input ->
             input.groupId() == merged.groupId()
+                && input.kind() == merged.kind()
                 && input.firstBatch() >= merged.firstBatch()
                 && input.lastBatch() <= merged.lastBatch()
                 && files.hasFile(input))

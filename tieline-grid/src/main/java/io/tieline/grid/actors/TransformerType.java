@@ -1,7 +1,9 @@
 package io.tieline.grid.actors;
 
 import io.tieline.api.Accumulator;
+import io.tieline.api.ActorSchema;
 import io.tieline.api.Aggregation;
+import io.tieline.api.Condition;
 import io.tieline.api.Input;
 import io.tieline.api.LinkPriority;
 import io.tieline.api.MutableRow;
@@ -143,6 +145,34 @@ final class TransformerType extends GridViewType {
   @Override
   public List<Query> getQueries() {
     return GridQueries.createQueries(row -> isOutage(row.get(DARK_METER_COUNT), row));
+  }
+
+  @Override
+  public List<Condition> getConditions() {
+    return List.of(
+        new Condition(
+            "outage",
+            List.of(DARK_METER_COUNT, CONFIRMED_DARK_METER_COUNT, POSSIBLY_DARK_METER_COUNT),
+            TransformerType::hasLostSupply,
+            row -> row.getMatchingSourceCount() > 0 && isOutage(row.getMatchingSourceCount(), row),
+            List.of(METER_COUNT, CONFIRMED_DARK_METER_COUNT)),
+        new Condition(
+            "overload",
+            List.of(OVERLOADED_TRANSFORMER_COUNT, OUTAGE_DETECTION_UNIX_MS),
+            null,
+            row ->
+                row.get(OVERLOADED_TRANSFORMER_COUNT) > 0 && row.get(OUTAGE_DETECTION_UNIX_MS) == 0,
+            List.of(POWER_W, HELD_POWER_W)));
+  }
+
+  /** Returns whether a meter that is not behind a lost feed is dark, and has had a reading. */
+  private static boolean hasLostSupply(Input meter) {
+    long powerW = meter.get(MeterType.POWER_W);
+    return meter.isReporting()
+        ? meter.get(MeterType.VOLTAGE_MV) == MeterType.LAST_GASP_VOLTAGE_MV
+            && Math.abs(powerW) <= MeterType.MAX_NOISE_POWER_W
+            && !meter.isHeld()
+        : powerW != ActorSchema.NULL;
   }
 
   @Override

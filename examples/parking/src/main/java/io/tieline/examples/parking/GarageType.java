@@ -3,6 +3,7 @@ package io.tieline.examples.parking;
 import io.tieline.api.Accumulator;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Aggregation;
+import io.tieline.api.Condition;
 import io.tieline.api.Input;
 import io.tieline.api.LinkPriority;
 import io.tieline.api.MutableRow;
@@ -34,6 +35,18 @@ final class GarageType implements ViewType {
   @Override
   public void addInput(Input gate, Accumulator accumulator) {
     accumulator.addToSum(CAR_COUNT, gate.get(GateType.CAR_COUNT));
+  }
+
+  /** Logs the events {@code full_start} and {@code full_end}. */
+  @Override
+  public List<Condition> getConditions() {
+    return List.of(
+        new Condition(
+            "full",
+            List.of(FREE_SPACE_COUNT),
+            null,
+            garage -> garage.get(FREE_SPACE_COUNT) == 0,
+            List.of(CAR_COUNT)));
   }
 
   @Override

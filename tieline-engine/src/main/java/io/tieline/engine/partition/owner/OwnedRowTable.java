@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
@@ -46,6 +47,11 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
       this.handle = handle;
     }
   }
+
+  /** See {@link PartitionOwner#setViewListener}. */
+  long listenerMask;
+
+  IntConsumer viewListener = view -> {};
 
   private final ActorGraph graph;
   private final ProofGroups groups;
@@ -272,6 +278,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     partlyPublished = true;
     if ((changedMask & 1L << RowLayout.TOPOLOGY_VERSION) != 0) {
       withheldViews.setWithheld(view, graph.getViews().hasMixedInputs(view));
+    }
+    if ((changedMask & listenerMask) != 0) {
+      viewListener.accept(view);
     }
     if (slotsByView[view] != NONE) {
       notifyValuesChanged(slotsByView[view], changedMask);

@@ -27,6 +27,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * The owner of a partition for one term of leadership.
@@ -189,6 +190,20 @@ public final class PartitionOwner implements IngestTarget {
   public long getFeedRestoredAgeMs(int feedId) {
     long ageMs = Freshness.computeAgeMs(feeds.getRestoredNs(feedId), loop.getNowNs());
     return ageMs == Freshness.UNKNOWN ? Long.MAX_VALUE : ageMs;
+  }
+
+  /** Passes each view whose published row has changed at an index in {@code mask}. */
+  public void setViewListener(long mask, IntConsumer listener) {
+    table.listenerMask = mask;
+    table.viewListener = listener;
+  }
+
+  public Proof getOwnerProof() {
+    return groups.getOwnerProof();
+  }
+
+  public Proof getViewProof(int view) {
+    return groups.getProof(groups.getViewGroup(view).getNumber());
   }
 
   public RowTable getTable() {

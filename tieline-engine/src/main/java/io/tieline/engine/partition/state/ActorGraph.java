@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
 import io.tieline.api.Input;
+import io.tieline.engine.recording.Recording;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.link.HeldVersion;
@@ -147,6 +148,10 @@ public final class ActorGraph {
     return sources;
   }
 
+  public Recording getRecording() {
+    return sources.recording;
+  }
+
   public ViewTable getViews() {
     return views;
   }
@@ -276,6 +281,7 @@ public final class ActorGraph {
   void startHistory(long index, long historyId, VersionJump jump) {
     if (!HeldVersion.sharesLineage(history.getId(), historyId)) {
       feeds.rejoinAllFeeds();
+      sources.recording.startLineage(historyId);
     }
     versionOffset = history.startNext(historyId, getNewestVersion(), jump) - index;
     resetVersions(index);
@@ -331,6 +337,9 @@ public final class ActorGraph {
     long stepMs = Math.max(0, newTimeMs - timeMs);
     timeMs += stepMs;
     sources.onTimeAdvanced(timeMs, stepMs, newWallClockMs - wallClockMs, getMinUnknownOutageMs());
+    if (Recording.isGap(stepMs, settings.silentAfterMs())) {
+      sources.recording.recordGap(wallClockMs, newWallClockMs, getSourceCount());
+    }
     wallClockMs = newWallClockMs;
   }
 

@@ -29,7 +29,13 @@ final class ActorState {
   /** In that byte: the state ends with {@link #history} and {@link #additionStamp}. */
   private static final int HAS_HISTORY = 0x08;
 
+  /** In that byte: {@link #recorded} follows the time of the feed's proof. */
+  private static final int HAS_RECORDED = 0x20;
+
   final ActorAddress address;
+
+  /** The conditions that the actor is in; see {@link RecordedActors}. */
+  byte[] recorded = new byte[0];
 
   /** The actor's fields. */
   long[] values = new long[0];
@@ -65,6 +71,7 @@ final class ActorState {
     state.version = graph.getNewestVersion();
     int handle = graph.findHandle(address);
     int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    state.recorded = new RecordedActors(graph).exportState(address, handle);
     if (!graph.isSourceType(typeIndex)) {
       state.values = graph.getViews().copyFields(handle);
       return state;
@@ -168,9 +175,15 @@ final class ActorState {
     }
     output.writeBytes(identity).writeSignedVarLong(timeMs - exportTimeMs);
     output.writeByte(
-        (int) (flags >>> FLAG_SHIFT) | FORMAT_4 | (history.isEmpty() ? 0 : HAS_HISTORY));
+        (int) (flags >>> FLAG_SHIFT)
+            | FORMAT_4
+            | (recorded.length == 0 ? 0 : HAS_RECORDED)
+            | (history.isEmpty() ? 0 : HAS_HISTORY));
     output.writeVarLong(stagedShiftMs);
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
+    if (recorded.length > 0) {
+      output.writeBytes(recorded);
+    }
     if (!history.isEmpty()) {
       history.write(output);
       output.writeVarLong(additionStamp);
@@ -200,6 +213,9 @@ final class ActorState {
     state.feedName = input.readString();
     state.feedLost = input.readBoolean();
     state.feedProofWallClockMs = input.readVarLong();
+    if ((flagByte & HAS_RECORDED) != 0) {
+      state.recorded = input.readBytes();
+    }
     if ((flagByte & HAS_HISTORY) != 0) {
       state.history = HistoryReference.read(input);
       state.additionStamp = input.readVarLong();

@@ -376,12 +376,14 @@ public final class ChangeState {
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
     RecoverySteps.reportMissingStates(graph, getEdit(), states.keySet());
+    new RecordedActors(graph).dropDepartures(getEdit());
     if (getEdit().inPlace()) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
     } else {
       edited = new GraphEditor(graph, getEdit()).applyEdit(states, index);
       siteLinks = getEdit().siteLinks();
     }
+    new RecordedActors(edited).importArrivals(states.values());
     RecoverySteps.completeRuleMoves(edited, getEdit(), rules, index);
     versions = getEdit().versions();
     status = status.withPhase(Phase.ACTIVATED);

@@ -70,7 +70,9 @@ public enum EntryType {
   /** Ends one step of the import of moved sources' readings. */
   IMPORT_PROGRESS,
   /** The time, a feed, whether the events are backfill, their verdicts, and a batch of events. */
-  EVENTS;
+  EVENTS,
+  /** Transitions of conditions, samples, or an event; see {@code Recording}. */
+  RECORDING;
 
   @SuppressWarnings("MutablePublicArray")
   public static final EntryType[] VALUES = values();

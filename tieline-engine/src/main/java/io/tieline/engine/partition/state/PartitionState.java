@@ -171,7 +171,11 @@ public final class PartitionState {
     } else if (graph != null && RuleBook.isEvent(type)) {
       rules.applyEvent(type, index, graph.getVersion(index), input, graph);
     } else if (graph != null && type == EntryType.HISTORY_EDIT) {
-      graph.getSources().getHistory().applyEdit(CatalogEdit.read(input));
+      CatalogEdit edit = CatalogEdit.read(input);
+      graph.getRecording().applyEdit(graph.getSources().getHistory().getCatalog(), edit);
+      graph.getSources().getHistory().applyEdit(edit);
+    } else if (graph != null && type == EntryType.RECORDING) {
+      graph.getRecording().applyEntry(input, new RecordedActors(graph));
     } else if (graph != null && type == EntryType.IMPORT_PROGRESS) {
       graph.getSources().getHistory().applyImportProgress(index, input);
     } else if (graph != null && type == EntryType.HELD_VERSION) {

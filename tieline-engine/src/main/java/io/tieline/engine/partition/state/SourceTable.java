@@ -7,6 +7,7 @@ import io.tieline.engine.identity.SourceIdentities;
 import io.tieline.engine.identity.Verdict;
 import io.tieline.engine.migration.LegacySnapshot;
 import io.tieline.engine.migration.LegacySources;
+import io.tieline.engine.recording.Recording;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ public final class SourceTable {
 
   private final ActorTypes types;
   private final ReadingHistory history = new ReadingHistory();
+  final Recording recording = new Recording();
   private final SourceAdditions additions = new SourceAdditions();
   final RowLoader loader = new RowLoader();
   private int count;
@@ -219,7 +221,7 @@ public final class SourceTable {
   }
 
   /** Returns the owner time of the last event that made the source {@link #isReporting}. */
-  long getReportMs(int handle) {
+  public long getReportMs(int handle) {
     return identities.getReportMs(handle);
   }
 
@@ -365,6 +367,7 @@ public final class SourceTable {
     legacy.writeSnapshot(output);
     history.writeSnapshot(output);
     additions.writeSnapshot(output);
+    recording.writeSnapshot(output);
   }
 
   /** Fills an empty table. It takes the memory of {@code replaced}, which becomes invalid. */
@@ -384,6 +387,7 @@ public final class SourceTable {
     legacy.restoreSnapshot(input);
     history.restoreSnapshot(input);
     additions.restoreSnapshot(input, count);
+    recording.restoreSnapshot(input);
   }
 
   /** Like {@link #restoreSnapshot}, for the formats 1 to 3. */

@@ -174,7 +174,7 @@ public final class StoreChecker {
   }
 
   private static List<Segment> listOwnSegments(SegmentCatalog catalog) {
-    return catalog.segments().stream()
+    return catalog.listPrimarySegments().stream()
         .filter(segment -> segment.firstBatch() > 0)
         .sorted(Comparator.comparingLong(Segment::firstBatch))
         .toList();

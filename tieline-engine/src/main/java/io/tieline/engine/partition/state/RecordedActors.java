@@ -1,0 +1,84 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.partition.change.PartitionEdit.Move;
+import io.tieline.engine.recording.Recording;
+import java.util.Collection;
+import org.agrona.collections.IntArrayList;
+
+/** Connects a graph's actors to its {@link Recording}, also through topology edits. */
+public record RecordedActors(ActorGraph graph) implements Recording.Actors {
+  private static final byte[] NO_STATE = {};
+
+  @Override
+  public boolean acceptsSource(int handle) {
+    return handle < graph.getSources().getCount() && !graph.getSources().isFrozen(handle);
+  }
+
+  @Override
+  public boolean acceptsView(ActorAddress address) {
+    int view = graph.getViews().findOwnedView(address);
+    return view >= 0 && !isFrozen(view);
+  }
+
+  /** Returns whether the view has sources and all are frozen, as they are while it moves. */
+  public boolean isFrozen(int view) {
+    IntArrayList handles = graph.getViews().getNode(view).sources();
+    for (int index = 0; index < handles.size(); index++) {
+      if (!graph.getSources().isFrozen(handles.getInt(index))) {
+        return false;
+      }
+    }
+    return !handles.isEmpty();
+  }
+
+  @Override
+  public ActorAddress getSourceAddress(int handle) {
+    return graph.getSourceAddress(handle);
+  }
+
+  byte[] exportState(ActorAddress actor, int handle) {
+    return isSource(actor)
+        ? graph.getRecording().exportSource(handle)
+        : graph.getRecording().exportView(actor);
+  }
+
+  /** Call this before the edit is applied. The conditions of a removed actor end. */
+  void dropDepartures(PartitionEdit edit) {
+    Recording recording = graph.getRecording();
+    for (Move departure : edit.departures()) {
+      ActorAddress actor = departure.address();
+      int handle = graph.findHandle(actor);
+      if (departure.peerId() == Move.REMOVED && handle >= 0 && isSource(actor)) {
+        ActorAddress view = graph.getViews().getNode(graph.getSources().getView(handle)).address();
+        recording.endSource(handle, actor, view, graph.getWallClockMs());
+      } else if (departure.peerId() == Move.REMOVED) {
+        recording.endView(actor, graph.getWallClockMs());
+      }
+      importState(actor, handle, NO_STATE);
+    }
+    recording.flushEvents(graph.getWallClockMs());
+  }
+
+  /** Call this on the edited graph. */
+  void importArrivals(Collection<ActorState> states) {
+    for (ActorState state : states) {
+      if (state.recorded.length > 0) {
+        importState(state.address, graph.findHandle(state.address), state.recorded);
+      }
+    }
+  }
+
+  private void importState(ActorAddress actor, int handle, byte[] state) {
+    if (handle >= 0 && isSource(actor)) {
+      graph.getRecording().importSource(handle, state);
+    } else if (handle >= 0) {
+      graph.getRecording().importView(actor, state);
+    }
+  }
+
+  private boolean isSource(ActorAddress actor) {
+    return graph.isSourceType(graph.getSettings().findTypeIndex(actor.type()));
+  }
+}

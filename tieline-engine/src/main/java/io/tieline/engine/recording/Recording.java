@@ -1,0 +1,380 @@
+package io.tieline.engine.recording;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.recording.EventRows.Draft;
+import io.tieline.engine.recording.EventRows.Period;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.event.EventValues;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.CatalogEdit;
+import io.tieline.store.Rows;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentCatalog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The replicated state of a partition's events and samples.
+ *
+ * <p>Invariant: the events of each actor and condition alternate between start and end. An event is
+ * appended only by the transition that changes the recorded state, a frozen actor has no
+ * transitions, and its state moves with it. Any owner can therefore log the differences between the
+ * graph and this state, without knowing what its predecessors have done.
+ */
+public final class Recording {
+  private static final ViewPeriods NO_VIEW_PERIODS = new ViewPeriods();
+  private static final SourcePeriods NO_SOURCE_PERIODS = new SourcePeriods();
+
+  /** An idle owner logs the time once a second, so a shorter step proves no gap. */
+  private static final long MIN_GAP_MS = 2_000;
+
+  /** What follows the type of a log entry. Ordinals are logged. */
+  private enum Body {
+    TRANSITIONS,
+    SAMPLES,
+    EVENT
+  }
+
+  /** What the transitions need from the graph. */
+  public interface Actors {
+    /** Returns false for a source that is moving or removed. */
+    boolean acceptsSource(int handle);
+
+    /** Returns false for a view that is moving or removed. */
+    boolean acceptsView(ActorAddress view);
+
+    ActorAddress getSourceAddress(int handle);
+  }
+
+  private final RecordStream events = new RecordStream(Segment.Kind.EVENTS);
+  private final RecordStream samples = new RecordStream(Segment.Kind.SAMPLES);
+  private final SortedMap<String, SourcePeriods> sourcePeriods = new TreeMap<>();
+  private final Map<ActorAddress, ViewPeriods> viewPeriods = new LinkedHashMap<>();
+  private final List<Draft> drafts = new ArrayList<>();
+
+  /** Changes whenever events may have been lost, so that their numbers may be used again. */
+  private int lineage;
+
+  private long lineageStartNumber;
+  private long lastRecordedMs;
+  private long lastGapEndMs;
+
+  public static WireWriter encodeTransitions(
+      WireWriter output, long nowMs, List<Transition> transitions) {
+    return startBody(output, Body.TRANSITIONS, nowMs)
+        .writeList(transitions, (writer, transition) -> transition.write(writer));
+  }
+
+  /** {@code rows} has {@code rowCount} rows of {@link RecordStream#writeRow}, in order. */
+  public static WireWriter encodeSamples(
+      WireWriter output, long nowMs, int rowCount, WireWriter rows) {
+    return startBody(output, Body.SAMPLES, nowMs).writeVarLong(rowCount).writeRaw(rows.toBuffer());
+  }
+
+  /** Encodes an event that belongs to no actor. */
+  public static WireWriter encodeEvent(
+      WireWriter output, long nowMs, String type, Map<String, Object> value) {
+    return EventValues.write(startBody(output, Body.EVENT, nowMs).writeString(type), value);
+  }
+
+  private static WireWriter startBody(WireWriter output, Body body, long nowMs) {
+    return output.writeVarLong(body.ordinal()).writeVarLong(nowMs);
+  }
+
+  public RecordStream getEvents() {
+    return events;
+  }
+
+  public RecordStream getSamples() {
+    return samples;
+  }
+
+  public int getLineage() {
+    return lineage;
+  }
+
+  /** Returns the number of the last event that this lineage shares with the former one. */
+  public long getLineageStartNumber() {
+    return lineageStartNumber;
+  }
+
+  /** Returns the end of the last time in which the partition could receive nothing; 0 if none. */
+  public long getLastGapEndMs() {
+    return lastGapEndMs;
+  }
+
+  public SourcePeriods getSourcePeriods(String condition) {
+    return sourcePeriods.getOrDefault(condition, NO_SOURCE_PERIODS);
+  }
+
+  public ViewPeriods getViewPeriods(ActorAddress view) {
+    return viewPeriods.getOrDefault(view, NO_VIEW_PERIODS);
+  }
+
+  public Map<ActorAddress, ViewPeriods> getAllViewPeriods() {
+    return Collections.unmodifiableMap(viewPeriods);
+  }
+
+  /**
+   * Appends an event. Call this only while an entry is applied, so that every replica does.
+   *
+   * @param value see {@link EventValues}
+   */
+  public void appendEvent(String type, ActorAddress view, long unixMs, Map<String, Object> value) {
+    drafts.add(new Draft(type, view.toString(), "", unixMs, Period.NONE, value));
+    flushEvents(unixMs);
+  }
+
+  /** Applies what one of the {@code encode} methods has written. */
+  public void applyEntry(WireReader input, Actors actors) {
+    Body body = input.readEnum(Body.values());
+    long nowMs = input.readVarLong();
+    switch (body) {
+      case TRANSITIONS ->
+          input
+              .readList(Transition::read)
+              .forEach(transition -> applyTransition(transition, actors));
+      case SAMPLES ->
+          samples.appendBatch(input.readVarInt(), nowMs, input.readRaw(input.getRemaining()));
+      case EVENT ->
+          drafts.add(
+              new Draft(input.readString(), "", "", nowMs, Period.NONE, EventValues.read(input)));
+    }
+    flushEvents(nowMs);
+  }
+
+  private void applyTransition(Transition transition, Actors actors) {
+    int handle = transition.argument();
+    if (transition.kind() == Transition.Kind.UNREACHABLE_COUNT || handle == Transition.NO_SOURCE) {
+      if (actors.acceptsView(transition.view())) {
+        applyViewTransition(transition);
+      }
+    } else if (actors.acceptsSource(handle)) {
+      applySourceTransition(transition, actors.getSourceAddress(handle));
+    }
+  }
+
+  private void applySourceTransition(Transition transition, ActorAddress source) {
+    SourcePeriods periods =
+        sourcePeriods.computeIfAbsent(transition.name(), _ -> new SourcePeriods());
+    int handle = transition.argument();
+    Transition.Kind kind = transition.kind();
+    long unixMs = transition.unixMs();
+    if (periods.containsSource(handle) == (kind == Transition.Kind.START)) {
+      return;
+    }
+    if (kind == Transition.Kind.START) {
+      periods.addSource(handle, unixMs);
+      addDraft(transition, source, unixMs, Period.NONE);
+    } else if (kind == Transition.Kind.END) {
+      long startMs = periods.getStartMs(handle);
+      long endMs = Math.max(unixMs, startMs);
+      addDraft(
+          transition,
+          source,
+          endMs,
+          new Period(startMs, periods.computeUnknownMs(handle, endMs), Rows.ABSENT));
+      periods.removeSource(handle);
+    } else {
+      periods.setUnknown(handle, kind == Transition.Kind.UNKNOWN, unixMs);
+    }
+  }
+
+  private void applyViewTransition(Transition transition) {
+    ActorAddress view = transition.view();
+    ViewPeriods periods = viewPeriods.computeIfAbsent(view, _ -> new ViewPeriods());
+    if (transition.kind() == Transition.Kind.UNREACHABLE_COUNT) {
+      changeUnreachableCount(transition, periods);
+    } else if (transition.kind() == Transition.Kind.END) {
+      Long startMs = periods.startsMs.remove(transition.name());
+      if (startMs != null) {
+        addDraft(
+            transition,
+            view,
+            Math.max(transition.unixMs(), startMs),
+            new Period(startMs, Rows.ABSENT, Rows.ABSENT));
+      }
+    } else if (periods.startsMs.putIfAbsent(transition.name(), transition.unixMs()) == null) {
+      addDraft(transition, view, transition.unixMs(), Period.NONE);
+    }
+  }
+
+  private void changeUnreachableCount(Transition transition, ViewPeriods periods) {
+    int count = transition.argument();
+    int formerCount = periods.unreachableCount;
+    if (count == formerCount) {
+      return;
+    }
+    long unixMs = Math.max(transition.unixMs(), Math.max(periods.countChangeMs, lastGapEndMs));
+    Map<String, Object> value = new LinkedHashMap<>();
+    value.put("unreachable_source_count", (long) count);
+    if (!transition.name().isEmpty()) {
+      value.put("feed", transition.name());
+    }
+    drafts.add(
+        new Draft(
+            count > formerCount ? EventRows.FEED_LOST_TYPE : EventRows.FEED_RESTORED_TYPE,
+            transition.view().toString(),
+            "",
+            unixMs,
+            formerCount == 0
+                ? Period.NONE
+                : new Period(periods.countChangeMs, Rows.ABSENT, formerCount),
+            value));
+    periods.unreachableCount = count;
+    periods.countChangeMs = unixMs;
+  }
+
+  private void addDraft(Transition transition, ActorAddress actor, long unixMs, Period period) {
+    String suffix =
+        transition.kind() == Transition.Kind.START ? EventRows.START_SUFFIX : EventRows.END_SUFFIX;
+    String parent = actor.equals(transition.view()) ? "" : transition.view().toString();
+    drafts.add(
+        new Draft(
+            transition.name() + suffix,
+            actor.toString(),
+            parent,
+            unixMs,
+            period,
+            transition.value()));
+  }
+
+  /** Appends the drafts as one batch. The recorded time never falls, so the rows are in order. */
+  public void flushEvents(long nowMs) {
+    if (drafts.isEmpty()) {
+      return;
+    }
+    lastRecordedMs = Math.max(lastRecordedMs, nowMs);
+    WireWriter rows = new WireWriter();
+    long number = events.getLastNumber();
+    for (Draft draft : drafts) {
+      EventRows.writeRow(rows, ++number, lineage, lastRecordedMs, draft);
+    }
+    events.appendBatch(drafts.size(), lastRecordedMs, rows.toByteArray());
+    drafts.clear();
+  }
+
+  /** Returns whether a step of the owner time is so long that silence after it proves nothing. */
+  public static boolean isGap(long stepMs, long silentAfterMs) {
+    return stepMs > Math.max(MIN_GAP_MS, silentAfterMs / 2);
+  }
+
+  /** Records that the partition, with {@code sourceCount} sources, could receive nothing. */
+  public void recordGap(long startMs, long endMs, int sourceCount) {
+    if (startMs == 0 || sourceCount == 0) {
+      return;
+    }
+    lastGapEndMs = Math.max(startMs, endMs);
+    sourcePeriods.values().forEach(periods -> periods.addUnknownTime(lastGapEndMs - startMs));
+    long unreachableCount =
+        viewPeriods.values().stream().mapToLong(ViewPeriods::getUnreachableCount).sum();
+    Period period = new Period(startMs, Rows.ABSENT, Math.max(0, sourceCount - unreachableCount));
+    drafts.add(new Draft(EventRows.GAP_TYPE, "", "", lastGapEndMs, period, Map.of()));
+    flushEvents(endMs);
+  }
+
+  /** Call this when a version history starts that may lack entries of the former one. */
+  public void startLineage(long historyId) {
+    lineage = (int) (historyId >>> Integer.SIZE);
+    lineageStartNumber = events.getLastNumber();
+  }
+
+  /** Follows an edit that is about to be applied to {@code catalog}. */
+  public void applyEdit(SegmentCatalog catalog, CatalogEdit edit) {
+    if (catalog.applyEdit(edit) != null) {
+      events.applyEdit(catalog, edit);
+      samples.applyEdit(catalog, edit);
+    }
+  }
+
+  /**
+   * Ends the conditions of a source that leaves the topology. Call {@link #flushEvents} after it.
+   */
+  public void endSource(int handle, ActorAddress source, ActorAddress view, long unixMs) {
+    for (String name : sourcePeriods.keySet()) {
+      applySourceTransition(
+          new Transition(Transition.Kind.END, name, view, handle, unixMs, Map.of()), source);
+    }
+  }
+
+  /** Like {@link #endSource}. */
+  public void endView(ActorAddress view, long unixMs) {
+    for (String name : List.copyOf(getViewPeriods(view).startsMs.keySet())) {
+      applyViewTransition(
+          new Transition(Transition.Kind.END, name, view, Transition.NO_SOURCE, unixMs, Map.of()));
+    }
+    applyViewTransition(
+        new Transition(Transition.Kind.UNREACHABLE_COUNT, "", view, 0, unixMs, Map.of()));
+  }
+
+  /** Returns the state that moves with a source; usually empty. */
+  public byte[] exportSource(int handle) {
+    WireWriter output = new WireWriter(0);
+    sourcePeriods.forEach((name, periods) -> {
+      if (periods.containsSource(handle)) {
+        periods.writeSource(handle, 0, output.writeString(name));
+      }
+    });
+    return output.toByteArray();
+  }
+
+  /** Replaces the state of a source by a result of {@link #exportSource}. */
+  public void importSource(int handle, byte[] state) {
+    sourcePeriods.values().forEach(periods -> periods.removeSource(handle));
+    for (WireReader input = new WireReader(state); input.hasRemaining(); ) {
+      sourcePeriods
+          .computeIfAbsent(input.readString(), _ -> new SourcePeriods())
+          .readSource(handle, 0, input);
+    }
+  }
+
+  /** Returns the state that moves with a view. */
+  public byte[] exportView(ActorAddress view) {
+    return viewPeriods.containsKey(view)
+        ? getViewPeriods(view).write(new WireWriter()).toByteArray()
+        : new byte[0];
+  }
+
+  /** Replaces the state of a view by a result of {@link #exportView}. */
+  public void importView(ActorAddress view, byte[] state) {
+    viewPeriods.compute(
+        view, (_, _) -> state.length == 0 ? null : ViewPeriods.read(new WireReader(state)));
+  }
+
+  public void writeSnapshot(WireWriter output) {
+    output.writeInt(lineage).writeVarLong(lineageStartNumber);
+    output.writeVarLong(lastRecordedMs).writeVarLong(lastGapEndMs);
+    events.writeSnapshot(output);
+    samples.writeSnapshot(output);
+    output.writeList(
+        sourcePeriods.entrySet(),
+        (writer, entry) -> entry.getValue().writeSnapshot(writer.writeString(entry.getKey())));
+    output.writeList(
+        viewPeriods.entrySet(),
+        (writer, entry) -> entry.getValue().write(MapCodec.writeAddress(writer, entry.getKey())));
+  }
+
+  /** Fills a new object. */
+  public void restoreSnapshot(WireReader input) {
+    lineage = input.readInt();
+    lineageStartNumber = input.readVarLong();
+    lastRecordedMs = input.readVarLong();
+    lastGapEndMs = input.readVarLong();
+    events.restoreSnapshot(input);
+    samples.restoreSnapshot(input);
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      sourcePeriods
+          .computeIfAbsent(input.readString(), _ -> new SourcePeriods())
+          .restoreSnapshot(input);
+    }
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      viewPeriods.put(MapCodec.readAddress(input), ViewPeriods.read(input));
+    }
+  }
+}

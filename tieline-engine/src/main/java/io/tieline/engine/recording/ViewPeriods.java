@@ -1,0 +1,46 @@
+package io.tieline.engine.recording;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What has been recorded about the present state of one view. */
+public final class ViewPeriods {
+  /** The conditions that the view is in, by name. */
+  final SortedMap<String, Long> startsMs = new TreeMap<>();
+
+  int unreachableCount;
+  long countChangeMs;
+
+  public boolean isInCondition(String name) {
+    return startsMs.containsKey(name);
+  }
+
+  /** Returns the number of its sources that are behind a lost feed. */
+  public int getUnreachableCount() {
+    return unreachableCount;
+  }
+
+  /** Returns when {@link #getUnreachableCount} last changed; 0 if never. */
+  public long getCountChangeMs() {
+    return countChangeMs;
+  }
+
+  WireWriter write(WireWriter output) {
+    output.writeVarLong(unreachableCount).writeVarLong(countChangeMs);
+    return output.writeList(
+        startsMs.entrySet(),
+        (writer, entry) -> writer.writeString(entry.getKey()).writeVarLong(entry.getValue()));
+  }
+
+  static ViewPeriods read(WireReader input) {
+    ViewPeriods periods = new ViewPeriods();
+    periods.unreachableCount = input.readVarInt();
+    periods.countChangeMs = input.readVarLong();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      periods.startsMs.put(input.readString(), input.readVarLong());
+    }
+    return periods;
+  }
+}

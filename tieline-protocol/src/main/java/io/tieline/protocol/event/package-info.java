@@ -1,0 +1,2 @@
+/** The requests and replies with which a client reads the event log. */
+package io.tieline.protocol.event;
