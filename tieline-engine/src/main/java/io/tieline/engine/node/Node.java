@@ -21,6 +21,7 @@ import io.tieline.engine.rule.ScanService;
 import io.tieline.engine.salvage.SalvageService;
 import io.tieline.engine.salvage.SalvageTarget;
 import io.tieline.engine.standby.StandbyService;
+import io.tieline.engine.timeline.TimelineService;
 import io.tieline.engine.topology.PartitionClient;
 import io.tieline.engine.topology.TopologyService;
 import io.tieline.protocol.admin.AdminClient;
@@ -64,6 +65,7 @@ public final class Node {
   private final StandbyService standbyService;
   private final ParentService parentService;
   private final ReadingService readingService;
+  private final TimelineService timelineService;
   private boolean replicating;
 
   public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
@@ -101,6 +103,9 @@ public final class Node {
     PartitionQueries partitionQueries = new PartitionQueries(directory, controlClient);
     queryService = new QueryService(loop, controlServer, partitionQueries, partitionHost);
     readingService = new ReadingService(loop, controlServer, partitionQueries, partitionHost);
+    timelineService =
+        new TimelineService(loop, self, directory, controlClient, queryService, partitionHost);
+    timelineService.registerControlMethods(controlServer);
     parentService =
         new ParentService(controlServer, partitionQueries, partitionClient, partitionHost);
     voterVersions =
@@ -255,6 +260,10 @@ public final class Node {
 
   public ParentService getParentService() {
     return parentService;
+  }
+
+  public TimelineService getTimelineService() {
+    return timelineService;
   }
 
   public ReadingService getReadingService() {

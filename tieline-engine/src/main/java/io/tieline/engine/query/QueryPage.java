@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the first matches after a cursor, from any number of partitions. */
@@ -21,6 +23,7 @@ public final class QueryPage {
   boolean topologyChanging;
   final PartitionCoverage coverage = new PartitionCoverage();
 
+  final LongArrayList viewKeys = new LongArrayList();
   private final int limit;
 
   /** The matches of walks over whole partitions, which visit each view once. */
@@ -46,6 +49,11 @@ public final class QueryPage {
 
   public List<Match> listMatches() {
     return matches.values().stream().limit(limit).toList();
+  }
+
+  /** Returns the key of each view that {@link QueryRequest#VIEW_KEYS} has visited. */
+  public LongStream streamViewKeys() {
+    return LongStream.of(viewKeys.toLongArray());
   }
 
   /** Returns the number of matches on all pages. */
@@ -119,6 +127,7 @@ public final class QueryPage {
         matchCountsByView.entrySet(),
         (writer, entry) -> writer.writeVarLong(entry.getKey()).writeVarLong(entry.getValue()));
     output.writeList(List.copyOf(matches.values()), (writer, match) -> match.write(writer));
+    output.writeVarLong(viewKeys.size()).writeLongs(viewKeys.toLongArray(), 0, viewKeys.size());
     return output.writeList(
         List.copyOf(unreachableSiteIndexes), (writer, index) -> writer.writeVarLong(index));
   }
@@ -134,6 +143,9 @@ public final class QueryPage {
       if (canContain(match.rank().severity(), match.rank().id())) {
         addMatch(match);
       }
+    }
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      viewKeys.addLong(input.readLong());
     }
     unreachableSiteIndexes.addAll(input.readList(WireReader::readVarInt));
   }

@@ -17,6 +17,9 @@ public record QueryRequest(
   /** The highest {@code limit}. The lowest is 1. */
   public static final int MAX_LIMIT = 1_000;
 
+  /** Collects {@link QueryPage#streamViewKeys} instead of matches. */
+  public static final QueryRequest VIEW_KEYS = new QueryRequest("", List.of(), "", Rank.START, 1);
+
   WireWriter write(WireWriter output) {
     output.writeString(name).writeList(columnNames, WireWriter::writeString).writeString(search);
     return after.write(output).writeVarLong(limit - 1);

@@ -156,8 +156,11 @@ public final class QueryService {
       if (owner == null || !owner.hasCurrentProof() || loop.getNowNs() >= deadlineNs) {
         throw new AdminException("not a confirmed owner, or the query timed out in the queue");
       }
-      QueryScan scan =
-          new QueryScan(partitionId, owner.getGraph(), request, page, scope == Scope.PARTITION);
+      GraphWalk.Visitor scan =
+          request.equals(QueryRequest.VIEW_KEYS)
+              ? new ViewKeyScan(owner.getGraph().getViews(), page)
+              : new QueryScan(
+                  partitionId, owner.getGraph(), request, page, scope == Scope.PARTITION);
       GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
       if (scope == Scope.PARTITION) {
         walk.addAllSourceViews();
@@ -171,7 +174,9 @@ public final class QueryService {
       recordTopology(partitionId);
       return walk.runSlices(loop, () -> host.findOwner(partitionId) == owner)
           .thenApply(complete -> {
-            scan.flushMatchCount();
+            if (scan instanceof QueryScan queryScan) {
+              queryScan.flushMatchCount();
+            }
             // An edit in place can be activated between two slices.
             recordTopology(partitionId);
             return walk;

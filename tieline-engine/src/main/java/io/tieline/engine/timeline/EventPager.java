@@ -1,0 +1,100 @@
+package io.tieline.engine.timeline;
+
+import io.tieline.engine.timeline.EventCursor.Position;
+import io.tieline.engine.timeline.EventRead.Entry;
+import io.tieline.engine.timeline.EventRead.Reply;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.event.EventPage;
+import io.tieline.protocol.event.EventQuery;
+import io.tieline.protocol.event.RecordedEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Merges the partitions' events into one page, by the time of their recording. */
+final class EventPager {
+  private static final int MIN_PARTITION_LIMIT = 256;
+
+  /** The partitions together may return this many times the events that the page takes. */
+  private static final int READ_AHEAD_FACTOR = 2;
+
+  /** The page must fit into a control reply. */
+  private static final int MAX_PAGE_BYTES = 2 << 20;
+
+  private final EventQuery query;
+  private final EventCursor cursor;
+  private final Map<Integer, Reply> replies = new TreeMap<>();
+
+  /** Throws {@link IllegalArgumentException} for an invalid cursor. */
+  EventPager(EventQuery query) {
+    this.query = query;
+    cursor = EventCursor.decode(query.cursor(), query.newestFirst());
+  }
+
+  CompletableFuture<EventPage> readPage(OwnerCalls calls, ClusterMap map, Scope scope) {
+    int partitionCount = map.getSites().stream().mapToInt(site -> site.partitions().size()).sum();
+    int share =
+        Math.max(
+            MIN_PARTITION_LIMIT, READ_AHEAD_FACTOR * query.limit() / Math.max(1, partitionCount));
+    EventQuery request = query.withCursor("").withLimit(Math.min(query.limit(), share));
+    return calls
+        .callOwners(
+            map,
+            EventRead.METHOD,
+            scope,
+            id -> EventRead.encodeRequest(request, cursor.positions().get(id)),
+            (id, reply) -> replies.put(id, Reply.read(reply)))
+        .thenApply(this::createPage);
+  }
+
+  private EventPage createPage(List<String> unreachableSites) {
+    int sign = query.newestFirst() ? -1 : 1;
+    PriorityQueue<Map.Entry<Integer, Reply>> queue =
+        new PriorityQueue<>(
+            Comparator.comparingLong((Map.Entry<Integer, Reply> part) ->
+                    sign * part.getValue().entries().element().event().recordedUnixMs())
+                .thenComparing(Map.Entry::getKey));
+    for (Map.Entry<Integer, Reply> part : replies.entrySet()) {
+      advanceCursor(part, part.getValue().start().number());
+      if (!part.getValue().entries().isEmpty()) {
+        queue.add(part);
+      }
+    }
+    List<RecordedEvent> events = new ArrayList<>();
+    for (int byteCount = 0;
+        !queue.isEmpty() && events.size() < query.limit() && byteCount < MAX_PAGE_BYTES; ) {
+      Map.Entry<Integer, Reply> part = queue.remove();
+      Entry entry = part.getValue().entries().remove();
+      events.add(entry.event());
+      byteCount += entry.byteCount();
+      advanceCursor(part, entry.number());
+      if (!part.getValue().entries().isEmpty()) {
+        queue.add(part);
+      } else if (part.getValue().hasMore()) {
+        // Its next event may precede those of the other partitions.
+        break;
+      }
+    }
+    return new EventPage(
+        events,
+        cursor.encode(),
+        !queue.isEmpty() || replies.values().stream().anyMatch(Reply::hasMore),
+        replies.values().stream().anyMatch(Reply::gap),
+        unreachableSites);
+  }
+
+  private void advanceCursor(Map.Entry<Integer, Reply> part, long takenNumber) {
+    Reply reply = part.getValue();
+    cursor
+        .positions()
+        .put(
+            part.getKey(),
+            new Position(
+                reply.start().lineage(),
+                reply.entries().isEmpty() ? reply.endNumber() : takenNumber));
+  }
+}

@@ -1,0 +1,112 @@
+package io.tieline.engine.timeline;
+
+import io.tieline.engine.recording.EventRows;
+import io.tieline.engine.recording.RecordStream;
+import io.tieline.engine.recording.SampleRows;
+import io.tieline.engine.timeline.SampleSeries.Summary;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.RowSource;
+import io.tieline.store.Rows;
+import io.tieline.store.Segment;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads one partition's samples of a view, with one job outside the loop for each segment. */
+final class SampleRead {
+  static final OwnerCalls.Method METHOD =
+      new OwnerCalls.Method(
+          "partition.samples",
+          false,
+          (recording, _, request) -> new SampleRead(recording, request).start());
+
+  private static final ViewStatus[] STATUSES = ViewStatus.values();
+
+  private final OwnedRecording recording;
+  private final SampleRequest request;
+  private final long series;
+  private final SampleSeries samples;
+  private final List<RecordStream.Batch> batches;
+  private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private final Rows rows = new Rows();
+  private final WireWriter reply = new WireWriter();
+  private final CompletableFuture<WireWriter> result = new CompletableFuture<>();
+
+  private SampleRead(OwnedRecording recording, WireReader input) {
+    this.recording = recording;
+    request = SampleRequest.read(input);
+    series = EventRows.computeKey(request.view().toString());
+    samples = new SampleSeries(SampleRequest.roundStepMs(request.stepMs(), SampleRows.INTERVAL_MS));
+    RecordStream stream = recording.graph().getRecording().getSamples();
+    samples.retainedFromUnixMs = stream.computeRetainedFromMs(recording.getCatalog());
+    batches = stream.listBatches();
+    for (Segment segment : recording.getCatalog().listSegments(Segment.Kind.SAMPLES)) {
+      if (!segment.lost()
+          && segment.maxSavedMs() > request.fromUnixMs()
+          && segment.minSavedMs() - SampleRows.LEAF_INTERVAL_MS <= request.toUnixMs()) {
+        segments.add(segment);
+      }
+    }
+  }
+
+  private CompletableFuture<WireWriter> start() {
+    readNextSegment(true);
+    return result;
+  }
+
+  private void readNextSegment(boolean succeeded) {
+    Segment segment = segments.poll();
+    if (!succeeded || (segment != null && !recording.history().prepareSegment(segment))) {
+      result.completeExceptionally(new AdminException("a segment of samples is being fetched"));
+    } else if (segment == null) {
+      recording.files().runSearch(_ -> readBatches(), _ -> result.complete(reply));
+    } else {
+      recording
+          .files()
+          .runSearch(
+              opener -> {
+                for (RowSource source = opener.openSegment(segment).openSeries(series);
+                    source.readRows(rows.clear()); ) {
+                  addRows();
+                }
+              },
+              this::readNextSegment);
+    }
+  }
+
+  private void readBatches() {
+    for (RecordStream.Batch batch : batches) {
+      batch.readRows(rows.clear());
+      addRows();
+    }
+    samples.write(reply);
+  }
+
+  private void addRows() {
+    int field = request.field();
+    for (int row = 0; row < rows.getCount(); row++) {
+      long startMs = rows.get(row, SampleRows.START);
+      long durationMs = rows.get(row, SampleRows.END) - startMs;
+      if (rows.getSeries(row) == series
+          && startMs + durationMs > request.fromUnixMs()
+          && startMs <= request.toUnixMs()) {
+        ViewStatus status = STATUSES[(int) rows.get(row, SampleRows.STATUS)];
+        long mean = rows.get(row, SampleRows.getMeanColumn(field));
+        samples.addInterval(
+            startMs,
+            mean == Rows.ABSENT
+                ? Summary.createEmpty(durationMs, status)
+                : new Summary(
+                    durationMs,
+                    status,
+                    durationMs,
+                    SampleRows.getMinimum(rows, row, field),
+                    (double) mean,
+                    SampleRows.getMaximum(rows, row, field)));
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.tieline.engine.timeline;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.query.QueryPage;
+import io.tieline.engine.query.QueryRequest;
+import io.tieline.engine.query.QueryService;
+import io.tieline.engine.recording.EventRows;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Finds the views below a view in the present topology, and caches them for its followers. */
+final class ScopeResolver {
+  private static final int MAX_ENTRY_COUNT = 256;
+  private static final long LIFETIME_NS = 30_000_000_000L;
+  private static final long INCOMPLETE_LIFETIME_NS = 1_000_000_000L;
+
+  private record Entry(Scope scope, long topologyVersionSum, long expiryNs) {}
+
+  private final EventLoop loop;
+  private final QueryService queries;
+  private final SequencedMap<ActorAddress, Entry> entries = new LinkedHashMap<>();
+
+  ScopeResolver(EventLoop loop, QueryService queries) {
+    this.loop = loop;
+    this.queries = queries;
+  }
+
+  /** {@code view} is an address, or empty for all actors. */
+  CompletableFuture<Scope> resolveScope(ClusterMap map, String view) {
+    if (view.isEmpty()) {
+      return CompletableFuture.completedFuture(Scope.ALL);
+    }
+    ActorAddress address = ActorAddress.parse(view);
+    Entry cached = entries.get(address);
+    if (cached != null
+        && cached.topologyVersionSum() == map.sumTopologyVersions()
+        && loop.getNowNs() < cached.expiryNs()) {
+      return CompletableFuture.completedFuture(cached.scope());
+    }
+    CompletableFuture<Scope> result = new CompletableFuture<>();
+    queries.queryView(
+        map,
+        QueryRequest.VIEW_KEYS,
+        address,
+        page -> result.complete(cacheScope(map, address, page)),
+        failure -> result.completeExceptionally(new ActorLookupException(address, failure)));
+    return result;
+  }
+
+  private Scope cacheScope(ClusterMap map, ActorAddress address, QueryPage page) {
+    Entry former = entries.remove(address);
+    // A walk can miss a view that is moving, whose events a cursor would then pass.
+    long[] formerKeys =
+        former != null && page.isTopologyChanging() ? former.scope().keys() : new long[0];
+    Scope scope =
+        Scope.create(
+            LongStream.concat(
+                LongStream.concat(Arrays.stream(formerKeys), page.streamViewKeys()),
+                LongStream.of(EventRows.computeKey(address.toString()))),
+            page.listUnreachableSites(map));
+    boolean complete = !page.isTopologyChanging() && scope.unreachableSites().isEmpty();
+    entries.put(
+        address,
+        new Entry(
+            scope,
+            map.sumTopologyVersions(),
+            loop.getNowNs() + (complete ? LIFETIME_NS : INCOMPLETE_LIFETIME_NS)));
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      entries.pollFirstEntry();
+    }
+    return scope;
+  }
+}

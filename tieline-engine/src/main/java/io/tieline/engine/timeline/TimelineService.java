@@ -1,0 +1,169 @@
+package io.tieline.engine.timeline;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.engine.partition.explain.PartitionQueries;
+import io.tieline.engine.query.QueryService;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.event.EventPage;
+import io.tieline.protocol.event.EventQuery;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Answers requests for events, samples and reports on any node. Call it on the event loop. A result
+ * fails with {@link IllegalArgumentException} for an invalid request, with {@link
+ * ActorLookupException}, or with {@link AdminException} if the request may be repeated.
+ */
+public final class TimelineService {
+  private static final long POLL_INTERVAL_NS = 250_000_000;
+  private static final long NS_PER_MS = 1_000_000;
+  private static final int MAX_RUNNING_COUNT = 512;
+
+  private final EventLoop loop;
+  private final Directory directory;
+  private final PartitionQueries partitions;
+  private final OwnerCalls calls;
+  private final ScopeResolver scopes;
+  private int runningCount;
+
+  public TimelineService(
+      EventLoop loop,
+      NodeInfo self,
+      Directory directory,
+      ControlClient client,
+      QueryService queries,
+      PartitionHost host) {
+    this.loop = loop;
+    this.directory = directory;
+    partitions = new PartitionQueries(directory, client);
+    calls = new OwnerCalls(self, client, partitions, host);
+    scopes = new ScopeResolver(loop, queries);
+  }
+
+  public void registerControlMethods(ControlServer server) {
+    List.of(EventRead.METHOD, SampleRead.METHOD, ReportRead.METHOD)
+        .forEach(method -> calls.registerMethod(server, method));
+    server.register(EventQuery.METHOD, Role.VIEWER, this::handleEventQuery);
+  }
+
+  private void handleEventQuery(WireReader request, ControlCallback reply) {
+    CompletableFuture.completedFuture(request)
+        .thenCompose(input -> readEvents(EventQuery.read(input)))
+        .whenComplete((page, failure) -> {
+          if (failure == null) {
+            reply.onSuccess(page.write(new WireWriter()));
+          } else {
+            reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
+          }
+        });
+  }
+
+  public CompletableFuture<EventPage> readEvents(EventQuery query) {
+    return runRequest(_ -> pollEvents(query, loop.getNowNs() + query.waitMs() * NS_PER_MS));
+  }
+
+  private CompletableFuture<EventPage> pollEvents(EventQuery query, long deadlineNs) {
+    ClusterMap map = getMap();
+    EventPager pager = new EventPager(query);
+    return scopes
+        .resolveScope(map, query.view())
+        .thenCompose(scope -> pager.readPage(calls, map, scope))
+        .thenCompose(page -> {
+          if (!page.events().isEmpty()
+              || page.hasMore()
+              || page.gap()
+              || loop.getNowNs() >= deadlineNs) {
+            return CompletableFuture.completedFuture(page);
+          }
+          CompletableFuture<EventQuery> next = new CompletableFuture<>();
+          loop.createTimer(() -> next.complete(query.withCursor(page.nextCursor())))
+              .scheduleBy(Math.min(deadlineNs, loop.getNowNs() + POLL_INTERVAL_NS));
+          return next.thenCompose(nextQuery -> pollEvents(nextQuery, deadlineNs));
+        });
+  }
+
+  public CompletableFuture<SampleSeries> readSamples(SampleRequest request) {
+    SampleSeries series = new SampleSeries(request.stepMs());
+    return runRequest(map ->
+        calls
+            .callOwners(
+                map,
+                SampleRead.METHOD,
+                Scope.ALL,
+                _ -> request.write(new WireWriter()),
+                (_, reply) -> series.addReply(reply))
+            .thenCompose(unreachableSites -> {
+              series.unreachableSites = unreachableSites;
+              return series.isEmpty() && unreachableSites.isEmpty()
+                  ? checkExistence(request.view()).thenApply(_ -> series)
+                  : CompletableFuture.completedFuture(series);
+            }));
+  }
+
+  private CompletableFuture<Boolean> checkExistence(ActorAddress view) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    partitions.findPartition(
+        view,
+        _ -> result.complete(true),
+        failure -> {
+          if (failure.kind() == Explanation.Kind.NOT_FOUND) {
+            result.completeExceptionally(new ActorLookupException(view, failure));
+          }
+          result.complete(true);
+        });
+    return result;
+  }
+
+  public CompletableFuture<Report> computeReport(ReportRequest request) {
+    Report report = new Report();
+    return runRequest(map ->
+        scopes
+            .resolveScope(map, request.view())
+            .thenCompose(scope ->
+                calls.callOwners(
+                    map,
+                    ReportRead.METHOD,
+                    scope,
+                    _ -> request.write(new WireWriter()),
+                    (_, reply) -> report.addReply(reply)))
+            .thenApply(unreachableSites -> {
+              report.unreachableSites = unreachableSites;
+              return report;
+            }));
+  }
+
+  private <T> CompletableFuture<T> runRequest(
+      Function<ClusterMap, CompletableFuture<T>> operation) {
+    if (runningCount >= MAX_RUNNING_COUNT) {
+      return CompletableFuture.failedFuture(
+          new AdminException(
+              "this node is answering " + MAX_RUNNING_COUNT + " requests for history"));
+    }
+    runningCount++;
+    return CompletableFuture.completedFuture(operation)
+        .thenCompose(started -> started.apply(getMap()))
+        .whenComplete((_, _) -> runningCount--);
+  }
+
+  private ClusterMap getMap() {
+    ClusterMap map = directory.getMap();
+    if (map == null) {
+      throw new AdminException("this node has not joined a cluster yet");
+    }
+    return map;
+  }
+}
