@@ -7,6 +7,8 @@ import io.tieline.cli.OutputOptions;
 import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
+import io.tieline.client.View;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.Freshness;
@@ -14,7 +16,6 @@ import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.runtime.ControlCharacters;
-import io.tieline.server.http.ViewJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,8 @@ public final class WatchCommand implements Callable<Integer> {
             "there is no view " + ControlCharacters.replaceAll(address.toString()));
       }
       ViewSnapshot snapshot = subscription.getSnapshot();
-      Freshness freshness = ViewJson.computeFreshness(snapshot);
+      Freshness freshness =
+          snapshot == null ? Freshness.NO_COPY : new View(snapshot).getFreshness();
       long version = snapshot == null ? -1 : snapshot.getVersion();
       boolean isStale = freshness.status() == ViewStatus.STALE;
       // A link that has just opened gets a second for its row and its first proof.

@@ -8,6 +8,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.cluster.RemoteDirectory;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.ViewPage;
 import io.tieline.protocol.ingest.SourceReport;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.control.ControlCallback;
@@ -24,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The control calls of a broker source, which has the role {@code ingest}. Thread-safe. */
+/** The control calls of the connectors. Thread-safe. */
 public final class TopologyQueries {
   private static final long TIMEOUT_NS = 20_000_000_000L;
   private static final long VERSION_TIMEOUT_NS = 2_000_000_000L;
@@ -133,6 +134,30 @@ public final class TopologyQueries {
               failureCount++;
               result.completeExceptionally(new IOException(failure));
             }));
+  }
+
+  /** Needs the role {@code viewer}. After a failure, the next call asks another replica. */
+  public CompletableFuture<ViewPage> listViews(int partitionId, int firstIndex) {
+    CompletableFuture<ViewPage> result = new CompletableFuture<>();
+    loop.execute(() -> {
+      NodeInfo owner = directory.findOwner(partitionId);
+      if (owner == null) {
+        result.completeExceptionally(new IOException("the map lacks partition " + partitionId));
+        return;
+      }
+      control.call(
+          owner.endpoint(),
+          ViewPage.METHOD,
+          new WireWriter().writeVarLong(partitionId).writeVarLong(firstIndex),
+          VERSION_TIMEOUT_NS,
+          ControlCallback.of(
+              reply -> result.complete(ViewPage.read(reply)),
+              failure -> {
+                directory.reportNotOwner(partitionId, owner.name(), "");
+                result.completeExceptionally(new IOException(failure));
+              }));
+    });
+    return result;
   }
 
   /** Passes {@code report} to a node. After a failure, the next call selects another node. */

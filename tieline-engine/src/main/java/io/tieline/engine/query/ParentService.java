@@ -6,6 +6,7 @@ import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.partition.explain.PartitionQueries;
 import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -13,11 +14,13 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.ViewPage;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,7 @@ public final class ParentService {
     this.partitions = partitions;
     this.host = host;
     server.register(PARENTS_METHOD, Role.NODE, this::handleRequest);
+    server.register(ViewPage.METHOD, Role.VIEWER, this::handleViewPageRequest);
   }
 
   /** The result fails unless every partition that can have a parent answers, with one topology. */
@@ -106,6 +110,24 @@ public final class ParentService {
                     .thenComparing(ActorAddress::id))
             .toList(),
         replies.stream().anyMatch(Parents::topologyChanging));
+  }
+
+  private void handleViewPageRequest(WireReader request, ControlCallback reply) {
+    int partitionId = request.readVarInt();
+    int firstIndex = request.readIndex(Integer.MAX_VALUE);
+    PartitionState state = host.findOwnedState(partitionId);
+    if (state == null || state.getGraph() == null || host.withholdsState(partitionId)) {
+      reply.onFailure("not the owner");
+      return;
+    }
+    ViewTable views = state.getGraph().getViews();
+    List<ViewPage.Entry> entries = new ArrayList<>();
+    int view = firstIndex;
+    while (view < views.getCount() && entries.size() < ViewPage.MAX_ENTRY_COUNT) {
+      ActorAddress address = views.getNode(view++).address();
+      entries.add(new ViewPage.Entry(address, state.getGraph().listParents(address)));
+    }
+    reply.onSuccess(new ViewPage(entries, view < views.getCount()).write(new WireWriter()));
   }
 
   private void handleRequest(WireReader request, ControlCallback reply) {

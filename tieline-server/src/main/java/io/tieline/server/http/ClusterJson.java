@@ -3,6 +3,7 @@ package io.tieline.server.http;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;

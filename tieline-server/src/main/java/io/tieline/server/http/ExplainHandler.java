@@ -5,6 +5,7 @@ import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.InputList;
 import io.tieline.engine.relay.LinkService;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;

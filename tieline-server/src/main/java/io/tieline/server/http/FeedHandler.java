@@ -4,6 +4,7 @@ import io.tieline.csv.CsvException;
 import io.tieline.engine.partition.explain.FeedAdministration;
 import io.tieline.engine.partition.explain.FeedAdministration.Report;
 import io.tieline.engine.partition.explain.FeedSummary;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.FeedToken;
 import io.vertx.core.Future;

@@ -10,6 +10,7 @@ import io.tieline.engine.query.Match.Rank;
 import io.tieline.engine.query.QueryPage;
 import io.tieline.engine.query.QueryRequest;
 import io.tieline.engine.query.QueryService;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;

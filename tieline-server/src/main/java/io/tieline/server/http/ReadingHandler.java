@@ -8,6 +8,7 @@ import io.tieline.engine.query.ReadingPage;
 import io.tieline.engine.query.ReadingRequest;
 import io.tieline.engine.query.ReadingService;
 import io.tieline.engine.query.StoredReading;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.runtime.wire.MalformedDataException;

@@ -2,6 +2,7 @@ package io.tieline.server.http;
 
 import io.netty.util.NetUtil;
 import io.tieline.csv.CsvException;
+import io.tieline.formats.ViewJson;
 import io.tieline.runtime.Role;
 import io.tieline.server.http.Route.Access;
 import io.tieline.server.security.TokenFile;

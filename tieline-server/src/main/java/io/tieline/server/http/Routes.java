@@ -5,6 +5,7 @@ import static io.tieline.server.http.Route.createGet;
 import io.tieline.engine.node.Node;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.FeedAdministration;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.http.Route.Access;

@@ -3,13 +3,16 @@ package io.tieline.server.http;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.csv.CsvException;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
 import io.tieline.protocol.link.ViewSource.ReadResult;
+import io.tieline.transport.NettyLoop;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.ext.web.RoutingContext;
@@ -66,6 +69,13 @@ final class ViewHandler {
       throw createNotFound(address);
     }
     return address;
+  }
+
+  /** Returns the freshness of a read at this moment. */
+  static Freshness computeFreshness(@Nullable ViewSnapshot snapshot) {
+    return snapshot == null
+        ? Freshness.NO_COPY
+        : snapshot.getFreshness(NettyLoop.readClockNs(), System.currentTimeMillis());
   }
 
   static HttpProblem createNotFound(ActorAddress address) {
@@ -268,7 +278,7 @@ final class ViewHandler {
         json,
         address,
         snapshot,
-        ViewJson.computeFreshness(snapshot),
+        computeFreshness(snapshot),
         pinned == null ? Map.of() : pinned.attributes());
   }
 }

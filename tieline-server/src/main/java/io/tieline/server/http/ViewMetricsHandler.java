@@ -88,7 +88,7 @@ final class ViewMetricsHandler {
       if (!results.get(index).notFound()) {
         ViewSnapshot newest = views.findCached(addresses.get(index));
         ViewSnapshot snapshot = newest == null ? results.get(index).snapshot() : newest;
-        metrics.addView(addresses.get(index), snapshot, ViewJson.computeFreshness(snapshot));
+        metrics.addView(addresses.get(index), snapshot, ViewHandler.computeFreshness(snapshot));
       }
     }
     return metrics.formatText();

@@ -1,6 +1,6 @@
 package io.tieline.server.rule;
 
-import static io.tieline.server.http.ViewJson.formatName;
+import static io.tieline.formats.ViewJson.formatName;
 
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.CommandStatus;

@@ -1,12 +1,12 @@
 package io.tieline.server.websocket;
 
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.StreamKind;
-import io.tieline.server.http.ViewJson;
 
 /** Writes a publisher's records as a JSON array of messages. They contain no text from users. */
 final class JsonEncoder implements AddressSession.Transport {

@@ -1,11 +1,11 @@
 package io.tieline.server.websocket;
 
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.server.http.ViewJson;
 import java.io.StringWriter;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;

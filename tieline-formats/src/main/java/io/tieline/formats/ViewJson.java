@@ -1,4 +1,4 @@
-package io.tieline.server.http;
+package io.tieline.formats;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
@@ -7,7 +7,6 @@ import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
-import io.tieline.transport.NettyLoop;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -52,13 +51,6 @@ public final class ViewJson {
     attributes.forEach((name, values) -> writeStrings(json, name, values));
   }
 
-  /** Returns the freshness of a read at this moment. */
-  public static Freshness computeFreshness(@Nullable ViewSnapshot snapshot) {
-    return snapshot == null
-        ? Freshness.NO_COPY
-        : snapshot.getFreshness(NettyLoop.readClockNs(), System.currentTimeMillis());
-  }
-
   /** Writes a row, in {@link RowLayout}, as an object with the schema's fields. */
   public static void writeValue(JsonGenerator json, ActorSchema schema, long[] row) {
     json.writeStartObject();
@@ -70,7 +62,7 @@ public final class ViewJson {
     json.writeEndObject();
   }
 
-  static void writeField(JsonGenerator json, String name, long value) {
+  public static void writeField(JsonGenerator json, String name, long value) {
     if (value == ActorSchema.NULL) {
       json.writeNullProperty(name);
     } else {
@@ -83,13 +75,13 @@ public final class ViewJson {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  static void writeStrings(JsonGenerator json, String name, List<String> values) {
+  public static void writeStrings(JsonGenerator json, String name, List<String> values) {
     json.writeArrayPropertyStart(name);
     values.forEach(json::writeString);
     json.writeEndArray();
   }
 
-  static void writeOptionalNumber(JsonGenerator json, String name, long value) {
+  public static void writeOptionalNumber(JsonGenerator json, String name, long value) {
     if (value == Freshness.UNKNOWN) {
       json.writeNullProperty(name);
     } else {
