@@ -1,5 +1,6 @@
 """A rule whose commands switch the supply of its own meters."""
 
+import hmac
 import http.server
 import json
 import threading
@@ -9,6 +10,7 @@ from cluster import REGION, ClusterTest, run_command, send_request
 
 METERS = range(20)
 DEMAND_W = 3000
+SECRET = "0123456789abcdef"
 
 
 class ClosedLoopTest(ClusterTest):
@@ -24,7 +26,9 @@ class ClosedLoopTest(ClusterTest):
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                command = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                command = json.loads(body)
+                command["signed"] = self.headers["Tieline-Signature"] == "sha256=" + hmac.new(SECRET.encode(), body, "sha256").hexdigest()
                 status = test.answer_status
                 if status == 204 and test.commands.setdefault(command["id"], command) is command:
                     gateway.powers_w = dict.fromkeys(METERS, None if command["action"] == "shed" else DEMAND_W)
@@ -86,6 +90,34 @@ class ClosedLoopTest(ClusterTest):
         self.assertEqual(send_request(f"{self.url}/v1/decisions")["decisions"][0]["reason"], "cable repaired")
         self.assertIn("cable repaired", self.read_log("a-1"))
         self.assertNotIn("webhook-secret", self.read_log("a-1"))
+
+    def test_dispatcher_controls_a_signed_wildcard_rule(self) -> None:
+        self.start_breaker()
+
+        def run_rules(*arguments: str) -> str:
+            return self.check_command("rules", *arguments, "--url", self.url)
+
+        run_rules("inhibit", "--all", "--reason", "switching")
+        secret_file = str(self.write_file("secret", SECRET + "\n"))
+        self.apply_rules(dict(view="transformer/*", below=REGION, field="load_percent", shed_above=20, restore_below=10,
+                              restore="manual", restore_spread_ms=500, webhook_secret_file=secret_file))
+        self.assert_constant(self.list_commands, [], 2)
+        listing = run_rules("list", "--state", "inhibited")
+        self.assertEqual([(rule["view"], rule["value"]) for rule in json.loads(listing)["rules"]], [("transformer/T0", 24)])
+        self.assertNotIn(SECRET, listing)
+        run_rules("release", "--all", "--reason", "done")
+        self.wait_until(lambda: send_request(f"{self.url}/v1/rules")["wildcard_rules"][0]["shed_count"], 1)
+        run_rules("inhibit", "rule", "--reason", "crew on site")
+        run_rules("restore", "rule", "--view", "transformer/*", "--reason", "repaired")
+        self.wait_until(self.list_commands, ["shed condition", "restore operator"])
+        self.assertIn("outcome acknowledged", run_rules("shed", "rule", "--view", "transformer/T0", "--reason", "alarm"))
+        self.assertTrue(all(command["signed"] for command in self.commands.values()))
+
+        first = send_request(f"{self.url}/v1/decisions?rule=rule&view=transformer/T0&limit=1")
+        second = json.loads(run_rules("decisions", "--limit", "1", "--cursor", first["next_cursor"]))
+        self.assertEqual([page["decisions"][0]["reason"] for page in (first, second)], ["alarm", "repaired"])
+        for query in ("decisions?cursor=x", "decisions?view=T0", "rules?state=open", "rules?cursor=gA"):
+            self.assertEqual(send_request(f"{self.url}/v1/{query}").get("status"), 400, query)
 
     def test_command_reaches_the_second_address_of_its_webhook(self) -> None:
         hosts_file = self.write_file("hosts", "127.0.0.2 scada.test\n127.0.0.1 scada.test localhost\n")

@@ -48,6 +48,16 @@ public non-sealed interface ViewType extends ActorType {
     return Long.MAX_VALUE;
   }
 
+  /** Returns what a rule can watch besides the fields of the schema. */
+  default List<PercentField> getPercentFields() {
+    return List.of();
+  }
+
+  /** Returns whether wildcard rules omit the view with {@code parameters}. */
+  default boolean isCritical(Row parameters) {
+    return false;
+  }
+
   /**
    * Adds the contribution of {@code input}. The engine may call this any number of times for one
    * row, so the contribution must depend on {@code input} alone.

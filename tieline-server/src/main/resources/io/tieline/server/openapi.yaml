@@ -216,6 +216,12 @@ paths:
     get:
       operationId: listRules
       summary: List the load-shedding rules and their states, which docs/rules.md describes. Needs the role viewer.
+      parameters:
+        - {name: rule, in: query, schema: {type: string}}
+        - {name: view, in: query, schema: {type: string}}
+        - {name: cursor, in: query, schema: {type: string}, description: The next_cursor of the previous page.}
+        - {name: state, in: query, schema: {type: string, enum: [all, shed, unknown, awaiting_restore, holding, blocked, inhibited]}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 10000}, description: "At most 10,000 are listed."}
       responses:
         "200":
           description: The rules by name, without their webhooks. Those of unreachable sites are missing.
@@ -223,33 +229,91 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [rules, removed_rules, unreachable_sites]
+                required: [rules, removed_rules, wildcard_rules, inhibits, unreachable_sites, next_cursor]
                 properties:
                   rules: {type: array, items: {type: object}}
                   removed_rules: {type: array, items: {type: object}, description: "Removed rules whose load may still be shed."}
+                  wildcard_rules: {type: array, items: {type: object}}
+                  inhibits: {type: array, items: {type: object}}
+                  next_cursor: {type: [string, "null"]}
                   unreachable_sites: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/inhibit:
+    post:
+      operationId: inhibitAllRules
+      summary: Stop all rules from deciding. Needs the role dispatcher.
+      requestBody: {$ref: "#/components/requestBodies/RuleAction"}
+      responses:
+        "200":
+          description: It is in force in every site. Otherwise a 503 problem has unreachable_sites.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/release:
+    post:
+      operationId: releaseAllRules
+      summary: End the inhibit of all rules. Needs the role dispatcher.
+      requestBody: {$ref: "#/components/requestBodies/RuleAction"}
+      responses:
+        "200":
+          description: It is in force in every site. Otherwise a 503 problem has unreachable_sites.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/inhibit:
+    post:
+      operationId: inhibitRule
+      summary: Stop a rule from deciding. Needs the role dispatcher.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/RuleAction"}
+      responses:
+        "200":
+          description: It is in force in every site. Otherwise a 503 problem has unreachable_sites.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/release:
+    post:
+      operationId: releaseRule
+      summary: End the inhibit with this name and view. Needs the role dispatcher.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/RuleAction"}
+      responses:
+        "200":
+          description: It is in force in every site. Otherwise a 503 problem has unreachable_sites.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/shed:
+    post:
+      operationId: shedRule
+      summary: Send the shed of a rule, whatever its view shows. Needs the role dispatcher.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/RuleAction"}
+      responses:
+        "200":
+          description: The committed decision, which docs/rules.md describes. Its command may still be pending.
+          content:
+            application/json:
+              schema: {type: object}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/{name}/restore:
     post:
       operationId: restoreRule
-      summary: Send the restore of a rule that has shed, whatever its view shows. Needs the role admin.
+      summary: Send the restore of a rule that has shed, whatever its view shows. Needs the role dispatcher.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [reason]
-              additionalProperties: false
-              properties:
-                reason: {type: string, minLength: 1, maxLength: 500}
-                view: {type: string, description: "Needed if the rule has shed on several views."}
-                send_command: {type: boolean, default: true, description: "False only records that the load was restored by other means."}
+      requestBody: {$ref: "#/components/requestBodies/RuleAction"}
       responses:
         "200":
-          description: The committed decision, which docs/rules.md describes. Its command may still be pending.
+          description: The committed decision, which docs/rules.md describes. Its command may still be pending. A wildcard view gives the reply of an inhibit.
           content:
             application/json:
               schema: {type: object}
@@ -260,6 +324,10 @@ paths:
       summary: List the newest decisions of the load-shedding rules, which docs/rules.md describes. Needs the role viewer.
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "At most 4,000 are listed."}
+        - {name: from_unix_ms, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: rule, in: query, schema: {type: string}}
+        - {name: view, in: query, schema: {type: string}}
+        - {name: cursor, in: query, schema: {type: string}, description: The next_cursor of the previous page.}
       responses:
         "200":
           description: The decisions, newest first. Those of unreachable sites are missing.
@@ -270,6 +338,7 @@ paths:
                 required: [rule_count, decisions, unreachable_sites]
                 properties:
                   rule_count: {type: integer}
+                  next_cursor: {type: [string, "null"]}
                   decisions: {type: array, items: {type: object}}
                   unreachable_sites: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
@@ -350,6 +419,19 @@ paths:
         "200": {description: The file.}
         default: {$ref: "#/components/responses/Problem"}
 components:
+  requestBodies:
+    RuleAction:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [reason]
+            additionalProperties: false
+            properties:
+              reason: {type: string, minLength: 1, maxLength: 500}
+              view: {type: string, description: "One view of the rule; see docs/dispatching.md."}
+              send_command: {type: boolean, default: true, description: "False only records a shed or restore that was done by other means."}
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
@@ -498,7 +580,7 @@ components:
       type: object
       required: [role, cluster_id, node, nodes, sites]
       properties:
-        role: {type: string, enum: [ingest, viewer, admin], description: The caller's role.}
+        role: {type: string, enum: [ingest, viewer, dispatcher, admin], description: The caller's role.}
         cluster_id: {type: [string, "null"]}
         node: {$ref: "#/components/schemas/Node"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

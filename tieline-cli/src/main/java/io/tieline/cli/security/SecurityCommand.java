@@ -107,7 +107,7 @@ public final class SecurityCommand {
         names = "--role",
         required = true,
         paramLabel = "ROLE",
-        description = "ingest, viewer or admin.")
+        description = "ingest, viewer, dispatcher or admin.")
     String role;
 
     @Override

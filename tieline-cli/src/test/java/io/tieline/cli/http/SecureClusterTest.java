@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -283,6 +284,31 @@ class SecureClusterTest {
     assertThat(rules.toString()).doesNotContain("secret", "CERTIFICATE");
     assertThat(List.of(getStatus(ingestToken, "/v1/rules"), getStatus(viewerToken, "/v1/rules")))
         .containsExactly(403, 200);
+  }
+
+  @Test
+  void aDispatcherActsUnderItsTokensNameAndChangesNothingElse(@TempDir Path directory)
+      throws Exception {
+    String token = createAcceptedToken("alice", "dispatcher");
+    BiFunction<String, String, TestCluster.CommandResult> runRules =
+        (arguments, caller) ->
+            runCommand(
+                "rules %s --url=%s --ca-file=%s --token=%s"
+                    .formatted(arguments, nodes.url, caFile, caller)
+                    .split(" "));
+    for (String action :
+        List.of(
+            "inhibit --all", "release --all", "inhibit x", "release x", "shed x", "restore x")) {
+      assertThat(runRules.apply(action + " --reason=test", viewerToken).errors())
+          .contains("needs the role dispatcher");
+    }
+    Path file = Files.writeString(directory.resolve("rules.yaml"), "rules: []");
+    assertThat(runRules.apply("apply " + file, token).errors()).contains("admin");
+    assertThat(runRules.apply("inhibit --all --reason=test", token).exitCode()).isZero();
+    assertThat(nodes.get("/v1/rules").parseJson().at("/inhibits/0/operator").asString())
+        .isEqualTo("alice");
+    assertThat(getStatus(token, "/v1/rules")).isEqualTo(200);
+    assertThat(runRules.apply("release --all --reason=test", token).exitCode()).isZero();
   }
 
   @Test

@@ -13,9 +13,8 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ApplicationArchive;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.partition.state.VersionedState;
-import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleEvaluator;
-import io.tieline.engine.rule.RuleRestorer;
+import io.tieline.engine.rule.RuleMethods;
 import io.tieline.engine.rule.ScanService;
 import io.tieline.engine.rule.WebhookSender;
 import io.tieline.protocol.cluster.AcceptedSettings;
@@ -40,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -49,7 +47,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The data partitions of one node. Every method runs on the node's event loop. */
-public final class PartitionHost implements OwnedTables, IngestTargets {
+public final class PartitionHost implements OwnedTables, IngestTargets, RuleMethods.Host {
   /** The control method for {@link #submitCommand}: a varint partition id, then the command. */
   public static final String SUBMIT_METHOD = "partition.submit";
 
@@ -246,6 +244,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   /** Returns the coverage of a reply from the present state of a partition that this node owns. */
+  @Override
   public PartitionCoverage createCoverage(int partitionId) {
     ClusterMap map = getMap();
     PartitionState state = findOwnedState(partitionId);
@@ -341,36 +340,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
 
   public void registerControlMethods(ControlServer server) {
     FeedMethods.registerMethods(server, this);
-    server.register(
-        RuleAdministration.AUDIT_METHOD,
-        Role.VIEWER,
-        (request, reply) -> {
-          int partitionId = request.readVarInt();
-          Partition partition = partitions.get(partitionId);
-          if (partition == null || !isProvenOwner(partitionId)) {
-            reply.onFailure("not the owner");
-          } else {
-            reply.onSuccess(
-                partition
-                    .getRules()
-                    .writeAudit(
-                        createCoverage(partitionId).write(new WireWriter()), request.readVarInt()));
-          }
-        });
-    server.register(
-        RuleAdministration.LIST_METHOD,
-        Role.VIEWER,
-        (request, reply) ->
-            callRuleEvaluator(
-                request.readVarInt(),
-                reply,
-                (id, rules) -> rules.writeStatuses(createCoverage(id).write(new WireWriter()))));
-    server.register(
-        RuleRestorer.PREPARE_METHOD,
-        Role.ADMIN,
-        (request, reply) ->
-            callRuleEvaluator(
-                request.readVarInt(), reply, (id, rules) -> rules.prepareRestore(request)));
+    RuleMethods.registerMethods(server, this);
     server.register(
         SUBMIT_METHOD,
         Role.ADMIN,
@@ -511,16 +481,9 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     ownershipListeners.add(listener);
   }
 
-  private void callRuleEvaluator(
-      int partitionId,
-      ControlCallback reply,
-      BiFunction<Integer, RuleEvaluator, WireWriter> handler) {
-    RuleEvaluator evaluator = findRuleEvaluator(partitionId);
-    if (evaluator == null || !isProvenOwner(partitionId)) {
-      reply.onFailure("not the owner");
-    } else {
-      reply.onSuccess(handler.apply(partitionId, evaluator));
-    }
+  @Override
+  public @Nullable RuleEvaluator findProvenRuleEvaluator(int partitionId) {
+    return isProvenOwner(partitionId) ? findRuleEvaluator(partitionId) : null;
   }
 
   /** Returns the rules of a partition, if this node owns it. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of a partition's events and samples.
@@ -126,8 +127,10 @@ public final class Recording {
    *
    * @param value see {@link EventValues}
    */
-  public void appendEvent(String type, ActorAddress view, long unixMs, Map<String, Object> value) {
-    drafts.add(new Draft(type, view.toString(), "", unixMs, Period.NONE, value));
+  public void appendEvent(
+      String type, @Nullable ActorAddress view, long unixMs, Map<String, Object> value) {
+    drafts.add(
+        new Draft(type, view == null ? "" : view.toString(), "", unixMs, Period.NONE, value));
     flushEvents(unixMs);
   }
 

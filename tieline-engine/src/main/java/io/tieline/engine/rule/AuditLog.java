@@ -1,22 +1,37 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.rule.Decision.Cause;
 import io.tieline.engine.rule.Decision.Outcome;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The newest decisions of a partition, and every pending one. */
 final class AuditLog {
-  static final int MAX_DECISION_COUNT = 4_000;
+  private static final int BASE_DECISION_COUNT = 4_000;
+
+  /** Each rule state beyond this number adds room for a shed and its restore. */
+  private static final int BASE_RULE_COUNT = 1_000;
 
   /** A command that arrives with a moved rule can have the sequence of another rule's decision. */
-  private record Key(long sequence, String rule) {}
+  private record Key(long sequence, RuleKey rule) {}
 
   private final TreeMap<Key, Decision> decisions =
       new TreeMap<>(Comparator.comparingLong(Key::sequence).thenComparing(Key::rule));
+
+  /** The sequences of each rule's decisions. */
+  private final Map<RuleKey, TreeSet<Long>> sequences = new HashMap<>();
+
+  /** When the newest expired command expired; 0 if there is none. */
+  private long lastExpiryUnixMs;
 
   /** The highest sequence that this partition, or a former one of its rules, has issued. */
   private long lastSequence;
@@ -31,28 +46,77 @@ final class AuditLog {
 
   void addDecision(Decision decision) {
     raiseLastSequence(decision.sequence());
-    decisions.put(new Key(decision.sequence(), decision.rule()), decision);
-    if (decisions.size() > MAX_DECISION_COUNT) {
+    putDecision(decision);
+    sequences.computeIfAbsent(decision.getKey(), _ -> new TreeSet<>()).add(decision.sequence());
+  }
+
+  private void putDecision(Decision decision) {
+    decisions.put(new Key(decision.sequence(), decision.getKey()), decision);
+    if (decision.outcome() == Outcome.EXPIRED) {
+      lastExpiryUnixMs = Math.max(lastExpiryUnixMs, decision.getExpiresUnixMs());
+    }
+  }
+
+  private void removeDecision(Key key) {
+    decisions.remove(key);
+    sequences.computeIfPresent(
+        key.rule(), (rule, kept) -> kept.remove(key.sequence()) && kept.isEmpty() ? null : kept);
+  }
+
+  /** Removes the oldest decisions that are not pending, while there are too many. */
+  void removeOldestDecision(int ruleCount) {
+    int excess =
+        decisions.size() - BASE_DECISION_COUNT - 2 * Math.max(0, ruleCount - BASE_RULE_COUNT);
+    if (excess > 0) {
       decisions.entrySet().stream()
           .filter(entry -> entry.getValue().outcome() != Outcome.PENDING)
-          .findFirst()
-          .ifPresent(oldest -> decisions.remove(oldest.getKey()));
+          .limit(Math.min(2, excess))
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::removeDecision);
+    }
+  }
+
+  /**
+   * A rule repeats a command that has expired, and can be blocked again and again. Of such a
+   * series, the log keeps the first and the last two decisions. Call this before adding {@code
+   * next}.
+   */
+  void removeRepetition(DecisionProposal next) {
+    List<Decision> series = new ArrayList<>();
+    for (long sequence : sequences.getOrDefault(next.getKey(), new TreeSet<>()).descendingSet()) {
+      Decision decision = Objects.requireNonNull(decisions.get(new Key(sequence, next.getKey())));
+      if (decision.action() != next.action()
+          || decision.justification().cause() == Cause.OPERATOR
+          || (decision.outcome() != Outcome.EXPIRED && decision.outcome() != Outcome.BLOCKED)) {
+        break;
+      }
+      if (decision.outcome()
+          == (next.outcome() == Outcome.BLOCKED ? Outcome.BLOCKED : Outcome.EXPIRED)) {
+        series.add(decision);
+      }
+    }
+    if (series.size() > 2) {
+      removeDecision(new Key(series.get(1).sequence(), next.getKey()));
     }
   }
 
   @Nullable Decision findPendingCommand(RuleState state) {
-    return decisions.get(new Key(state.pendingSequence, state.rule.name()));
+    return state.pendingSequence == 0
+        ? null
+        : decisions.get(new Key(state.pendingSequence, state.getKey()));
   }
 
   void removePendingCommand(RuleState state) {
-    decisions.remove(new Key(state.pendingSequence, state.rule.name()));
+    removeDecision(new Key(state.pendingSequence, state.getKey()));
   }
 
   /** Gives the pending command of {@code state}, if any, its final outcome. */
   void endDelivery(RuleState state, Outcome outcome, Delivery delivery) {
-    decisions.computeIfPresent(
-        new Key(state.pendingSequence, state.rule.name()),
-        (key, decision) -> decision.withOutcome(outcome, delivery));
+    Decision command = findPendingCommand(state);
+    if (command != null) {
+      putDecision(command.withOutcome(outcome, delivery));
+    }
     state.pendingSequence = 0;
   }
 
@@ -61,17 +125,13 @@ final class AuditLog {
     return decisions.values().stream().anyMatch(decision -> decision.id().endsWith(suffix));
   }
 
-  /** Returns when the newest expired command expired; 0 if there is none. */
   long getLastExpiryUnixMs() {
-    return decisions.values().stream()
-        .filter(decision -> decision.outcome() == Outcome.EXPIRED)
-        .mapToLong(Decision::getExpiresUnixMs)
-        .max()
-        .orElse(0);
+    return lastExpiryUnixMs;
   }
 
-  List<Decision> listNewestDecisions(int limit) {
-    return decisions.descendingMap().values().stream().limit(limit).toList();
+  /** Returns the decisions that {@code filter} selects, newest first. */
+  List<Decision> listDecisions(DecisionFilter filter) {
+    return filter.selectDecisions(decisions.descendingMap().values());
   }
 
   void writeSnapshot(WireWriter output) {
@@ -82,6 +142,8 @@ final class AuditLog {
 
   void restoreSnapshot(WireReader input, int formatVersion) {
     decisions.clear();
+    sequences.clear();
+    lastExpiryUnixMs = 0;
     lastSequence = 0;
     input.readList(Decision::read).forEach(this::addDecision);
     raiseLastSequence(formatVersion > 1 ? input.readVarLong() : 0);

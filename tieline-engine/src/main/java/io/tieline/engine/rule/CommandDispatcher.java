@@ -1,21 +1,37 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.rule.Decision.Cause;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.SequencedSet;
 
 /**
  * Sends committed commands until each is confirmed, expired or superseded.
  *
  * <p>An unanswered attempt stays open while further ones start, so a slow receiver's answer counts
  * and a lost connection delays nothing. Each open attempt lengthens the wait for the next one.
+ *
+ * <p>A webhook has at most {@link #MAX_OPEN_COUNT} open attempts. Further ones wait here, and not
+ * in the sender, so none starts after its command's expiry, an inhibit or a change of owner.
  */
 final class CommandDispatcher {
   private static final long RETRY_INTERVAL_NS = 200_000_000;
+
+  static final int MAX_OPEN_COUNT = 64;
+
+  /** Per second. The audit log has every failure. */
+  private static final int MAX_WARNING_COUNT = 10;
+
+  /** The commands that one task handles. */
+  private static final int TASK_COMMAND_COUNT = 128;
 
   /** How long each open attempt delays the next one. */
   private static final long ANSWER_WAIT_NS = 1_200_000_000;
@@ -26,7 +42,7 @@ final class CommandDispatcher {
   private static final long MAX_PROOF_AGE_NS = 250_000_000;
 
   /** A decision carries the last logged owner time, and an idle owner logs it once a second. */
-  private static final long MAX_OWNER_TIME_LAG_MS = 1_100;
+  static final long MAX_OWNER_TIME_LAG_MS = 1_100;
 
   /** A receiver cannot suspend a rule for longer than this with one response. */
   private static final long MAX_RETRY_AFTER_MS = 60_000;
@@ -56,42 +72,93 @@ final class CommandDispatcher {
 
   /** What outlasts the commands of one rule. */
   private static final class Receiver {
+    final RuleKey key;
     Attempts attempts;
+
+    /** Whether it is in one of the queues. */
+    boolean queued;
 
     /** The end of the delay that the receiver at {@link #retryAfterUrl} asked for. */
     long retryAfterNs = Long.MIN_VALUE;
 
     String retryAfterUrl = "";
 
-    Receiver(RuleState state) {
-      // Another owner may have sent a command that is pending already.
-      attempts = new Attempts(state.pendingSequence, Delivery.NOT_CONFIRMED);
+    Receiver(RuleKey key, long inheritedSequence) {
+      this.key = key;
+      attempts = new Attempts(inheritedSequence, Delivery.NOT_CONFIRMED);
     }
+  }
+
+  /** The open attempts of one URL, and the rules that wait to start one. */
+  private static final class Webhook {
+    final ArrayDeque<Receiver> waitingReceivers = new ArrayDeque<>();
+    int openCount;
   }
 
   private final EventLoop loop;
-  private final Replica replica;
-  private final ActorGraph graph;
   private final RuleBook book;
-  private final RuleContext context;
   private final Timer timer;
-  private Map<RuleKey, Receiver> receivers = new HashMap<>();
+  private final Map<RuleKey, Receiver> receivers = new HashMap<>();
+  private final Map<String, Webhook> webhooks = new LinkedHashMap<>();
+
+  /**
+   * Those whose commands are to be handled now, and those that are polled at {@link #nextPollNs}.
+   */
+  private final ArrayDeque<Receiver> dueReceivers = new ArrayDeque<>();
+
+  private final SequencedSet<Receiver> polledReceivers = new LinkedHashSet<>();
+  private long nextPollNs = Long.MIN_VALUE;
+  private long nextWarningResetNs = Long.MIN_VALUE;
+  private int warningCount;
+  private RuleContext context;
   private boolean closed;
 
-  /** {@code predecessor} sent the commands in this process until an activation. */
-  CommandDispatcher(RuleContext context, RuleBook book, @Nullable CommandDispatcher predecessor) {
-    if (predecessor != null) {
-      receivers = predecessor.receivers;
-    }
+  CommandDispatcher(RuleContext context, RuleBook book) {
     this.context = context;
     this.book = book;
     loop = context.loop();
-    replica = context.replica();
-    graph = context.owner().getGraph();
     timer = loop.createTimer(this::dispatchCommands);
   }
 
-  void requestDispatch() {
+  /** Continues with the owner that follows an activation in this process. */
+  void reopen(RuleContext newContext) {
+    context = newContext;
+    closed = false;
+    requestDispatch();
+  }
+
+  /**
+   * Call this after the state of {@code key} has changed or was removed.
+   *
+   * @param inherited whether another owner may have sent a pending command that is new to this one
+   */
+  void onRuleChanged(RuleKey key, boolean inherited) {
+    RuleState state = book.rules.get(key);
+    if (state == null) {
+      receivers.remove(key);
+    } else if (isSending(state)) {
+      context.sender().get().prepareWebhook(state.getCommandRule());
+      if (state.pendingSequence != 0) {
+        enqueueReceiver(
+            receivers.computeIfAbsent(
+                key, _ -> new Receiver(key, inherited ? state.pendingSequence : 0)));
+      }
+    }
+  }
+
+  private boolean isSending(RuleState state) {
+    return state.getCommandRule().armed() && !state.isSuspended(context.getClusterId());
+  }
+
+  private void enqueueReceiver(Receiver receiver) {
+    if (!receiver.queued) {
+      receiver.queued = true;
+      dueReceivers.add(receiver);
+    }
+    requestDispatch();
+  }
+
+  private void requestDispatch() {
     if (!closed) {
       timer.scheduleBy(loop.getNowNs());
     }
@@ -111,25 +178,66 @@ final class CommandDispatcher {
   }
 
   private void dispatchCommands() {
-    Map<RuleKey, Receiver> previous = receivers;
-    receivers = new HashMap<>();
-    for (RuleState state : book.getRules()) {
-      Rule rule = state.getCommandRule();
-      if (!rule.armed() || state.isSuspended(context.getClusterId())) {
-        continue;
+    if (loop.getNowNs() >= nextPollNs) {
+      nextPollNs = loop.getNowNs() + RETRY_INTERVAL_NS / 4;
+      while (!polledReceivers.isEmpty()) {
+        enqueueReceiver(polledReceivers.removeFirst());
       }
-      context.sender().get().prepareWebhook(rule);
-      Receiver receiver = previous.computeIfAbsent(state.getKey(), key -> new Receiver(state));
-      receivers.put(state.getKey(), receiver);
-      Decision command = book.findPendingCommand(state);
-      if (command != null) {
-        dispatchCommand(rule, command, receiver);
-        timer.scheduleBy(loop.getNowNs() + RETRY_INTERVAL_NS / 4);
+    }
+    int remaining = TASK_COMMAND_COUNT;
+    for (Webhook webhook : List.copyOf(webhooks.values())) {
+      // The first command that still has to wait ends the loop, and those after it expire later.
+      while (remaining > 0
+          && !webhook.waitingReceivers.isEmpty()
+          && handleReceiver(webhook.waitingReceivers.getFirst())) {
+        webhook.waitingReceivers.removeFirst();
+        remaining--;
       }
+    }
+    for (; remaining > 0 && !dueReceivers.isEmpty(); remaining--) {
+      handleReceiver(dueReceivers.remove());
+    }
+    webhooks
+        .values()
+        .removeIf(webhook -> webhook.openCount == 0 && webhook.waitingReceivers.isEmpty());
+    timer.cancel();
+    if (remaining == 0) {
+      timer.scheduleBy(loop.getNowNs() + 1);
+    } else if (!polledReceivers.isEmpty() || !webhooks.isEmpty()) {
+      timer.scheduleBy(nextPollNs);
     }
   }
 
-  private void dispatchCommand(Rule rule, Decision command, Receiver receiver) {
+  /** Returns false if {@code receiver} stays the first that waits for its webhook. */
+  private boolean handleReceiver(Receiver receiver) {
+    RuleState state = book.rules.get(receiver.key);
+    Decision command = state == null ? null : book.findPendingCommand(state);
+    if (state != null
+        && command != null
+        && isSending(state)
+        && receivers.get(receiver.key) == receiver) {
+      Rule rule = state.getCommandRule();
+      if (isAttemptDue(rule, command, receiver)) {
+        Webhook webhook = webhooks.computeIfAbsent(rule.webhookUrl(), _ -> new Webhook());
+        if (webhook.openCount >= MAX_OPEN_COUNT) {
+          if (!webhook.waitingReceivers.isEmpty()
+              && webhook.waitingReceivers.getFirst() == receiver) {
+            return false;
+          }
+          webhook.waitingReceivers.add(receiver);
+          return true;
+        }
+        startAttempt(rule, command, receiver, webhook);
+      }
+      polledReceivers.add(receiver);
+    }
+    receiver.queued = false;
+    return true;
+  }
+
+  /** Also proposes the result of a command that is confirmed or has expired. */
+  private boolean isAttemptDue(Rule rule, Decision command, Receiver receiver) {
+    Replica replica = context.replica();
     if (receiver.attempts.sequence != command.sequence()) {
       Attempts former = receiver.attempts;
       receiver.attempts = new Attempts(command.sequence(), Delivery.NOT_DELIVERED);
@@ -140,31 +248,34 @@ final class CommandDispatcher {
     }
     Attempts attempts = receiver.attempts;
     if (attempts.resultProposed) {
-      return;
+      return false;
     }
     if (attempts.result == Delivery.CONFIRMED
         || hasExpired(command, attempts.openCount > 0 ? WebhookSender.LATE_ANSWER_MS : 0)) {
       logFailure(command, attempts, "no answer");
       attempts.resultProposed =
           replica.propose(RuleEntries.encodeDelivery(command, attempts.getDelivery())) >= 0;
-    } else if (!hasExpired(command, 0)
+      return false;
+    }
+    return !hasExpired(command, 0)
+        && (command.justification().cause() == Cause.OPERATOR || !book.policy.isInhibited(rule))
         && loop.getNowNs() >= attempts.nextStartNs
         && (loop.getNowNs() >= receiver.retryAfterNs
             || !receiver.retryAfterUrl.equals(rule.webhookUrl()))
-        && replica.getProofNs() > loop.getNowNs() - MAX_PROOF_AGE_NS) {
-      startAttempt(rule, command, receiver);
-    }
+        && replica.getProofNs() > loop.getNowNs() - MAX_PROOF_AGE_NS;
   }
 
   /** Returns whether {@code command} expired at least {@code durationMs} ago. */
   private boolean hasExpired(Decision command, long durationMs) {
+    ActorGraph graph = context.owner().getGraph();
     // Owner time still advances if the wall clocks step back.
-    return replica.getMedianWallClockMs() >= command.getExpiresUnixMs() + durationMs
+    return context.replica().getMedianWallClockMs() >= command.getExpiresUnixMs() + durationMs
         || graph.getTimeMs() - command.getValidityStartMs(graph)
             >= command.expiryMs() + MAX_OWNER_TIME_LAG_MS + durationMs;
   }
 
-  private void startAttempt(Rule rule, Decision command, Receiver receiver) {
+  private void startAttempt(Rule rule, Decision command, Receiver receiver, Webhook webhook) {
+    webhook.openCount++;
     Attempts attempts = receiver.attempts;
     attempts.openCount++;
     attempts.lastStartNs = loop.getNowNs();
@@ -176,6 +287,7 @@ final class CommandDispatcher {
             receiver.retryAfterNs =
                 loop.getNowNs() + Math.min(retryAfterMs, MAX_RETRY_AFTER_MS) * 1_000_000;
           }
+          webhook.openCount--;
           attempts.openCount--;
           attempts.result = attempts.result.mergeWith(delivery);
           attempts.nextStartNs =
@@ -183,7 +295,7 @@ final class CommandDispatcher {
                   loop.getNowNs() + RETRY_INTERVAL_NS,
                   attempts.lastStartNs + attempts.openCount * ANSWER_WAIT_NS);
           logFailure(command, attempts, failure);
-          requestDispatch();
+          enqueueReceiver(receiver);
         };
     context.sender().get().send(rule, command, callback);
   }
@@ -192,6 +304,13 @@ final class CommandDispatcher {
   private void logFailure(Decision command, Attempts attempts, String failure) {
     if (attempts.result != Delivery.CONFIRMED && !attempts.warned) {
       attempts.warned = true;
+      if (loop.getNowNs() >= nextWarningResetNs) {
+        nextWarningResetNs = loop.getNowNs() + 1_000_000_000;
+        warningCount = 0;
+      }
+      if (++warningCount > MAX_WARNING_COUNT) {
+        return;
+      }
       loop.getLog()
           .logWarning(
               "rule "

@@ -14,6 +14,7 @@ import io.tieline.runtime.wire.WireWriter;
  * @param delivery that of the last command
  * @param removed whether the rule is listed only because it is unrestored
  * @param disarmed whether it was disarmed or removed while unrestored
+ * @param inhibited whether an {@link Inhibit} applies
  * @param awaitingRestore whether only an operator or {@code restoreDueUnixMs} will end the shed
  * @param restoreDueUnixMs when {@link Rule#restoreAfterMs} ends; 0 if that time is not running
  */
@@ -24,13 +25,14 @@ public record CommandStatus(
     Delivery delivery,
     boolean removed,
     boolean disarmed,
+    boolean inhibited,
     boolean awaitingRestore,
     long restoreDueUnixMs) {
   void write(WireWriter output) {
     output.writeVarLong(state.ordinal()).writeVarLong(sinceUnixMs);
     output.writeVarLong(unconfirmedAction.ordinal()).writeVarLong(delivery.ordinal());
-    output.writeBoolean(removed).writeBoolean(disarmed).writeBoolean(awaitingRestore);
-    output.writeVarLong(restoreDueUnixMs);
+    output.writeBoolean(removed).writeBoolean(disarmed).writeBoolean(inhibited);
+    output.writeBoolean(awaitingRestore).writeVarLong(restoreDueUnixMs);
   }
 
   static CommandStatus read(WireReader input) {
@@ -39,6 +41,7 @@ public record CommandStatus(
         input.readVarLong(),
         input.readEnum(Action.values()),
         input.readEnum(Delivery.values()),
+        input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),

@@ -4,10 +4,12 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.ActorType;
 import io.tieline.api.Aggregation;
 import io.tieline.api.HeldSums;
+import io.tieline.api.PercentField;
 import io.tieline.api.ViewType;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The comparison behind one action of a rule.
@@ -39,10 +41,17 @@ record Condition(
     BLOCKED_BY_HELD
   }
 
-  static Condition create(Rule rule, Action action, ActorType type) {
-    int field = type.getSchema().fields().indexOf(rule.field());
+  static Condition create(RuleState state, Action action, ActorType type) {
+    Rule rule = state.rule;
+    PercentField percent = findPercentField(type, rule.field());
+    int field = percent == null ? type.getSchema().fields().indexOf(rule.field()) : percent.field();
     boolean above = rule.shedsAbove() == (action == Action.SHED);
     long threshold = action == Action.SHED ? rule.threshold() : rule.restoreThreshold();
+    if (percent != null) {
+      // An integer passes the rounded threshold exactly if it passes the exact one.
+      double exact = (double) threshold * state.percentBase / 100;
+      threshold = (long) (above ? Math.floor(exact) : Math.ceil(exact));
+    }
     Kind kind = Kind.BLOCKED_BY_HELD;
     if (type instanceof ViewType viewType) {
       for (HeldSums sums : viewType.getHeldSums()) {
@@ -66,6 +75,17 @@ record Condition(
     }
     return new Condition(
         kind, field, field, above, threshold, rule.maxClockLagMs(), rule.acceptUnproven());
+  }
+
+  static @Nullable PercentField findPercentField(ActorType type, String name) {
+    if (type instanceof ViewType viewType) {
+      for (PercentField percent : viewType.getPercentFields()) {
+        if (percent.name().equals(name)) {
+          return percent;
+        }
+      }
+    }
+    return null;
   }
 
   boolean isOnSum() {

@@ -10,8 +10,8 @@ final class ExtremeRecorder extends WeightRecorder {
   /** The time of the first of the consecutive steps that count a source, by handle. */
   private Long2LongHashMap countedSinceMs = new Long2LongHashMap(NOT_COUNTED);
 
-  ExtremeRecorder(PartitionOwner owner) {
-    super(owner);
+  ExtremeRecorder(PartitionOwner owner, SourceScan scan) {
+    super(owner, scan, 0);
   }
 
   @Override
@@ -34,7 +34,7 @@ final class ExtremeRecorder extends WeightRecorder {
   }
 
   @Override
-  public void onHeldChanged(int handle, boolean held) {
+  void onHeldChanged(int handle, boolean held) {
     long sinceMs = countedSinceMs.remove(handle);
     if (sinceMs != NOT_COUNTED) {
       long frozenMs = Math.max(sinceMs, graph.getSources().getActivityMs(handle));

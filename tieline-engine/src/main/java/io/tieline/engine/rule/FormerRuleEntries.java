@@ -21,7 +21,8 @@ record FormerRuleEntries(RuleBook book, int formatVersion) {
         : new RuleEdit(
             input.readList(reader -> Rule.read(reader, 1)),
             book.listActiveNames(),
-            RuleState.NO_CLUSTER);
+            RuleState.NO_CLUSTER,
+            RulePolicy.EMPTY);
   }
 
   /** These formats have one state for each name. */
@@ -93,7 +94,8 @@ record FormerRuleEntries(RuleBook book, int formatVersion) {
 
   /** A snapshot of format version 2 has the expired actions only in the audit log. */
   void restoreExpiredActions() {
-    for (Decision decision : book.audit.listNewestDecisions(Integer.MAX_VALUE)) {
+    for (Decision decision :
+        book.audit.listDecisions(DecisionFilter.selectNewest(Integer.MAX_VALUE))) {
       RuleState state = book.rules.get(decision.getKey());
       if (state != null
           && decision.outcome() == Outcome.EXPIRED

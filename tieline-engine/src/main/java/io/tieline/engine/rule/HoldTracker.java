@@ -30,7 +30,6 @@ final class HoldTracker {
   private final Rule rule;
   private final WatchedView view;
   private final ScanSubtractor subtractor;
-  private final long holdMs;
   private final long createdMs;
   private HeldDeltas shedDeltas = new HeldDeltas();
   private HeldDeltas restoreDeltas = new HeldDeltas();
@@ -61,7 +60,7 @@ final class HoldTracker {
     rule = state.rule;
     createdMs = context.owner().getTimeMs();
     subtractor = new ScanSubtractor(settings);
-    holdMs = ClockDrift.getUpperBound(rule.holdMs());
+
     sampleMs = Math.ceilDiv(settings.silentAfterMs(), SAMPLE_COUNT);
     if (predecessor != null) {
       hold = predecessor.hold;
@@ -142,7 +141,11 @@ final class HoldTracker {
   }
 
   boolean hasElapsed() {
-    return hold != null && hold.getElapsedMs() >= holdMs;
+    return hold != null && hold.getElapsedMs() >= getHoldMs(hold);
+  }
+
+  private long getHoldMs(Hold current) {
+    return ClockDrift.getUpperBound(rule.getHoldMs(current.action));
   }
 
   /** Returns whether the hold needs a scan before the periodic one. */
@@ -189,6 +192,7 @@ final class HoldTracker {
           Math.max(previousMs, createdMs),
           Math.max(previous.computeMargin(), scan.computeMargin()));
     }
+    long holdMs = getHoldMs(current);
     boolean confirmed =
         scan.justifiesAction()
             && (scan.reply().proven().decomposable || lastScan != null)

@@ -4,11 +4,12 @@ import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sheds when {@code field} stays past {@code threshold} for {@code holdMs}, and restores when it
- * stays past {@code restoreThreshold} for as long. The rule sheds on high values if {@code
- * threshold} is the higher of the two, and otherwise on low values.
+ * stays past {@code restoreThreshold} for the hold of {@code restoration}. The rule sheds on high
+ * values if {@code threshold} is the higher of the two, and otherwise on low values.
  *
  * @param armed false in shadow mode, which records decisions and sends nothing
  * @param maxHeldPercent the highest share of the view's sources that may be held
@@ -18,6 +19,8 @@ import io.tieline.runtime.wire.WireWriter;
  * @param restoreAfterMs how long the rule awaits its restore before it sends one
  * @param shedEffectMs how long after its delivery a shed may lower the load of an energized source;
  *     0 if it never does
+ * @param webhookSecret the key with which commands are signed; empty for none
+ * @param below limits a {@linkplain #isWildcard wildcard} rule to the views below this one
  */
 public record Rule(
     String name,
@@ -34,7 +37,13 @@ public record Rule(
     String webhookCa,
     boolean acceptUnproven,
     long restoreAfterMs,
-    long shedEffectMs) {
+    long shedEffectMs,
+    Restoration restoration,
+    String webhookSecret,
+    @Nullable ActorAddress below) {
+  /** The id in the {@code view} of a rule for all views of a type. */
+  public static final String WILDCARD_ID = "*";
+
   public static final int DEFAULT_MAX_HELD_PERCENT = 50;
   public static final long DEFAULT_MAX_CLOCK_LAG_MS = 6_000;
   public static final int DEFAULT_RESTORE_AFTER_MS = 900_000;
@@ -110,7 +119,19 @@ public record Rule(
         webhookCa,
         false,
         DEFAULT_RESTORE_AFTER_MS,
-        0);
+        0,
+        Restoration.createDefault(holdMs),
+        "",
+        null);
+  }
+
+  /** Returns whether the rule stands for one rule on each view of its view's type. */
+  public boolean isWildcard() {
+    return view.id().equals(WILDCARD_ID);
+  }
+
+  long getHoldMs(Action action) {
+    return action == Action.RESTORE ? restoration.holdMs() : holdMs;
   }
 
   public boolean shedsAbove() {
@@ -128,13 +149,21 @@ public record Rule(
 
   /** Returns the rule as viewers may see it, since {@code webhookUrl} can hold a secret. */
   Rule withoutWebhook() {
-    return withWebhook("", "");
+    return createCopy(view, "", "", "");
   }
 
-  Rule withWebhook(String url, String ca) {
+  Rule withWebhookCa(String ca) {
+    return createCopy(view, webhookUrl, ca, webhookSecret);
+  }
+
+  Rule withView(ActorAddress newView) {
+    return createCopy(newView, webhookUrl, webhookCa, webhookSecret);
+  }
+
+  private Rule createCopy(ActorAddress newView, String url, String ca, String secret) {
     return new Rule(
         name,
-        view,
+        newView,
         field,
         threshold,
         restoreThreshold,
@@ -147,7 +176,10 @@ public record Rule(
         ca,
         acceptUnproven,
         restoreAfterMs,
-        shedEffectMs);
+        shedEffectMs,
+        restoration,
+        secret,
+        below);
   }
 
   void write(WireWriter output) {
@@ -163,6 +195,7 @@ public record Rule(
     output.writeVarLong(maxHeldPercent | HAS_MAX_CLOCK_LAG | HAS_RESTORE_AFTER);
     output.writeVarLong(maxClockLagMs).writeString(webhookCa);
     output.writeBoolean(acceptUnproven).writeVarLong(restoreAfterMs).writeVarLong(shedEffectMs);
+    RuleKey.writeOptionalView(restoration.write(output).writeString(webhookSecret), below);
   }
 
   static Rule read(WireReader input, int formatVersion) {
@@ -195,6 +228,9 @@ public record Rule(
         formatVersion > 1 ? input.readString() : "",
         hasRestoreAfter && input.readBoolean(),
         hasRestoreAfter ? input.readVarInt() : DEFAULT_RESTORE_AFTER_MS,
-        hasRestoreAfter ? input.readVarInt() : DEFAULT_SHED_EFFECT_MS);
+        hasRestoreAfter ? input.readVarInt() : DEFAULT_SHED_EFFECT_MS,
+        hasRestoreAfter ? Restoration.read(input) : Restoration.createDefault(holdMs),
+        hasRestoreAfter ? input.readString() : "",
+        hasRestoreAfter ? RuleKey.readOptionalView(input) : null);
   }
 }

@@ -1,6 +1,7 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.PercentField;
 import io.tieline.engine.partition.explain.PartitionBroadcast;
 import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.topology.PartitionClient;
@@ -16,14 +17,16 @@ import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a cluster's rules, and reads their statuses and the audit log. Use it on the client's
@@ -32,7 +35,7 @@ import java.util.stream.Collectors;
 public final class RuleAdministration {
   /**
    * The control method that reads a partition's audit log at its owner: a partition id, then a
-   * limit.
+   * {@link DecisionFilter}.
    */
   public static final String AUDIT_METHOD = "rule.audit";
 
@@ -43,14 +46,25 @@ public final class RuleAdministration {
    * The rules by name. Those of {@code unreachableSites} may be missing.
    *
    * @param removedRules those that were removed before their shed was restored
+   * @param inhibits those that are in force in any partition, oldest first
+   * @param nextKey where the next page starts; null if there is none
    */
   public record RuleList(
-      List<RuleStatus> rules, List<RuleStatus> removedRules, List<String> unreachableSites) {}
+      List<RuleStatus> rules,
+      List<RuleStatus> removedRules,
+      List<WildcardStatus> wildcards,
+      List<Inhibit> inhibits,
+      @Nullable RuleKey nextKey,
+      List<String> unreachableSites) {}
 
   /** The newest decisions first. Those of {@code unreachableSites} may be missing. */
-  public record Audit(int ruleCount, List<Decision> decisions, List<String> unreachableSites) {
-    static Audit read(WireReader reply) {
-      return new Audit(reply.readVarInt(), reply.readList(Decision::read), List.of());
+  public record Audit(
+      int ruleCount, List<Decision> decisions, boolean truncated, List<String> unreachableSites) {}
+
+  /** One partition's part of an {@link Audit}. */
+  record AuditPage(int ruleCount, int wildcardCount, List<Decision> decisions) {
+    static AuditPage read(WireReader reply) {
+      return new AuditPage(reply.readVarInt(), reply.readVarInt(), reply.readList(Decision::read));
     }
   }
 
@@ -66,13 +80,23 @@ public final class RuleAdministration {
    * Checks every rule's view, and then edits the rules of each partition. Idempotent. It starts
    * again if a view moves meanwhile; any other refusal ends it immediately.
    */
-  public CompletableFuture<?> replaceRules(List<Rule> rules) {
+  public CompletableFuture<?> replaceRules(List<Rule> allRules) {
+    List<Rule> rules = allRules.stream().filter(rule -> !rule.isWildcard()).toList();
+    List<Rule> wildcards = allRules.stream().filter(Rule::isWildcard).toList();
+    List<Rule> scopes = wildcards.stream().filter(rule -> rule.below() != null).toList();
     PartitionClient partitions = new PartitionClient(admin, () -> map);
     return admin.retryStep(
         "apply the rules",
         attempt ->
-            locateViews(rules)
-                .thenCompose(partitionIds -> editPartitions(partitions, rules, partitionIds))
+            locateViews(Stream.concat(rules.stream(), scopes.stream()).toList())
+                .thenCompose(partitionIds ->
+                    createPolicy(
+                            partitions,
+                            wildcards,
+                            scopes,
+                            partitionIds.subList(rules.size(), partitionIds.size()))
+                        .thenCompose(
+                            policy -> editPartitions(partitions, rules, partitionIds, policy)))
                 .exceptionallyCompose(failure -> {
                   String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
                   return CompletableFuture.failedFuture(
@@ -82,6 +106,67 @@ public final class RuleAdministration {
                 }));
   }
 
+  /**
+   * Returns a policy whose revision is this client's time. {@code partitionIds} own the {@link
+   * Rule#below} of each of {@code scopes}.
+   */
+  private CompletableFuture<RulePolicy> createPolicy(
+      PartitionClient partitions,
+      List<Rule> wildcards,
+      List<Rule> scopes,
+      List<Integer> partitionIds) {
+    wildcards.forEach(this::checkWildcard);
+    long revision = admin.getLoop().getWallClockMs();
+    Map<String, ViewSet> viewSets = new HashMap<>();
+    return AdminClient.runForEach(
+            IntStream.range(0, scopes.size()).boxed().toList(),
+            index ->
+                ViewLister.listViews(
+                        partitions, partitionIds.get(index), scopes.get(index), revision)
+                    .thenAccept(result -> {
+                      if (!result.complete()) {
+                        throw new AdminException(
+                            "a partition below " + scopes.get(index).below() + " did not answer");
+                      }
+                      viewSets.put(RulePolicy.formatViewSetKey(scopes.get(index)), result.views());
+                    }))
+        .thenApply(ignored -> {
+          RulePolicy policy =
+              new RulePolicy(
+                  revision, map.getSettings().clusterId(), wildcards, viewSets, List.of());
+          if (wildcards.size() > RulePolicy.MAX_WILDCARD_COUNT || !policy.isWithinSizeLimit()) {
+            throw new IllegalArgumentException(
+                "a cluster takes %d wildcard rules, which with 8 bytes for each view below another must fit into 1 MiB"
+                    .formatted(RulePolicy.MAX_WILDCARD_COUNT));
+          }
+          return policy;
+        });
+  }
+
+  private void checkWildcard(Rule rule) {
+    int typeIndex = findTypeIndex(rule, rule.view());
+    if (map.getSettings().schemas().get(typeIndex).events() != null) {
+      throw new IllegalArgumentException(
+          "rule %s: %s is a type of sources, and a wildcard needs a type of views"
+              .formatted(rule.name(), rule.view().type()));
+    }
+    if (rule.below() != null && findTypeIndex(rule, rule.below()) <= typeIndex) {
+      throw new IllegalArgumentException(
+          "rule %s: no %s can be below %s"
+              .formatted(rule.name(), rule.view().type(), rule.below()));
+    }
+  }
+
+  private int findTypeIndex(Rule rule, ActorAddress view) {
+    int typeIndex = map.getSettings().findTypeIndex(view.type());
+    if (typeIndex < 0) {
+      throw new IllegalArgumentException(
+          "rule " + rule.name() + ": there is no type " + view.type());
+    }
+    return typeIndex;
+  }
+
+  /** Returns the partition id of each rule's view, or of its {@link Rule#below}. */
   private CompletableFuture<List<Integer>> locateViews(List<Rule> rules) {
     RemoteDirectory directory =
         new RemoteDirectory(
@@ -101,24 +186,20 @@ public final class RuleAdministration {
   }
 
   private CompletableFuture<Integer> locateView(Rule rule, Directory directory) {
-    ActorAddress view = rule.view();
+    ActorAddress view = rule.below() == null ? rule.view() : rule.below();
     int typeIndex = map.getSettings().findTypeIndex(view.type());
     List<String> fields =
         typeIndex < 0 ? List.of() : map.getSettings().schemas().get(typeIndex).fields();
-    if (!fields.contains(rule.field())) {
+    // Only the partitions know the percent fields.
+    if (typeIndex < 0
+        || (!rule.isWildcard()
+            && !fields.contains(rule.field())
+            && !rule.field().endsWith(PercentField.SUFFIX))) {
       return CompletableFuture.failedFuture(
           new IllegalArgumentException(
-              "rule "
-                  + rule.name()
-                  + ": "
-                  + (typeIndex < 0
-                      ? "there is no type " + view.type()
-                      : "type "
-                          + view.type()
-                          + " has no field "
-                          + rule.field()
-                          + "; its fields are "
-                          + fields)));
+              typeIndex < 0
+                  ? "rule " + rule.name() + ": there is no type " + view.type()
+                  : RuleEditor.describeMissingField(rule, fields)));
     }
     return admin
         .retryStep(
@@ -151,7 +232,7 @@ public final class RuleAdministration {
    * a rule that arrived there after its view was located would lose its state.
    */
   private CompletableFuture<Void> editPartitions(
-      PartitionClient partitions, List<Rule> rules, List<Integer> partitionIds) {
+      PartitionClient partitions, List<Rule> rules, List<Integer> partitionIds, RulePolicy policy) {
     Map<Integer, List<Rule>> rulesByPartition = new TreeMap<>();
     listPartitions().forEach(partition -> rulesByPartition.put(partition.id(), new ArrayList<>()));
     for (int index = 0; index < rules.size(); index++) {
@@ -166,20 +247,29 @@ public final class RuleAdministration {
     return AdminClient.runForEach(
             List.copyOf(rulesByPartition.entrySet()),
             entry ->
-                listObsoleteNames(partitions, entry.getKey(), expected, new PartitionCoverage())
-                    .thenCompose(names ->
+                listObsoleteNames(
+                        partitions,
+                        entry.getKey(),
+                        expected,
+                        new PartitionCoverage(),
+                        RuleFilter.DEFAULT)
+                    .thenCompose(found ->
                         partitions.submitCommand(
                             entry.getKey(),
-                            new RuleEdit(entry.getValue(), names, map.getSettings().clusterId())
+                            new RuleEdit(
+                                    entry.getValue(),
+                                    found.names(),
+                                    map.getSettings().clusterId(),
+                                    policy.createSuccessorOf(found.policyRevision()))
                                 .encodeEntry())))
         .thenCompose(results ->
             AdminClient.runForEach(
                 List.copyOf(rulesByPartition.keySet()),
-                id -> listObsoleteNames(partitions, id, expected, coverage)))
+                id -> listObsoleteNames(partitions, id, expected, coverage, RuleFilter.DEFAULT)))
         .thenCompose(names -> requireCoverage(coverage).thenApply(ignored -> names))
         .thenAccept(names ->
             names.stream()
-                .flatMap(List::stream)
+                .flatMap(found -> found.names().stream())
                 .findFirst()
                 .ifPresent(name -> {
                   throw new AdminException(
@@ -187,22 +277,41 @@ public final class RuleAdministration {
                 }));
   }
 
-  private static CompletableFuture<List<String>> listObsoleteNames(
+  private record ObsoleteNames(List<String> names, long policyRevision) {}
+
+  private static CompletableFuture<ObsoleteNames> listObsoleteNames(
       PartitionClient partitions,
       int partitionId,
       Set<RuleKey> expected,
-      PartitionCoverage coverage) {
-    return partitions.callOwner(
-        partitionId,
-        LIST_METHOD,
-        new WireWriter(0),
-        reply ->
-            coverage.addReply(reply).readList(RuleStatus::read).stream()
-                .filter(status -> !status.command().removed())
-                .map(RuleStatus::rule)
-                .filter(rule -> !expected.contains(rule.getKey()))
-                .map(Rule::name)
-                .toList());
+      PartitionCoverage coverage,
+      RuleFilter filter) {
+    return partitions
+        .callOwner(
+            partitionId,
+            LIST_METHOD,
+            filter.write(new WireWriter()),
+            reply -> RulePage.read(coverage.addReply(reply)))
+        .thenCompose(page -> {
+          CompletableFuture<ObsoleteNames> rest =
+              page.truncated()
+                  ? listObsoleteNames(
+                      partitions,
+                      partitionId,
+                      expected,
+                      coverage,
+                      filter.continueAfter(page.getLastKey()))
+                  : CompletableFuture.completedFuture(
+                      new ObsoleteNames(List.of(), page.policyRevision()));
+          Stream<String> names =
+              page.statuses().stream()
+                  .filter(status -> !status.command().removed())
+                  .map(RuleStatus::rule)
+                  .filter(rule -> !expected.contains(rule.getKey()))
+                  .map(Rule::name);
+          return rest.thenApply(later ->
+              new ObsoleteNames(
+                  Stream.concat(names, later.names().stream()).toList(), later.policyRevision()));
+        });
   }
 
   /** Unless all partitions are covered, updates {@link #map} for the next attempt and fails. */
@@ -227,51 +336,39 @@ public final class RuleAdministration {
    * after a partly applied replacement, and each is listed.
    */
   public CompletableFuture<RuleList> listRules() {
-    return PartitionBroadcast.sendRequests(
-            admin.getControlClient(),
-            map,
-            LIST_METHOD,
-            new WireWriter(0),
-            reply -> reply.readList(RuleStatus::read))
-        .thenApply(broadcast -> {
-          Map<RuleKey, RuleStatus> statuses = new TreeMap<>();
-          broadcast.replies().stream()
-              .flatMap(List::stream)
-              .forEach(status ->
-                  statuses.merge(
-                      status.rule().getKey(),
-                      status,
-                      (first, second) ->
-                          first.reason() == RuleStatus.Reason.VIEW_MOVING ? second : first));
-          Map<Boolean, List<RuleStatus>> byRemoval =
-              statuses.values().stream()
-                  .collect(Collectors.partitioningBy(status -> status.command().removed()));
-          return new RuleList(
-              byRemoval.getOrDefault(false, List.of()),
-              byRemoval.getOrDefault(true, List.of()),
-              broadcast.unreachableSites());
-        });
+    return listRules(RuleFilter.DEFAULT, Integer.MAX_VALUE);
+  }
+
+  /** Returns at most {@code limit} states, and possibly fewer while a site is unreachable. */
+  public CompletableFuture<RuleList> listRules(RuleFilter filter, int limit) {
+    return new RuleLister(admin, map, limit).listRules(filter);
+  }
+
+  public CompletableFuture<Audit> readAudit(int limit) {
+    return readAudit(DecisionFilter.selectNewest(limit));
   }
 
   /** Asks each partition's owner once. A command that moved while pending is listed once. */
-  public CompletableFuture<Audit> readAudit(int limit) {
-    Set<String> ids = new HashSet<>();
+  public CompletableFuture<Audit> readAudit(DecisionFilter filter) {
+    DecisionFilter extended = filter.withLimit(filter.limit() + 1);
     return PartitionBroadcast.sendRequests(
             admin.getControlClient(),
             map,
             AUDIT_METHOD,
-            new WireWriter().writeVarLong(limit),
-            Audit::read)
-        .thenApply(broadcast ->
-            new Audit(
-                broadcast.replies().stream().mapToInt(Audit::ruleCount).sum(),
-                broadcast.replies().stream()
-                    .flatMap(part -> part.decisions().stream())
-                    .filter(decision -> ids.add(decision.id()))
-                    .sorted(Comparator.comparingLong(Decision::decidedUnixMs).reversed())
-                    .limit(limit)
-                    .toList(),
-                broadcast.unreachableSites()));
+            extended.write(new WireWriter()),
+            AuditPage::read)
+        .thenApply(broadcast -> {
+          List<AuditPage> pages = broadcast.replies();
+          List<Decision> decisions =
+              extended.selectDecisions(
+                  pages.stream().flatMap(page -> page.decisions().stream()).toList());
+          return new Audit(
+              pages.stream().mapToInt(AuditPage::ruleCount).sum()
+                  + pages.stream().mapToInt(AuditPage::wildcardCount).max().orElse(0),
+              decisions.subList(0, Math.min(decisions.size(), filter.limit())),
+              decisions.size() > filter.limit(),
+              broadcast.unreachableSites());
+        });
   }
 
   private List<PartitionInfo> listPartitions() {

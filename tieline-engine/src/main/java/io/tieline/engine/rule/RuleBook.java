@@ -3,6 +3,8 @@ package io.tieline.engine.rule;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.rule.Decision.Cause;
+import io.tieline.engine.rule.Decision.Justification;
 import io.tieline.engine.rule.Decision.Outcome;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -25,14 +28,41 @@ import org.jspecify.annotations.Nullable;
  * activation on, so at most one partition decides for it.
  */
 public final class RuleBook {
-  public static final int MAX_RULE_COUNT = 1_000;
+  /** Wildcard rules do not count. */
+  public static final int MAX_RULE_COUNT = 10_000;
 
   /** Ends the refusal of a command that can succeed once a topology change is complete. */
   static final String MOVING_MESSAGE = "is moving to another partition";
 
-  final Map<RuleKey, RuleState> rules = new TreeMap<>();
+  final NavigableMap<RuleKey, RuleState> rules = new TreeMap<>();
   final Map<RuleKey, RuleArrival> arrivals = new TreeMap<>();
   final AuditLog audit = new AuditLog();
+  RulePolicy policy = RulePolicy.EMPTY;
+
+  /** That of the partitions of {@link #arrivals}, which is merged at their activation. */
+  private RulePolicy arrivingPolicy = RulePolicy.EMPTY;
+
+  /** The states that have changed since {@link #takeChangedKeys}; null if any may have. */
+  private @Nullable List<RuleKey> changedKeys;
+
+  /** Returns null if any state may have changed. Only an owner calls it. */
+  @Nullable List<RuleKey> takeChangedKeys() {
+    List<RuleKey> keys = changedKeys;
+    changedKeys = new ArrayList<>();
+    return keys;
+  }
+
+  void markAllChanged() {
+    changedKeys = null;
+  }
+
+  private void markChanged(RuleState state) {
+    if (changedKeys != null && changedKeys.size() < rules.size()) {
+      changedKeys.add(state.getKey());
+    } else {
+      changedKeys = null;
+    }
+  }
 
   /** Returns whether {@link #applyCommand} applies entries of {@code type}. */
   public static boolean isCommand(EntryType type) {
@@ -71,16 +101,47 @@ public final class RuleBook {
       RuleEdit edit =
           new FormerRuleEntries(this, type == EntryType.RULES_V1 ? 1 : 2).readEdit(input);
       new RuleEditor(this, index, graph, false).applyEdit(edit, removedActors, movingActors);
-    } else if (input.readEnum(RuleEntries.Command.values()) == RuleEntries.Command.EDIT) {
-      new RuleEditor(this, index, graph, true)
-          .applyEdit(RuleEdit.read(input), removedActors, movingActors);
-    } else {
-      applyOperatorDecision(index, DecisionProposal.read(input), graph);
+      return;
+    }
+    RuleEditor editor = new RuleEditor(this, index, graph, true);
+    switch (input.readEnum(RuleEntries.Command.values())) {
+      case EDIT -> editor.applyEdit(RuleEdit.read(input), removedActors, movingActors);
+      case DECISION -> applyOperatorDecision(index, DecisionProposal.read(input), graph);
+      case POLICY -> editor.applyPolicy(RulePolicy.read(input), movingActors);
+      case ACTION_EVENT ->
+          RuleEvents.logAction(
+              graph,
+              input.readString(),
+              input.readString(),
+              RuleKey.readOptionalView(input),
+              input.readString(),
+              input.readString());
+      case RESTORE_VIEWS -> requestRestores(index, input.readString(), Justification.read(input));
+    }
+  }
+
+  private void requestRestores(long index, String name, Justification justification) {
+    markAllChanged();
+    boolean moving = false;
+    for (RuleState state : rules.values()) {
+      if (state.rule.name().equals(name)
+          && state.lastAction != Action.RESTORE
+          && state.requestedRestore == null) {
+        moving |= state.moving;
+        if (!state.moving) {
+          state.requestedRestore = justification;
+          state.startRevision(index);
+        }
+      }
+    }
+    if (moving) {
+      throw new IllegalArgumentException("rule " + name + ": a view " + MOVING_MESSAGE);
     }
   }
 
   private void applyOperatorDecision(long index, DecisionProposal proposal, ActorGraph graph) {
-    if (proposal.action() != Action.RESTORE
+    if (proposal.justification().cause() != Cause.OPERATOR
+        || proposal.action() == Action.NONE
         || (proposal.outcome() != Outcome.PENDING && proposal.outcome() != Outcome.RECORDED)) {
       throw new IllegalArgumentException(
           "an operator cannot decide " + proposal.action() + " with outcome " + proposal.outcome());
@@ -115,8 +176,11 @@ public final class RuleBook {
               index, DecisionProposal.read(input), ShedBaseline.readOptional(input), graph);
       case DELIVERY -> {
         RuleState state = rules.get(RuleKey.read(input));
-        if (state != null) {
-          endDelivery(index, state, input.readVarLong(), input.readEnum(Delivery.values()));
+        if (state != null
+            && endDelivery(index, state, input.readVarLong(), input.readEnum(Delivery.values()))
+            && state.lastAction != Action.RESTORE
+            && state.unconfirmedAction != Action.RESTORE) {
+          state.shedTimeMs = graph.getTimeMs();
         }
       }
       case AWAITING_RESTORE -> {
@@ -148,18 +212,25 @@ public final class RuleBook {
 
   /** Returns an edit that only gives {@code clusterId} to the rules that have no cluster id. */
   public static byte[] encodeClusterAssignment(long clusterId) {
-    return new RuleEdit(List.of(), List.of(), clusterId).encodeEntry();
+    return new RuleEdit(List.of(), List.of(), clusterId, RulePolicy.EMPTY).encodeEntry();
   }
 
-  /** Returns the actor of each rule, by the rule's name and, for a removed rule, its view. */
+  /** Returns the actors that rules keep from being removed, each by a description of its rule. */
   public Map<String, ActorAddress> listRuleActors() {
     Map<String, ActorAddress> actors = new TreeMap<>();
-    rules.forEach((key, state) ->
+    rules.forEach((key, state) -> {
+      if (state.removed || (state.wildcard && state.isUnrestored())) {
         actors.put(
-            state.removed
-                ? key.name() + " (removed, but " + key.view() + " awaits 'tieline rules restore')"
-                : key.name(),
-            key.view()));
+            "%s (%s%s awaits 'tieline rules restore')"
+                .formatted(key.name(), state.removed ? "removed, but " : "", key.view()),
+            key.view());
+      } else if (!state.wildcard) {
+        actors.put(key.name(), key.view());
+      }
+    });
+    policy.wildcards.stream()
+        .filter(rule -> rule.below() != null)
+        .forEach(rule -> actors.put(rule.name() + " (below)", rule.below()));
     return actors;
   }
 
@@ -182,8 +253,22 @@ public final class RuleBook {
   private boolean applyDecision(
       long index, DecisionProposal proposal, @Nullable ShedBaseline baseline, ActorGraph graph) {
     RuleState state = rules.get(proposal.getKey());
-    if (state == null || state.revision != proposal.revision() || state.moving) {
+    boolean byOperator = proposal.justification().cause() == Cause.OPERATOR;
+    if (state == null
+        || state.revision != proposal.revision()
+        || state.moving
+        || (!byOperator && policy.isInhibited(state.rule))) {
       return false;
+    }
+    if (proposal.outcome() != Outcome.BLOCKED && proposal.action() == Action.SHED) {
+      state.shedTimeMs = graph.getTimeMs();
+      state.baselineLost |= byOperator;
+    }
+    if (byOperator) {
+      state.shedByOperator = proposal.action() == Action.SHED;
+      state.requestedRestore = null;
+    } else {
+      audit.removeRepetition(proposal);
     }
     if (baseline != null) {
       state.baseline = state.baseline == null ? baseline : state.baseline.mergeWith(baseline);
@@ -195,6 +280,10 @@ public final class RuleBook {
         proposal,
         proposal.getClockSequence() + DecisionProposal.SEQUENCE_OFFSET,
         graph);
+    if (proposal.outcome() != Outcome.BLOCKED) {
+      RuleEvents.logDecision(
+          graph, proposal, audit.getLastSequence(), state.getCommandRule().armed());
+    }
     return true;
   }
 
@@ -220,6 +309,7 @@ public final class RuleBook {
             ? Outcome.SHADOW
             : proposal.outcome();
     if (outcome != Outcome.BLOCKED) {
+      markChanged(state);
       audit.endDelivery(state, Outcome.SUPERSEDED, Delivery.NOT_CONFIRMED);
       state.startRevision(index);
       state.lastAction = proposal.action();
@@ -243,6 +333,7 @@ public final class RuleBook {
             rule.expiryMs(),
             outcome,
             outcome.inferDelivery()));
+    audit.removeOldestDecision(rules.size());
   }
 
   /** Ends the retries of the command with {@code sequence}. Returns false if it is not pending. */
@@ -251,6 +342,7 @@ public final class RuleBook {
     if (command == null || command.sequence() != sequence) {
       return false;
     }
+    markChanged(state);
     state.delivery = delivery;
     if (delivery == Delivery.CONFIRMED) {
       audit.endDelivery(state, Outcome.ACKNOWLEDGED, delivery);
@@ -280,6 +372,7 @@ public final class RuleBook {
    * A rule that has decided in the current history, {@code historyId}, keeps its state.
    */
   public void forgetActions(long index, long historyId, long wallClockMs) {
+    markAllChanged();
     for (RuleState state : rules.values()) {
       if (state.historyId != historyId) {
         state.forgetShed();
@@ -293,15 +386,18 @@ public final class RuleBook {
 
   /** Applies {@link RuleEntries#encodeHolds}. */
   public void applyHolds(EntryType type, WireReader input) {
-    rules.values().forEach(state -> state.hold = null);
+    boolean incremental = type == EntryType.RULE_HOLDS;
+    if (!incremental) {
+      rules.values().forEach(state -> state.hold = null);
+    }
     long timeMs = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       RuleState state =
-          type == EntryType.RULE_HOLDS
+          incremental
               ? rules.get(RuleKey.read(input))
               : new FormerRuleEntries(this, 2).findState(input.readString());
       long revision = input.readVarLong();
-      Hold hold = Hold.read(input, timeMs);
+      Hold hold = !incremental || input.readBoolean() ? Hold.read(input, timeMs) : null;
       if (state != null && state.revision == revision) {
         state.hold = hold;
       }
@@ -313,7 +409,10 @@ public final class RuleBook {
     rules.values().forEach(state -> state.moving = actors.contains(state.rule.view()));
   }
 
-  /** Returns the encoded state of each frozen rule of {@code actors}, in a stable order. */
+  /**
+   * Returns the encoded state of each frozen rule of {@code actors}, in a stable order, and then
+   * the policy. That starts with an empty string, where a state has its rule's name.
+   */
   public List<byte[]> exportRules(Set<ActorAddress> actors, ActorGraph graph) {
     List<byte[]> exports = new ArrayList<>();
     for (RuleState state : rules.values()) {
@@ -327,6 +426,9 @@ public final class RuleBook {
         exports.add(output.toByteArray());
       }
     }
+    if (!exports.isEmpty() && !policy.isEmpty()) {
+      exports.add(policy.write(new WireWriter().writeVarLong(0).writeString("")).toByteArray());
+    }
     return exports;
   }
 
@@ -334,24 +436,35 @@ public final class RuleBook {
   public void importRules(WireReader input, Predicate<ActorAddress> isArriving, long timeMs) {
     List<RuleArrival> imports = new ArrayList<>();
     long lastSequence = 0;
+    RulePolicy mergedPolicy = arrivingPolicy;
     while (input.hasRemaining()) {
       lastSequence = Math.max(lastSequence, input.readVarLong());
+      if (input.createDuplicate().readString().isEmpty()) {
+        input.readString();
+        mergedPolicy = mergedPolicy.mergeWith(RulePolicy.read(input));
+        continue;
+      }
       imports.add(RuleArrival.read(input, timeMs));
       ActorAddress view = imports.getLast().state().rule.view();
       if (!isArriving.test(view)) {
         throw new IllegalArgumentException("the edit does not import " + view);
       }
     }
+    arrivingPolicy = mergedPolicy;
     audit.raiseLastSequence(lastSequence);
     imports.forEach(arrival -> arrivals.putIfAbsent(arrival.state().getKey(), arrival));
   }
 
   /**
-   * Drops the exported rules and starts the imported ones whose view {@code isOwned}, at the
-   * activation of an edit.
+   * Drops the exported rules, starts the imported ones whose view {@code graph} has, and adapts the
+   * rules to its views, at the activation of an edit.
    */
-  public void completeMoves(long index, Predicate<ActorAddress> isOwned) {
-    arrivals.keySet().removeIf(key -> !isOwned.test(key.view()));
+  public void completeMoves(long index, ActorGraph graph) {
+    arrivals
+        .keySet()
+        .removeIf(key ->
+            graph.findHandle(graph.getSettings().findTypeIndex(key.view().type()), key.view().id())
+                < 0);
     rules.values().stream().filter(state -> state.moving).forEach(audit::removePendingCommand);
     rules.values().removeIf(state -> state.moving);
     Set<String> activeNames = Set.copyOf(listActiveNames());
@@ -360,7 +473,7 @@ public final class RuleBook {
       state.moving = false;
       state.revision = index;
       // A rule of this name is here only if an edit has given it another view since the export.
-      state.removed |= activeNames.contains(key.name());
+      state.removed |= !state.wildcard && activeNames.contains(key.name());
       Decision command = arrival.findPendingCommand();
       if ((!state.removed || state.isUnrestored())
           && rules.putIfAbsent(key, state) == null
@@ -369,16 +482,18 @@ public final class RuleBook {
       }
     });
     arrivals.clear();
+    new RuleEditor(this, index, graph, true).adaptRules(arrivingPolicy, Set.of());
+    arrivingPolicy = RulePolicy.EMPTY;
   }
 
   Collection<RuleState> getRules() {
     return rules.values();
   }
 
-  /** Returns the names of the rules that are not removed. */
+  /** Returns the names of the rules that are not removed and no wildcards. */
   List<String> listActiveNames() {
     return rules.values().stream()
-        .filter(state -> !state.removed)
+        .filter(state -> !state.removed && !state.wildcard)
         .map(state -> state.rule.name())
         .toList();
   }
@@ -397,15 +512,27 @@ public final class RuleBook {
     return audit.findPendingCommand(state);
   }
 
-  /** Writes the number of rules and the newest {@code limit} decisions. */
-  public WireWriter writeAudit(WireWriter output, int limit) {
+  /** Answers {@link RuleAdministration#AUDIT_METHOD}. */
+  public WireWriter writeAudit(WireWriter output, WireReader request) {
     return output
         .writeVarLong(listActiveNames().size())
-        .writeList(audit.listNewestDecisions(limit), (writer, decision) -> decision.write(writer));
+        .writeVarLong(policy.wildcards.size())
+        .writeList(
+            audit.listDecisions(DecisionFilter.read(request)),
+            (writer, decision) -> decision.write(writer));
   }
 
+  /** Stores each distinct CA file once. */
   public void writeSnapshot(WireWriter output) {
-    output.writeList(rules.values(), (writer, state) -> state.write(writer, 0));
+    List<String> webhookCas =
+        rules.values().stream().map(state -> state.rule.webhookCa()).distinct().toList();
+    arrivingPolicy.write(policy.write(output)).writeList(webhookCas, WireWriter::writeString);
+    output.writeList(
+        rules.values(),
+        (writer, state) -> {
+          state.write(writer, 0, state.rule.withWebhookCa(""));
+          writer.writeVarLong(webhookCas.indexOf(state.rule.webhookCa()));
+        });
     audit.writeSnapshot(output);
     output.writeList(arrivals.values(), (writer, arrival) -> arrival.write(writer, 0));
   }
@@ -413,9 +540,18 @@ public final class RuleBook {
   public void restoreSnapshot(WireReader input, int formatVersion) {
     rules.clear();
     arrivals.clear();
-    input
-        .readList(reader -> RuleState.read(reader, formatVersion, 0))
-        .forEach(state -> rules.put(state.getKey(), state));
+    markAllChanged();
+    policy = formatVersion < 4 ? RulePolicy.EMPTY : RulePolicy.read(input);
+    arrivingPolicy = formatVersion < 4 ? RulePolicy.EMPTY : RulePolicy.read(input);
+    List<String> webhookCas =
+        formatVersion < 4 ? List.of() : input.readList(WireReader::readString);
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      RuleState state = RuleState.read(input, formatVersion, 0);
+      if (formatVersion >= 4) {
+        state.rule = state.rule.withWebhookCa(webhookCas.get(input.readIndex(webhookCas.size())));
+      }
+      rules.put(state.getKey(), state);
+    }
     audit.restoreSnapshot(input, formatVersion);
     if (formatVersion == 2) {
       new FormerRuleEntries(this, formatVersion).restoreExpiredActions();

@@ -1,14 +1,21 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorType;
+import io.tieline.api.PercentField;
+import io.tieline.api.ViewType;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.ViewNode;
+import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.rule.Decision.Outcome;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +28,28 @@ import org.jspecify.annotations.Nullable;
  *   <li>a new rule continues such a state if it has its name and view, or is its only renaming.
  * </ul>
  *
- * @param keepsSheds false for the entries of formats 1 to 3, which discard the state instead
+ * <p>A wildcard rule has one state for each of the partition's views that it covers. A view that it
+ * ceases to cover counts as a removal.
  */
-record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsSheds) {
+final class RuleEditor {
+  private final RuleBook book;
+  private final long index;
+  private final ActorGraph graph;
+  private final boolean keepsSheds;
+
+  /** The rules that the edit adds, and the removed states that they may continue, by view. */
+  private final Map<ActorAddress, List<Rule>> addedRules = new HashMap<>();
+
+  private final Map<ActorAddress, List<RuleState>> removedStates = new HashMap<>();
+
+  /** {@code keepsSheds} is false for the entries of formats 1 to 3, which discard the state. */
+  RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsSheds) {
+    this.book = book;
+    this.index = index;
+    this.graph = graph;
+    this.keepsSheds = keepsSheds;
+  }
+
   /**
    * Applies {@code edit}.
    *
@@ -36,9 +62,9 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
   void applyEdit(RuleEdit edit, Set<ActorAddress> removedActors, Set<ActorAddress> movingActors) {
     validateEdit(edit, removedActors);
     long unrestoredCount = book.countUnrestoredRules();
-    List<Rule> addedRules =
-        edit.rules().stream().filter(rule -> !book.rules.containsKey(rule.getKey())).toList();
+    edit.rules().forEach(this::recordAddition);
     List<Rule> deferredRules = removeRules(edit);
+    List<Rule> wildcardRules = mergePolicy(edit.policy());
     for (Rule rule : edit.rules()) {
       RuleState state = book.rules.get(rule.getKey());
       long clusterId =
@@ -47,6 +73,7 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
               : edit.clusterId();
       if (state != null
           && !state.removed
+          && !state.wildcard
           && state.rule.equals(rule)
           && state.clusterId == clusterId) {
         continue;
@@ -56,9 +83,10 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
           || deferredRules.stream().anyMatch(other -> other.name().equals(rule.name()))) {
         deferredRules.add(rule);
       } else {
-        putRule(rule, state == null ? takeRenamedState(rule, addedRules) : state, clusterId);
+        putRule(rule, state == null ? takeRenamedState(rule) : state, clusterId, false);
       }
     }
+    putWildcardRules(wildcardRules, movingActors);
     if (keepsSheds && book.countUnrestoredRules() != unrestoredCount) {
       throw new IllegalStateException(
           "the edit at index %d changed the number of unrestored rules from %d to %d"
@@ -69,7 +97,156 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
     }
   }
 
+  /** Applies {@link RuleEntries#encodePolicy}. */
+  void applyPolicy(RulePolicy policy, Set<ActorAddress> movingActors) {
+    if (book.policy.mergeWith(policy) != book.policy) {
+      adaptRules(policy, movingActors);
+    }
+  }
+
+  /** Merges {@code policy}, and adapts the states to it and to the views of the graph. */
+  void adaptRules(RulePolicy policy, Set<ActorAddress> movingActors) {
+    putWildcardRules(mergePolicy(policy), movingActors);
+  }
+
+  /** Removes the wildcard states that the merged policy lacks. Returns the rule of each it has. */
+  private List<Rule> mergePolicy(RulePolicy added) {
+    RulePolicy former = book.policy;
+    book.policy = former.mergeWith(added);
+    book.markAllChanged();
+    List<Rule> rules = expandWildcards();
+    rules.forEach(this::recordAddition);
+    Set<RuleKey> keys = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
+    for (RuleState state : List.copyOf(book.rules.values())) {
+      if (state.moving) {
+        continue;
+      }
+      long percentBase = findPercentBase(state.rule);
+      if (percentBase != state.percentBase
+          || former.isInhibited(state.rule) != book.policy.isInhibited(state.rule)) {
+        state.percentBase = percentBase;
+        state.startRevision(index);
+        state.requestedRestore =
+            book.policy.isInhibited(state.rule) ? null : state.requestedRestore;
+      }
+      if (state.wildcard
+          && !state.removed
+          && !keys.contains(state.getKey())
+          && !retainState(state, book.findPendingCommand(state))) {
+        book.rules.remove(state.getKey());
+      } else if (state.removed) {
+        removedStates.computeIfAbsent(state.rule.view(), _ -> new ArrayList<>()).add(state);
+      }
+    }
+    return rules;
+  }
+
+  private List<Rule> expandWildcards() {
+    List<Rule> rules = new ArrayList<>();
+    ViewTable views = graph.getViews();
+    for (Rule wildcard : book.policy.wildcards) {
+      int typeIndex = graph.getSettings().findTypeIndex(wildcard.view().type());
+      if (typeIndex < 0
+          || !(graph.getType(typeIndex) instanceof ViewType type)
+          || !hasField(wildcard)) {
+        continue;
+      }
+      ViewSet viewSet = book.policy.getViewSet(wildcard);
+      for (int view = 0; view < views.getCount(); view++) {
+        ViewNode node = views.getNode(view);
+        int viewIndex = view;
+        if (node.typeIndex() == typeIndex
+            && !node.isRemote()
+            && !type.isCritical(parameter -> views.getParameter(viewIndex, parameter))
+            && (wildcard.below() == null || viewSet.containsView(node.address()))) {
+          rules.add(wildcard.withView(node.address()));
+        }
+      }
+    }
+    return rules;
+  }
+
+  /** The partition that a moving view is activated in adapts its state. */
+  private void putWildcardRules(List<Rule> rules, Set<ActorAddress> movingActors) {
+    long clusterId = book.policy.clusterId;
+    for (Rule rule : rules) {
+      RuleState state = book.rules.get(rule.getKey());
+      boolean unchanged =
+          state != null
+              && !state.removed
+              && (!state.wildcard || (state.rule.equals(rule) && state.clusterId == clusterId));
+      if (!unchanged && !movingActors.contains(rule.view()) && (state == null || !state.moving)) {
+        putRule(rule, state == null ? takeRenamedState(rule) : state, clusterId, true);
+      }
+    }
+  }
+
+  private void recordAddition(Rule rule) {
+    if (!book.rules.containsKey(rule.getKey())) {
+      addedRules.computeIfAbsent(rule.view(), _ -> new ArrayList<>()).add(rule);
+    }
+  }
+
+  private ActorType getType(Rule rule) {
+    return graph.getType(graph.getSettings().findTypeIndex(rule.view().type()));
+  }
+
+  private boolean hasField(Rule rule) {
+    return getType(rule).getSchema().fields().contains(rule.field())
+        || Condition.findPercentField(getType(rule), rule.field()) != null;
+  }
+
+  private void validateField(Rule rule) {
+    if (!hasField(rule)) {
+      throw new IllegalArgumentException(
+          describeMissingField(rule, getType(rule).getSchema().fields()));
+    }
+  }
+
+  static String describeMissingField(Rule rule, List<String> fields) {
+    return "rule %s: type %s has no field %s; its fields are %s"
+        .formatted(rule.name(), rule.view().type(), rule.field(), fields);
+  }
+
+  private long findPercentBase(Rule rule) {
+    PercentField percent = Condition.findPercentField(getType(rule), rule.field());
+    int view = percent == null ? -1 : graph.getViews().findOwnedView(rule.view());
+    return percent == null || view < 0
+        ? 0
+        : Math.max(0, graph.getViews().getParameter(view, percent.parameter()));
+  }
+
+  /** An inhibit names its rule, so a new name would end it without a release. */
+  private void refuseInhibitedRenaming(RuleEdit edit) {
+    Set<String> inhibitedNames =
+        book.policy.listInhibits().stream().map(Inhibit::rule).collect(Collectors.toSet());
+    List<Rule> formerRules =
+        Stream.concat(
+                book.policy.wildcards.stream(),
+                book.getRules().stream()
+                    .filter(state -> !state.wildcard && !state.removed)
+                    .map(state -> state.rule))
+            .toList();
+    List<Rule> newRules =
+        Stream.concat(edit.policy().wildcards.stream(), edit.rules().stream()).toList();
+    newRules.forEach(rule -> inhibitedNames.remove(rule.name()));
+    Set<String> formerNames = formerRules.stream().map(Rule::name).collect(Collectors.toSet());
+    for (Rule former : formerRules) {
+      for (Rule rule : inhibitedNames.contains(former.name()) ? newRules : List.<Rule>of()) {
+        if (!formerNames.contains(rule.name())
+            && rule.view().type().equals(former.view().type())
+            && (rule.isWildcard() || former.isWildcard() || rule.view().equals(former.view()))) {
+          throw new IllegalArgumentException(
+              "rule %s would replace rule %s, which is inhibited; keep the name, or release it first"
+                  .formatted(rule.name(), former.name()));
+        }
+      }
+    }
+  }
+
   private void validateEdit(RuleEdit edit, Set<ActorAddress> removedActors) {
+    edit.policy().wildcards.forEach(this::validateField);
+    refuseInhibitedRenaming(edit);
     Set<String> names = new HashSet<>(book.listActiveNames());
     int formerCount = names.size();
     edit.removedNames().forEach(names::remove);
@@ -79,10 +256,7 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
         // The sender has just located the view in this partition.
         throw RuleBook.createMovingException(rule);
       }
-      if (!graph.getSettings().schemas().get(typeIndex).fields().contains(rule.field())) {
-        throw new IllegalArgumentException(
-            "rule " + rule.name() + ": " + rule.view() + " has no field " + rule.field());
-      }
+      validateField(rule);
       RuleBook.checkRemovals(Map.of(rule.name(), rule.view()), removedActors);
       names.add(rule.name());
     }
@@ -100,7 +274,8 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
     book.arrivals
         .values()
         .removeIf(arrival ->
-            names.contains(arrival.state().rule.name())
+            !arrival.state().wildcard
+                && names.contains(arrival.state().rule.name())
                 && !retainState(arrival.state(), arrival.findPendingCommand()));
     listedKeys.forEach(key -> names.add(key.name()));
     List<Rule> deferredRules = new ArrayList<>();
@@ -109,6 +284,7 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
         state.clusterId = edit.clusterId();
       }
       if (state.removed
+          || state.wildcard
           || !names.contains(state.rule.name())
           || listedKeys.contains(state.getKey())) {
         continue;
@@ -130,14 +306,20 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
     return keepsSheds && state.isUnrestored();
   }
 
-  private void putRule(Rule rule, @Nullable RuleState state, long clusterId) {
+  private void putRule(Rule rule, @Nullable RuleState former, long clusterId, boolean wildcard) {
+    RuleState state = continueState(rule, former, clusterId);
+    state.wildcard = wildcard;
+    state.percentBase = findPercentBase(rule);
+    book.rules.put(rule.getKey(), state);
+  }
+
+  private RuleState continueState(Rule rule, @Nullable RuleState state, long clusterId) {
     if (state != null && (state.rule.armed() != rule.armed() || state.clusterId != clusterId)) {
       supersedeCommand(state, book.findPendingCommand(state));
     }
     boolean unrestored = keepsSheds && state != null && state.isUnrestored();
     if (state == null || (state.rule.armed() != rule.armed() && !unrestored)) {
-      book.rules.put(rule.getKey(), new RuleState(rule, index, clusterId));
-      return;
+      return new RuleState(rule, index, clusterId);
     }
     if (!state.rule.field().equals(rule.field()) || state.rule.shedsAbove() != rule.shedsAbove()) {
       state.baselineLost |= state.baseline != null;
@@ -149,20 +331,21 @@ record RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsShed
     // A webhook from a backup stays suspended until an operator applies it in this cluster.
     state.clusterId = state.formerRule == null ? clusterId : state.clusterId;
     state.startRevision(index);
-    book.rules.put(rule.getKey(), state);
+    return state;
   }
 
   /**
    * Takes the removed state that {@code rule} continues under another name out of the book. Returns
-   * null if there is none, or if {@code addedRules} has more such rules than there are such states.
+   * null if there is none, or if {@link #addedRules} has more such rules than there are such
+   * states.
    */
-  private @Nullable RuleState takeRenamedState(Rule rule, List<Rule> addedRules) {
+  private @Nullable RuleState takeRenamedState(Rule rule) {
     List<RuleState> states =
-        book.rules.values().stream()
+        removedStates.getOrDefault(rule.view(), List.of()).stream()
             .filter(state -> state.removed && isRenaming(rule, state.getCommandRule()))
             .toList();
     if (states.isEmpty()
-        || addedRules.stream()
+        || addedRules.getOrDefault(rule.view(), List.of()).stream()
                 .filter(other -> isRenaming(rule, other) && !isUnrestored(other))
                 .count()
             > states.size()) {

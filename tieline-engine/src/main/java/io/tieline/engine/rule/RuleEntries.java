@@ -1,8 +1,9 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.rule.Decision.Justification;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the log entries that {@link RuleBook} applies. See docs/formats/partition.md. */
@@ -10,7 +11,13 @@ final class RuleEntries {
   /** What an operator asks for in an {@link EntryType#RULE_COMMAND}. Ordinals are stored. */
   enum Command {
     EDIT,
-    DECISION
+    DECISION,
+    /** Merges a {@link RulePolicy}. */
+    POLICY,
+    /** Sets {@link RuleState#requestedRestore} on each unrestored view of a rule. */
+    RESTORE_VIEWS,
+    /** Logs an action on several partitions as an event, in one of them. */
+    ACTION_EVENT
   }
 
   /** What an owner records in an {@link EntryType#RULE_EVENT}. Ordinals are stored. */
@@ -29,6 +36,23 @@ final class RuleEntries {
 
   static byte[] encodeOperatorDecision(DecisionProposal proposal) {
     return proposal.write(startCommand(Command.DECISION)).toByteArray();
+  }
+
+  static byte[] encodePolicy(RulePolicy policy) {
+    return policy.write(startCommand(Command.POLICY)).toByteArray();
+  }
+
+  static byte[] encodeViewRestores(String name, Justification justification) {
+    WireWriter output = startCommand(Command.RESTORE_VIEWS).writeString(name);
+    justification.write(output);
+    return output.toByteArray();
+  }
+
+  static byte[] encodeActionEvent(String action, OperatorRequest request) {
+    WireWriter output =
+        startCommand(Command.ACTION_EVENT).writeString(action).writeString(request.name());
+    RuleKey.writeOptionalView(output, request.getSingleView());
+    return output.writeString(request.operator()).writeString(request.reason()).toByteArray();
   }
 
   /** Only a shed has a {@code baseline}. */
@@ -64,12 +88,17 @@ final class RuleEntries {
     return output.toByteArray();
   }
 
-  /** Replaces the holds of all rules. {@code timeMs} is the owner time. */
-  static byte[] encodeHolds(Map<RuleState, Hold> holds, long timeMs) {
+  /** Replaces the holds of {@code watches}. {@code timeMs} is the owner time. */
+  static byte[] encodeHolds(List<RuleWatch> watches, long timeMs) {
     WireWriter output =
-        startEntry(EntryType.RULE_HOLDS).writeVarLong(timeMs).writeVarLong(holds.size());
-    holds.forEach((state, hold) ->
-        hold.write(state.getKey().write(output).writeVarLong(state.revision), timeMs));
+        startEntry(EntryType.RULE_HOLDS).writeVarLong(timeMs).writeVarLong(watches.size());
+    for (RuleWatch watch : watches) {
+      Hold hold = watch.getHold();
+      watch.key.write(output).writeVarLong(watch.revision).writeBoolean(hold != null);
+      if (hold != null) {
+        hold.write(output, timeMs);
+      }
+    }
     return output.toByteArray();
   }
 

@@ -1,115 +1,163 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.rule.Decision.Justification;
 import io.tieline.engine.rule.Decision.Outcome;
+import io.tieline.engine.rule.RuleFilter.Selection;
 import io.tieline.engine.rule.RuleStatus.Phase;
 import io.tieline.engine.rule.RuleStatus.Reason;
-import io.tieline.protocol.link.RowTable;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Evaluates a partition's rules for one owner, and logs their holds so that the next owner can
- * resume them.
- */
-public final class RuleEvaluator implements RowTable.Listener {
-  private static final long CHECK_PERIOD_NS = 100_000_000;
-
-  /** A change of owner adds up to this much to a hold's pause. */
-  private static final long HOLD_LOG_PERIOD_NS = 200_000_000;
+/** Keeps one {@link RuleWatch} for each of a partition's rule states, at one owner. */
+public final class RuleEvaluator {
+  /** The watches that one task replaces. */
+  private static final int TASK_WATCH_COUNT = 128;
 
   /** Bounds the size of a node's status. */
   private static final int MAX_NAMED_RULE_COUNT = 100;
 
-  private final RuleContext context;
+  final RuleContext context;
+  final RuleBook book;
   private final EventLoop loop;
-  private final RuleBook book;
   private final CommandDispatcher dispatcher;
+  private final RuleScheduler scheduler;
+  private final PolicyReplicator replicator;
   private final Timer timer;
-  private Map<RuleKey, RuleWatch> watches = new LinkedHashMap<>();
-  private long nextHoldLogNs = Long.MIN_VALUE;
+  private final Map<RuleKey, RuleWatch> watches = new LinkedHashMap<>();
+
+  /** Those whose watch may be missing or outdated. An outdated one decides nothing. */
+  private final SequencedSet<RuleKey> changedKeys = new LinkedHashSet<>();
+
+  /** The predecessor's watches, until all have successors. */
+  private Map<RuleKey, RuleWatch> formerWatches = Map.of();
 
   /** {@code predecessor} is the evaluator that this leader closed for a topology edit, or null. */
   public RuleEvaluator(RuleContext context, RuleBook book, @Nullable RuleEvaluator predecessor) {
     this.context = context;
     this.book = book;
     loop = context.loop();
+    scheduler = new RuleScheduler(context);
+    replicator = new PolicyReplicator(context, book);
+    timer = loop.createTimer(this::updateWatches);
     dispatcher =
-        new CommandDispatcher(context, book, predecessor == null ? null : predecessor.dispatcher);
-    timer = loop.createTimer(this::evaluateRules);
-    context.owner().getTable().addListener(this);
-    for (RuleState state : book.getRules()) {
-      RuleKey key = state.getKey();
-      watches.put(
-          key,
-          new RuleWatch(context, state, predecessor == null ? null : predecessor.watches.get(key)));
+        predecessor == null ? new CommandDispatcher(context, book) : predecessor.dispatcher;
+    if (predecessor != null) {
+      dispatcher.reopen(context);
+      formerWatches = predecessor.watches;
+      // A hold must not miss a version.
+      formerWatches.values().stream()
+          .filter(watch -> watch.holding)
+          .forEach(watch -> updateWatch(watch.key));
     }
+    book.markAllChanged();
     onRulesChanged();
   }
 
   /** Call this after an entry changed a rule or a command in the {@link RuleBook}. */
   public void onRulesChanged() {
-    Map<RuleKey, RuleWatch> unused = watches;
-    watches = new LinkedHashMap<>();
-    for (RuleState state : book.getRules()) {
-      RuleWatch watch = unused.get(state.getKey());
-      if (watch != null && watch.revision == state.revision) {
-        unused.remove(state.getKey());
-      } else {
-        watch = new RuleWatch(context, state, watch);
-      }
-      watches.put(state.getKey(), watch);
+    Collection<RuleKey> keys = book.takeChangedKeys();
+    boolean anyChanged = keys == null;
+    if (keys == null) {
+      keys = new LinkedHashSet<>(book.rules.keySet());
+      keys.addAll(watches.keySet());
+      keys.addAll(formerWatches.keySet());
+      replicator.scheduleNextPeriod();
     }
-    unused.values().forEach(RuleWatch::close);
-    dispatcher.requestDispatch();
-    timer.scheduleBy(loop.getNowNs());
+    for (RuleKey key : keys) {
+      dispatcher.onRuleChanged(key, anyChanged);
+      changedKeys.add(key);
+    }
+    if (changedKeys.size() <= TASK_WATCH_COUNT) {
+      updateWatches();
+    } else {
+      timer.scheduleBy(loop.getNowNs() + 1);
+    }
   }
 
-  /** Call this after each other entry: a single version that leaves the threshold ends a hold. */
+  private void updateWatches() {
+    for (int count = 0; count < TASK_WATCH_COUNT && !changedKeys.isEmpty(); count++) {
+      updateWatch(changedKeys.removeFirst());
+    }
+    if (changedKeys.isEmpty()) {
+      formerWatches = Map.of();
+    } else {
+      timer.scheduleBy(loop.getNowNs() + 1);
+    }
+  }
+
+  /** Returns null if the book has no such state. */
+  private @Nullable RuleWatch updateWatch(RuleKey key) {
+    RuleState state = book.rules.get(key);
+    RuleWatch present = watches.get(key);
+    if (present != null && present.state == state && present.revision == state.revision) {
+      return present;
+    }
+    RuleWatch successor = null;
+    if (state == null) {
+      watches.remove(key);
+    } else {
+      successor =
+          new RuleWatch(
+              context,
+              scheduler,
+              state,
+              book.policy.isInhibited(state.rule),
+              present == null ? formerWatches.get(key) : present);
+      watches.put(key, successor);
+      scheduler.addWatch(successor);
+    }
+    if (present != null) {
+      scheduler.removeWatch(present);
+    }
+    return successor;
+  }
+
+  /** Call this after each other entry. */
   public void onEntryApplied() {
-    boolean published = false;
-    for (RuleWatch watch : watches.values()) {
-      if (watch.getHold() != null) {
-        if (!published) {
-          ActorGraph graph = context.owner().getGraph();
-          if (!graph.runGuarded(graph::publishViews)) {
-            return;
-          }
-          published = true;
-        }
-        watch.observeRow();
-        if (watch.getHold() == null && watch.state.hold != null) {
-          // The next owner must not resume the logged hold.
-          nextHoldLogNs = Long.MIN_VALUE;
-        }
-      }
-    }
-  }
-
-  @Override
-  public void onSlotChanged(int slot) {}
-
-  @Override
-  public void onUpdate() {
-    if (!watches.isEmpty()) {
-      timer.scheduleBy(loop.getNowNs());
-    }
+    scheduler.observeVersions();
   }
 
   public void close() {
     timer.cancel();
     dispatcher.close();
+    scheduler.close();
+    replicator.close();
     watches.values().forEach(RuleWatch::close);
-    context.owner().getTable().removeListener(this);
+  }
+
+  /** Returns the number of rule states in each phase, by ordinal, as of their last evaluations. */
+  public int[] countPhases() {
+    int[] counts = new int[Phase.values().length];
+    watches.values().forEach(watch -> counts[watch.getPhase().ordinal()]++);
+    counts[Phase.BLOCKED.ordinal()] += book.arrivals.size();
+    return counts;
+  }
+
+  /** Returns the number of unrestored sheds that only an operator or a timeout will end. */
+  public long countAwaitedRestores() {
+    return Stream.concat(book.getRules().stream(), book.listArrivingRules().stream())
+        .filter(state -> state.isAwaitingRestore() && state.getCommandRule().armed())
+        .count();
+  }
+
+  public int countInhibits() {
+    return book.policy.listInhibits().size();
   }
 
   /** Returns when the newest undelivered command in the audit log expired; 0 if there is none. */
@@ -149,15 +197,16 @@ public final class RuleEvaluator implements RowTable.Listener {
   }
 
   /**
-   * Answers {@link RuleRestorer#PREPARE_METHOD} with a refusal, or with an empty string and a
+   * Answers {@link RuleOperations#PREPARE_METHOD} with a refusal, or with an empty string and a
    * {@link DecisionProposal}. It changes no replicated state.
    */
-  public WireWriter prepareRestore(WireReader request) {
+  WireWriter prepareDecision(WireReader request) {
     RuleKey key = RuleKey.read(request);
+    Action action = request.readEnum(Action.values());
     Justification justification = Justification.read(request);
     Outcome outcome = request.readEnum(Outcome.values());
     String description = "rule " + key.name() + " on " + key.view();
-    RuleWatch watch = watches.get(key);
+    RuleWatch watch = updateWatch(key);
     WireWriter reply = new WireWriter();
     if (watch == null || watch.state.moving) {
       return reply.writeString(
@@ -166,8 +215,13 @@ public final class RuleEvaluator implements RowTable.Listener {
               + RuleBook.MOVING_MESSAGE
               + "; repeat the command after the topology change");
     }
-    if (watch.state.lastAction == Action.RESTORE && !watch.state.isUnrestored()) {
+    if (action == Action.RESTORE
+        && watch.state.lastAction == Action.RESTORE
+        && !watch.state.isUnrestored()) {
       return reply.writeString(description + " is restored already");
+    }
+    if (action == Action.SHED && (!watch.state.rule.armed() || watch.state.isDisarmed())) {
+      return reply.writeString(description + " is not armed, so it cannot shed");
     }
     if (outcome == Outcome.PENDING && watch.state.isSuspended(context.getClusterId())) {
       return reply.writeString(
@@ -176,23 +230,68 @@ public final class RuleEvaluator implements RowTable.Listener {
     }
     loop.getLog()
         .logWarning(
-            "%s: operator '%s' requests a restore, with the reason: %s"
-                .formatted(description, justification.operator(), justification.reason()));
-    return watch.createRestore(justification, outcome).write(reply.writeString(""));
+            "%s: operator '%s' requests a %s, with the reason: %s"
+                .formatted(
+                    description,
+                    justification.operator(),
+                    action.name().toLowerCase(Locale.ROOT),
+                    justification.reason()));
+    return watch
+        .createOperatorDecision(action, justification, outcome)
+        .write(reply.writeString(""));
   }
 
-  /** Writes {@link #listStatuses}. */
-  public WireWriter writeStatuses(WireWriter output) {
-    return output.writeList(listStatuses(), (writer, status) -> status.write(writer));
-  }
-
-  /** Returns the status of each rule, including the arriving ones. */
-  public List<RuleStatus> listStatuses() {
-    List<RuleStatus> statuses = new ArrayList<>();
-    for (RuleWatch watch : watches.values()) {
-      statuses.add(watch.getStatus(describeCommand(watch.state)));
+  /** Answers {@link RuleAdministration#LIST_METHOD}. The statuses include the arriving rules. */
+  RulePage createPage(RuleFilter filter) {
+    List<RuleStatus> statuses = listArrivingStatuses(filter);
+    int ownCount = 0;
+    for (RuleState state :
+        (filter.after() == null ? book.rules : book.rules.tailMap(filter.after(), false))
+            .values()) {
+      RuleWatch watch = filter.includesState(state) ? updateWatch(state.getKey()) : null;
+      if (watch != null
+          && (filter.selection() == null || filter.selection().includesWatch(watch))) {
+        statuses.add(watch.getStatus(describeCommand(state)));
+        if (++ownCount > RulePage.MAX_STATUS_COUNT) {
+          break;
+        }
+      }
     }
+    statuses.sort(Comparator.comparing(status -> status.rule().getKey()));
+    return new RulePage(
+        context.replica().getGroupId(),
+        statuses.subList(0, Math.min(statuses.size(), RulePage.MAX_STATUS_COUNT)),
+        statuses.size() > RulePage.MAX_STATUS_COUNT,
+        book.policy.revision,
+        summarizeWildcards(),
+        book.policy.listInhibits());
+  }
+
+  private List<WildcardStatus> summarizeWildcards() {
+    Selection[] selections = Selection.values();
+    Map<String, int[]> counts = new HashMap<>();
+    book.policy.wildcards.forEach(rule -> counts.put(rule.name(), new int[selections.length]));
+    for (RuleWatch watch : watches.values()) {
+      int[] ruleCounts =
+          watch.state.wildcard && !watch.state.removed ? counts.get(watch.key.name()) : null;
+      for (int index = 0; ruleCounts != null && index < selections.length; index++) {
+        ruleCounts[index] += selections[index].includesWatch(watch) ? 1 : 0;
+      }
+    }
+    return book.policy.wildcards.stream()
+        .map(rule ->
+            new WildcardStatus(
+                rule.withoutWebhook(), Arrays.stream(counts.get(rule.name())).boxed().toList()))
+        .toList();
+  }
+
+  private List<RuleStatus> listArrivingStatuses(RuleFilter filter) {
+    List<RuleStatus> statuses = new ArrayList<>();
     for (RuleState state : book.listArrivingRules()) {
+      if (!filter.includesState(state)
+          || (filter.selection() != null && filter.selection() != Selection.ALL)) {
+        continue;
+      }
       statuses.add(
           new RuleStatus(
               state.rule.withoutWebhook(),
@@ -214,7 +313,7 @@ public final class RuleEvaluator implements RowTable.Listener {
     boolean pending = state.pendingSequence != 0;
     Delivery delivery = pending ? dispatcher.getDelivery(state) : state.delivery;
     return new CommandStatus(
-        pending ? Action.SHED : state.lastAction,
+        state.getReceiverState(),
         state.lastActionUnixMs,
         pending ? state.lastAction : state.unconfirmedAction,
         // Formats 1 to 3 store no delivery.
@@ -223,35 +322,10 @@ public final class RuleEvaluator implements RowTable.Listener {
             : delivery,
         state.removed,
         state.isDisarmed(),
+        book.policy.isInhibited(state.rule),
         state.isAwaitingRestore(),
-        state.isAwaitingRestore() && !state.isDisarmed()
-            ? context.convertToUnixMs(state.awaitingSinceMs + state.rule.restoreAfterMs())
+        state.isAwaitingRestore() && !state.needsOperator() && !book.policy.isInhibited(state.rule)
+            ? context.convertToUnixMs(state.getRestoreDueMs())
             : 0);
-  }
-
-  private void evaluateRules() {
-    if (!watches.isEmpty()) {
-      watches.values().forEach(RuleWatch::evaluateRule);
-      if (loop.getNowNs() >= nextHoldLogNs) {
-        proposeHolds();
-      }
-      timer.scheduleBy((loop.getNowNs() / CHECK_PERIOD_NS + 1) * CHECK_PERIOD_NS);
-    }
-  }
-
-  private void proposeHolds() {
-    nextHoldLogNs = loop.getNowNs() + HOLD_LOG_PERIOD_NS;
-    Map<RuleState, Hold> holds = new LinkedHashMap<>();
-    boolean hasLoggedHold = false;
-    for (RuleWatch watch : watches.values()) {
-      hasLoggedHold |= watch.state.hold != null;
-      Hold hold = watch.getHold();
-      if (hold != null) {
-        holds.put(watch.state, hold);
-      }
-    }
-    if (hasLoggedHold || !holds.isEmpty()) {
-      context.replica().propose(RuleEntries.encodeHolds(holds, context.owner().getTimeMs()));
-    }
   }
 }

@@ -4,26 +4,36 @@ import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies one {@link RuleState}, as a receiver does: by a command's rule and view. */
-record RuleKey(String name, ActorAddress view) implements Comparable<RuleKey> {
-  private static final Comparator<RuleKey> ORDER =
-      Comparator.comparing(RuleKey::name)
-          .thenComparing(key -> key.view.type())
-          .thenComparing(key -> key.view.id());
+public record RuleKey(String name, ActorAddress view) implements Comparable<RuleKey> {
 
   @Override
   public int compareTo(RuleKey other) {
-    return ORDER.compare(this, other);
+    int order = name.compareTo(other.name);
+    order = order == 0 ? view.type().compareTo(other.view.type()) : order;
+    return order == 0 ? view.id().compareTo(other.view.id()) : order;
   }
 
-  WireWriter write(WireWriter output) {
+  public WireWriter write(WireWriter output) {
     MapCodec.writeAddress(output.writeString(name), view);
     return output;
   }
 
-  static RuleKey read(WireReader input) {
+  static WireWriter writeOptionalView(WireWriter output, @Nullable ActorAddress view) {
+    output.writeBoolean(view != null);
+    if (view != null) {
+      MapCodec.writeAddress(output, view);
+    }
+    return output;
+  }
+
+  static @Nullable ActorAddress readOptionalView(WireReader input) {
+    return input.readBoolean() ? MapCodec.readAddress(input) : null;
+  }
+
+  public static RuleKey read(WireReader input) {
     return new RuleKey(input.readString(), MapCodec.readAddress(input));
   }
 }

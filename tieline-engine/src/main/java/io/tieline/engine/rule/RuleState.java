@@ -1,5 +1,6 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.rule.Decision.Justification;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ final class RuleState {
 
   /** Whether the rule has been removed, and is kept only until it is restored. */
   boolean removed;
+
+  /** Whether a wildcard rule of the partition's {@link RulePolicy} has created the state. */
+  boolean wildcard;
+
+  /** The parameter that is 100% of a {@link PercentField}; 0 for any other field. */
+  long percentBase;
 
   /** The cluster in which an operator last applied the rule. Format versions 1 and 2 have none. */
   long clusterId;
@@ -65,6 +72,15 @@ final class RuleState {
   /** Whether an edit or a lost history has discarded the {@link #baseline} of a standing shed. */
   boolean baselineLost;
 
+  /** The owner time of the last shed, or of the end of its delivery; 0 if it is unknown. */
+  long shedTimeMs;
+
+  /** Whether an operator sent the standing shed, which then only an operator restores. */
+  boolean shedByOperator;
+
+  /** An operator's restore of all views of the rule, which this view has yet to send. */
+  @Nullable Justification requestedRestore;
+
   /** The owner time since which the sources cannot show whether the shed is still needed. */
   long awaitingSinceMs = NOT_AWAITING;
 
@@ -88,6 +104,11 @@ final class RuleState {
     return getCommandRule().armed() && (lastAction != Action.RESTORE || pendingSequence != 0);
   }
 
+  /** See {@link CommandStatus#state}. */
+  Action getReceiverState() {
+    return pendingSequence != 0 ? Action.SHED : lastAction;
+  }
+
   /** Returns whether the rule was disarmed or removed while unrestored, and so decides nothing. */
   boolean isDisarmed() {
     return removed || formerRule != null;
@@ -95,7 +116,26 @@ final class RuleState {
 
   /** Returns whether only an operator, or {@link Rule#restoreAfterMs}, will end the shed. */
   boolean isAwaitingRestore() {
-    return lastAction != Action.RESTORE && (isDisarmed() || awaitingSinceMs != NOT_AWAITING);
+    return lastAction != Action.RESTORE && (needsOperator() || awaitingSinceMs != NOT_AWAITING);
+  }
+
+  /** Returns whether the rule decides no restore by itself. */
+  boolean needsOperator() {
+    return isDisarmed() || shedByOperator || rule.restoration().manual();
+  }
+
+  /** Returns the owner time before which the rule decides no restore. */
+  long getEarliestRestoreMs() {
+    long minShedMs = rule.restoration().minShedMs();
+    return shedTimeMs == 0 || minShedMs == 0
+        ? 0
+        : shedTimeMs + minShedMs + CommandDispatcher.MAX_OWNER_TIME_LAG_MS;
+  }
+
+  /** Returns the owner time of the restore that ends a wait since {@link #awaitingSinceMs}. */
+  long getRestoreDueMs() {
+    return Math.max(awaitingSinceMs + rule.restoreAfterMs(), getEarliestRestoreMs())
+        + rule.restoration().computeDelayMs(rule.view());
   }
 
   /** Returns whether the rule was armed in another cluster, from whose backup it has come. */
@@ -131,7 +171,12 @@ final class RuleState {
 
   /** Writes the state with owner times relative to {@code baseMs}. */
   void write(WireWriter output, long baseMs) {
-    rule.write(output);
+    write(output, baseMs, rule);
+  }
+
+  /** Writes {@code definition} in place of {@link #rule}. */
+  void write(WireWriter output, long baseMs, Rule definition) {
+    definition.write(output);
     output.writeVarLong(revision).writeVarLong(lastAction.ordinal()).writeVarLong(pendingSequence);
     output
         .writeLong(historyId)
@@ -155,6 +200,14 @@ final class RuleState {
     output.writeBoolean(awaitingSinceMs != NOT_AWAITING);
     if (awaitingSinceMs != NOT_AWAITING) {
       output.writeSignedVarLong(baseMs - awaitingSinceMs);
+    }
+    output.writeBoolean(wildcard).writeSignedVarLong(percentBase).writeBoolean(shedTimeMs != 0);
+    if (shedTimeMs != 0) {
+      output.writeSignedVarLong(baseMs - shedTimeMs);
+    }
+    output.writeBoolean(shedByOperator).writeBoolean(requestedRestore != null);
+    if (requestedRestore != null) {
+      requestedRestore.write(output);
     }
   }
 
@@ -186,5 +239,10 @@ final class RuleState {
     baseline = ShedBaseline.readOptional(input);
     baselineLost = input.readBoolean();
     awaitingSinceMs = input.readBoolean() ? baseMs - input.readSignedVarLong() : NOT_AWAITING;
+    wildcard = input.readBoolean();
+    percentBase = input.readSignedVarLong();
+    shedTimeMs = input.readBoolean() ? baseMs - input.readSignedVarLong() : 0;
+    shedByOperator = input.readBoolean();
+    requestedRestore = input.readBoolean() ? Justification.read(input) : null;
   }
 }

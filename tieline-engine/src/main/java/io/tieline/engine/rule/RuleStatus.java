@@ -56,7 +56,14 @@ public record RuleStatus(
     /** The restore condition fails with the load that the shed may have disconnected. */
     DEPENDS_ON_SHED,
     /** The rule was disarmed or removed before its shed was restored. */
-    DISARMED
+    DISARMED,
+    INHIBITED,
+    /** The parameter of the rule's {@link io.tieline.api.PercentField} is not positive. */
+    NO_RATING,
+    /** Only an operator restores: the rule says so, or an operator sent the shed. */
+    MANUAL_RESTORE,
+    /** The restore waits for {@link Restoration#minShedMs} or {@link Restoration#spreadMs}. */
+    RESTORE_DELAYED
   }
 
   void write(WireWriter output) {

@@ -26,8 +26,26 @@ final class RuleWatch {
   private static final long MIN_BLOCKED_INTERVAL_MS = 5_000;
 
   final RuleState state;
+  final RuleKey key;
   final long revision;
+
+  /** What {@link RuleScheduler} keeps for the watch. */
+  boolean queued;
+
+  boolean sweepDue;
+  boolean polled;
+  boolean holding;
+
+  /**
+   * The hold that the next owner would resume; null if there is none, or its end is being logged.
+   */
+  @Nullable Hold loggedHold;
+
   private final RuleContext context;
+  private final RuleScheduler scheduler;
+  private final boolean inhibited;
+  private final long createdMs;
+  private final boolean hasPercentField;
   private final Rule rule;
   private final WatchedView view;
   private final HoldTracker tracker;
@@ -48,6 +66,11 @@ final class RuleWatch {
   private Phase phase = Phase.IDLE;
   private long phaseStartMs;
   private boolean finished;
+  private boolean closed;
+
+  /** The owner time from which the delay of {@link Restoration#spreadMs} counts. */
+  private long spreadStartMs;
+
   private boolean blockRecorded;
   private long nextBlockRecordMs;
 
@@ -55,7 +78,15 @@ final class RuleWatch {
   private long deliveryEndMs;
 
   /** {@code predecessor} evaluated the rule in this process until a topology edit or a decision. */
-  RuleWatch(RuleContext context, RuleState state, @Nullable RuleWatch predecessor) {
+  RuleWatch(
+      RuleContext context,
+      RuleScheduler scheduler,
+      RuleState state,
+      boolean inhibited,
+      @Nullable RuleWatch predecessor) {
+    this.scheduler = scheduler;
+    this.inhibited = inhibited;
+    key = state.getKey();
     this.context = context;
     this.state = state;
     rule = state.rule;
@@ -68,8 +99,10 @@ final class RuleWatch {
     scanner.lastResult = predecessor == null ? null : predecessor.scanner.lastResult;
     ActorType type =
         context.owner().getGraph().getType(context.getSettings().findTypeIndex(rule.view().type()));
-    shedCondition = Condition.create(rule, Action.SHED, type);
-    restoreCondition = Condition.create(rule, Action.RESTORE, type);
+    shedCondition = Condition.create(state, Action.SHED, type);
+    restoreCondition = Condition.create(state, Action.RESTORE, type);
+    hasPercentField = Condition.findPercentField(type, rule.field()) != null;
+    loggedHold = state.hold == null || tracker.hold == null ? state.hold : tracker.hold;
     carriedFields =
         type instanceof SourceType source
             ? source.getCarriedFields().stream()
@@ -77,7 +110,9 @@ final class RuleWatch {
                 .toList()
             : List.of();
     phaseStartMs = context.owner().getTimeMs();
+    createdMs = continued == null ? phaseStartMs : continued.createdMs;
     deliveryEndMs = continued == null ? phaseStartMs : continued.deliveryEndMs;
+    spreadStartMs = continued == null ? phaseStartMs : continued.spreadStartMs;
     if (continued != null) {
       action = continued.action;
       scanReason = continued.scanReason;
@@ -91,7 +126,56 @@ final class RuleWatch {
     return tracker.hold;
   }
 
+  int getSlot() {
+    return view.slot;
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  boolean isInhibited() {
+    return inhibited;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns whether the rule is restored, and its row passes no threshold. */
+  boolean isIdle() {
+    return action == Action.NONE && state.lastAction == Action.RESTORE;
+  }
+
+  /**
+   * Returns whether a proof or the passing of time, and not only a new row, needs a prompt
+   * reaction.
+   */
+  boolean needsPolling() {
+    return tracker.hold != null
+        || (action != Action.NONE
+            && mayDecide()
+            && (rowReason == Reason.VIEW_STALE || isUrgentlyBlocked()));
+  }
+
+  private boolean isUrgentlyBlocked() {
+    return action != Action.NONE
+        && rowReason == Reason.NONE
+        && scanReason != Reason.NONE
+        && scanReason != Reason.DEPENDS_ON_SHED;
+  }
+
+  /** Returns false if an evaluation would only copy the view's row. {@code row} is a buffer. */
+  boolean hasRelevantChange(long[] row) {
+    if (action != Action.NONE || !view.peekRow(row)) {
+      return true;
+    }
+    long heldCount = row[RowLayout.HELD_COUNT];
+    return findAction(row) != Action.NONE || heldCount != 0 || view.row[RowLayout.HELD_COUNT] != 0;
+  }
+
   void close() {
+    closed = true;
     finished = true;
     view.close();
   }
@@ -104,7 +188,7 @@ final class RuleWatch {
   void observeRow() {
     long nowMs = context.owner().getTimeMs();
     tracker.readView(shedCondition, restoreCondition, nowMs);
-    selectAction();
+    selectAction(nowMs);
     // A row of mixed topology may count a source twice or not at all, so it ends no hold.
     if (tracker.hold != null
         && tracker.hold.action != action
@@ -112,6 +196,9 @@ final class RuleWatch {
       tracker.hold = null;
     }
     rowReason = findRowReason();
+    if (rowReason == Reason.NONE && action == Action.RESTORE && isRestoreDelayed(nowMs)) {
+      rowReason = Reason.RESTORE_DELAYED;
+    }
     if (action != Action.NONE && getBlockReason() == Reason.NONE) {
       blockRecorded = false;
       tracker.continueHold(action, getCondition(action), nowMs);
@@ -120,17 +207,33 @@ final class RuleWatch {
     }
   }
 
-  private void selectAction() {
-    long value = shedCondition.getValue(view.row);
+  /** Returns whether it is too early to start the hold of a restore. */
+  private boolean isRestoreDelayed(long nowMs) {
+    long delayMs = rule.restoration().computeDelayMs(rule.view());
+    long earliestMs = state.getEarliestRestoreMs() - rule.restoration().holdMs();
+    if (scanReason != Reason.NONE) {
+      spreadStartMs = nowMs;
+      return false;
+    }
+    return tracker.hold == null && nowMs < Math.max(spreadStartMs, earliestMs) + delayMs;
+  }
+
+  private Action findAction(long[] row) {
+    long value = shedCondition.getValue(row);
     Action selected =
         shedCondition.isMetBy(value)
             ? Action.SHED
             : restoreCondition.isMetBy(value) ? Action.RESTORE : Action.NONE;
+    return selected == state.lastAction ? Action.NONE : selected;
+  }
+
+  private void selectAction(long nowMs) {
     Action previousAction = action;
-    action = selected == state.lastAction ? Action.NONE : selected;
+    action = findAction(view.row);
     if (action != previousAction) {
       blockRecorded = false;
       scanReason = Reason.NONE;
+      spreadStartMs = nowMs;
     }
   }
 
@@ -141,6 +244,15 @@ final class RuleWatch {
     }
     if (state.isDisarmed()) {
       return Reason.DISARMED;
+    }
+    if (inhibited) {
+      return Reason.INHIBITED;
+    }
+    if (hasPercentField && state.percentBase <= 0) {
+      return Reason.NO_RATING;
+    }
+    if (action == Action.RESTORE && state.needsOperator()) {
+      return Reason.MANUAL_RESTORE;
     }
     if (view.isStale()) {
       return Reason.VIEW_STALE;
@@ -163,18 +275,48 @@ final class RuleWatch {
     return rowReason == Reason.NONE ? scanReason : rowReason;
   }
 
-  /** Observes the view, and then starts a scan or proposes a decision if one is due. */
-  void evaluateRule() {
+  /**
+   * Observes the view, and then starts a scan or proposes a decision if one is due. Returns the
+   * number of sources in that scan; -1 without one.
+   *
+   * @param inspects whether it may start a scan that no decision waits for
+   */
+  long evaluateRule(boolean inspects) {
+    long nowMs = updateStatus();
+    long scanCount = scanner.startedCount;
+    if (state.requestedRestore != null) {
+      sendRequestedRestore(state.requestedRestore, nowMs);
+    } else if (mayDecide()) {
+      advanceRule(inspects, nowMs);
+    }
+    scheduler.onWatchEvaluated(this);
+    return scanner.startedCount == scanCount ? -1 : view.row[RowLayout.SOURCE_COUNT];
+  }
+
+  /** Returns the owner time. */
+  private long updateStatus() {
     observeRow();
     long nowMs = context.owner().getTimeMs();
     deliveryEndMs = state.pendingSequence == 0 ? deliveryEndMs : nowMs;
     tracker.recordProof(nowMs);
     updatePhase(nowMs);
-    if (!mayDecide()) {
-      return;
+    return nowMs;
+  }
+
+  private void sendRequestedRestore(Justification justification, long nowMs) {
+    if (!finished
+        && rowReason != Reason.RESTORED_FROM_BACKUP
+        && nowMs >= createdMs + rule.restoration().computeDelayMs(rule.view())) {
+      finished =
+          proposeDecision(
+              Action.RESTORE, justification, Outcome.PENDING, view.freshness.ageMs(), null);
     }
+  }
+
+  private void advanceRule(boolean inspects, long nowMs) {
     if (action != Action.NONE
         && tracker.hold == null
+        && rowReason != Reason.RESTORE_DELAYED
         && !blockRecorded
         && nowMs >= nextBlockRecordMs) {
       ScanResult scan = scanReason == Reason.NONE ? null : scanner.lastResult;
@@ -185,7 +327,7 @@ final class RuleWatch {
     }
     if (tracker.hold != null && getBlockReason() == Reason.NONE) {
       evaluateHold(tracker.hold, nowMs);
-    } else if (tracker.hold == null) {
+    } else if (tracker.hold == null && (inspects || isUrgentlyBlocked())) {
       inspectSources(nowMs);
     }
   }
@@ -194,6 +336,9 @@ final class RuleWatch {
     return !finished
         && !state.moving
         && !view.withheld
+        && revision == state.revision
+        && !inhibited
+        && rowReason != Reason.NO_RATING
         && rowReason != Reason.RESTORED_FROM_BACKUP
         && rowReason != Reason.DISARMED;
   }
@@ -240,8 +385,7 @@ final class RuleWatch {
     boolean blocked = action != Action.NONE && scanReason != Reason.NONE;
     Scope scope = blocked || state.lastAction != Action.RESTORE ? Scope.VALUE : Scope.COUNTS;
     Action next = state.lastAction == Action.RESTORE ? Action.SHED : Action.RESTORE;
-    boolean urgent = blocked && rowReason == Reason.NONE && scanReason != Reason.DEPENDS_ON_SHED;
-    if (scanner.isScanDue(scope, urgent, nowMs)) {
+    if (scanner.isScanDue(scope, blocked && isUrgentlyBlocked(), nowMs)) {
       scanner.startScan(
           createRequest(scope, blocked ? action : next),
           nowMs,
@@ -265,7 +409,7 @@ final class RuleWatch {
     if (action == Action.NONE || scan.request().action() == action) {
       scanReason = scan.findBlockReason(action != Action.NONE);
     }
-    evaluateRule();
+    evaluateRule(false);
     if (scan.request().action() == Action.RESTORE && mayDecide()) {
       updateAwaitingRestore(scan.awaitsRestore(shedCondition), scan.endMs());
       settleBaseline(scan);
@@ -299,7 +443,8 @@ final class RuleWatch {
           .propose(
               RuleEntries.encodeAwaitingRestore(state, awaiting ? nowMs : RuleState.NOT_AWAITING));
     } else if (awaiting
-        && nowMs >= state.awaitingSinceMs + rule.restoreAfterMs()
+        && !state.needsOperator()
+        && nowMs >= state.getRestoreDueMs()
         && !view.isStale()) {
       finished =
           proposeDecision(
@@ -335,10 +480,11 @@ final class RuleWatch {
     return context.replica().propose(RuleEntries.encodeDecision(proposal, baseline)) >= 0;
   }
 
-  /** Returns an operator's restore, with the view as it is now. */
-  DecisionProposal createRestore(Justification justification, Outcome outcome) {
-    observeRow();
-    return createProposal(Action.RESTORE, justification, outcome, view.freshness.ageMs());
+  /** Returns an operator's decision, with the view as it is now. */
+  DecisionProposal createOperatorDecision(
+      Action decided, Justification justification, Outcome outcome) {
+    evaluateRule(false);
+    return createProposal(decided, justification, outcome, view.freshness.ageMs());
   }
 
   private DecisionProposal createProposal(
@@ -365,7 +511,7 @@ final class RuleWatch {
     }
     if (!tracker.hasElapsed()) {
       return tracker.hold == null && state.isAwaitingRestore()
-          ? Reason.DEPENDS_ON_SHED
+          ? (state.needsOperator() ? Reason.MANUAL_RESTORE : Reason.DEPENDS_ON_SHED)
           : Reason.NONE;
     }
     ScanResult scan = tracker.lastScan;
@@ -393,7 +539,15 @@ final class RuleWatch {
   }
 
   RuleStatus getStatus(CommandStatus command) {
-    evaluateRule();
+    updateStatus();
+    scheduler.onWatchEvaluated(this);
+    long value = shedCondition.getValue(view.row);
+    if (hasPercentField) {
+      value =
+          state.percentBase > 0
+              ? (long) Math.ceil(100.0 * value / state.percentBase)
+              : ActorSchema.NULL;
+    }
     return new RuleStatus(
         rule.withoutWebhook(),
         context.replica().getGroupId(),
@@ -401,8 +555,10 @@ final class RuleWatch {
         phase,
         getReason(),
         context.convertToUnixMs(phaseStartMs),
-        tracker.hold == null ? 0 : Math.min(tracker.hold.getElapsedMs(), rule.holdMs()),
-        shedCondition.getValue(view.row),
+        tracker.hold == null
+            ? 0
+            : Math.min(tracker.hold.getElapsedMs(), rule.getHoldMs(tracker.hold.action)),
+        value,
         view.row[RowLayout.SOURCE_COUNT],
         view.row[RowLayout.HELD_COUNT],
         scanner.lastResult == null ? -1 : scanner.lastResult.reply().proven().unprovenCount);

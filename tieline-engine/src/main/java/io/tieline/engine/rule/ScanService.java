@@ -35,6 +35,7 @@ public final class ScanService {
       PartitionOwner owner, Condition condition, List<Integer> path, List<ActorAddress> actors) {}
 
   private final Map<RecorderKey, WeightRecorder> recorders = new HashMap<>();
+  private final Map<PartitionOwner, RecorderTable> recorderTables = new HashMap<>();
   private final EventLoop loop;
   private final PartitionClient partitions;
   private final ScanRouter router;
@@ -52,6 +53,10 @@ public final class ScanService {
     router = new ScanRouter(server, partitions, hasMap);
     this.owners = owners;
     server.register(SCAN_METHOD, Role.NODE, this::handleRequest);
+  }
+
+  PartitionClient getPartitions() {
+    return partitions;
   }
 
   ClusterMap getMap() {
@@ -118,9 +123,9 @@ public final class ScanService {
   private WeightRecorder startRecorder(RecorderKey key, SourceScan scan) {
     WeightRecorder recorder =
         key.condition().isOnSum()
-            ? new SumRecorder(key.owner(), scan.leafViews)
-            : new ExtremeRecorder(key.owner());
-    recorder.startRecording();
+            ? new SumRecorder(key.owner(), scan)
+            : new ExtremeRecorder(key.owner(), scan);
+    recorderTables.computeIfAbsent(key.owner(), RecorderTable::new).addRecorder(recorder);
     scheduleExpiry(key, recorder, loop.getNowNs() + RECORDING_TIMEOUT_NS);
     return recorder;
   }
@@ -132,7 +137,8 @@ public final class ScanService {
             scheduleExpiry(key, recorder, recorder.expiryNs);
           } else {
             recorders.remove(key);
-            recorder.stopRecording();
+            recorderTables.computeIfPresent(
+                key.owner(), (owner, table) -> table.removeRecorder(recorder) ? null : table);
           }
         };
     loop.createTimer(task).scheduleBy(deadlineNs);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -49,6 +50,9 @@ final class SourceScan implements GraphWalk.Visitor {
 
   final ScanReply reply = new ScanReply();
   final List<LeafView> leafViews = new ArrayList<>();
+
+  /** The leaf views, and any other that links sources. */
+  final IntArrayList sourceViews = new IntArrayList();
 
   /** The live sources that each meet a condition on an extreme. */
   final IntHashSet matchingHandles = new IntHashSet();
@@ -119,6 +123,7 @@ final class SourceScan implements GraphWalk.Visitor {
       leafViews.add(new LeafView(view, weigher));
     }
     if (leaf || !node.sources().isEmpty()) {
+      sourceViews.addInt(view);
       calculator.enterView(view, weigher);
       reply.proven().decomposable &= weigher.isDecomposable() && (leaf || !weigher.readsView());
     }

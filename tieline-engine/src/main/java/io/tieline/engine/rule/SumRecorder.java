@@ -11,12 +11,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 
-/** Records the contribution to a sum at each publication, from the views that link the sources. */
-final class SumRecorder extends WeightRecorder implements RowTable.Listener {
+/** Records the contribution to a sum at each change, from the views that link the sources. */
+final class SumRecorder extends WeightRecorder {
   private final RowTable table;
   private final List<LeafView> leafViews;
   private final Map<Integer, List<LeafView>> leafViewsByIndex;
-  private final int[] slots;
   private final long[] row = new long[RowLayout.MAX_LENGTH];
 
   /** When a feed's return last made a source live. The steps before that exclude the source. */
@@ -25,29 +24,14 @@ final class SumRecorder extends WeightRecorder implements RowTable.Listener {
   /** Changes with each topology edit of a leaf view. */
   private long topologyVersionSum;
 
-  SumRecorder(PartitionOwner owner, List<LeafView> leafViews) {
-    super(owner);
-    this.leafViews = leafViews;
+  SumRecorder(PartitionOwner owner, SourceScan scan) {
+    super(owner, scan, scan.leafViews.size());
+    leafViews = scan.leafViews;
     leafViewsByIndex = leafViews.stream().collect(Collectors.groupingBy(LeafView::view));
     table = owner.getTable();
-    slots = new int[leafViews.size()];
-  }
 
-  @Override
-  void startRecording() {
-    super.startRecording();
     for (int index = 0; index < slots.length; index++) {
       slots[index] = table.acquire(graph.getViews().getNode(leafViews.get(index).view()).address());
-    }
-    table.addListener(this);
-  }
-
-  @Override
-  void stopRecording() {
-    super.stopRecording();
-    table.removeListener(this);
-    for (int slot : slots) {
-      table.release(slot);
     }
   }
 
@@ -56,18 +40,11 @@ final class SumRecorder extends WeightRecorder implements RowTable.Listener {
     if (!graph.runGuarded(graph::publishViews)) {
       throw new IllegalStateException("the partition has stopped");
     }
-    recordWeight();
+    recordChange();
   }
 
   @Override
-  public void onSlotChanged(int slot) {}
-
-  @Override
-  public void onUpdate() {
-    graph.runGuarded(this::recordWeight);
-  }
-
-  private void recordWeight() {
+  void recordChange() {
     if (!steps.isEmpty() && steps.getLast().version == graph.getNewestVersion()) {
       return;
     }
@@ -87,7 +64,7 @@ final class SumRecorder extends WeightRecorder implements RowTable.Listener {
   }
 
   @Override
-  public void onHeldChanged(int handle, boolean held) {
+  void onHeldChanged(int handle, boolean held) {
     SourceTable sources = graph.getSources();
     List<LeafView> parents = leafViewsByIndex.get(sources.getView(handle));
     if (parents == null) {

@@ -1,11 +1,13 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.rule.Decision.Evidence;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.ViewStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A rule's copy of its view, as of the last {@link #readRow}. */
@@ -24,7 +26,7 @@ final class WatchedView {
   private final RuleContext context;
   private final Rule rule;
   private final RowTable table;
-  private final int slot;
+  final int slot;
 
   /** {@code predecessor} watched the view in this process until a topology edit. */
   WatchedView(RuleContext context, Rule rule, @Nullable WatchedView predecessor) {
@@ -44,7 +46,8 @@ final class WatchedView {
 
   void readRow() {
     withheld = proof.hasTime() && table.getState(slot) == RowTable.State.PENDING;
-    if (!withheld) {
+    // A removed view keeps a shed that was decided while its removal was in progress.
+    if (!withheld && table.getState(slot) != RowTable.State.GONE) {
       table.readRow(slot, row);
       // Like a reader, the rule keeps its proof while the owner after an edit has none.
       proof = table.getProof(table.getProofGroup(slot)).retainTimes(proof);
@@ -58,6 +61,11 @@ final class WatchedView {
             context.getSettings().staleAfterMs());
   }
 
+  /** Reads the present row into {@code destination}. Returns false if there is none. */
+  boolean peekRow(long[] destination) {
+    return table.getState(slot) == RowTable.State.PRESENT && table.readRow(slot, destination) > 0;
+  }
+
   boolean isStale() {
     return freshness.status() == ViewStatus.STALE;
   }
@@ -69,12 +77,15 @@ final class WatchedView {
   }
 
   Evidence createEvidence(Condition condition, long ageMs) {
+    ClusterSettings settings = context.getSettings();
+    List<String> fields =
+        settings.schemas().get(settings.findTypeIndex(rule.view().type())).fields();
     return new Evidence(
         rule.view(),
         table.getVersion(slot),
         freshness.status(),
         ageMs,
-        rule.field(),
+        fields.get(condition.field()),
         condition.getValue(row));
   }
 }

@@ -31,6 +31,9 @@ public interface WebhookSender {
   /** {@code rule} is armed, so slow set-up should happen now and not before its first command. */
   default void prepareWebhook(Rule rule) {}
 
-  /** Makes one attempt. {@code callback} runs at most once, later, on the event loop. */
+  /**
+   * Makes one attempt. {@code callback} runs once, later, on the event loop; at the latest when the
+   * answer can no longer count.
+   */
   void send(Rule rule, Decision command, Callback callback);
 }

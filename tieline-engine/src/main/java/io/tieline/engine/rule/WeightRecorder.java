@@ -14,8 +14,7 @@ import java.util.List;
  * <p>A rule's owner cannot compute this from its copy, because it does not know which version first
  * contained that reading.
  */
-abstract sealed class WeightRecorder implements SourceTable.HeldListener
-    permits SumRecorder, ExtremeRecorder {
+abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
   /** The silence timeout divided by this is the resolution of {@link #readHistory}. */
   private static final int BUCKET_COUNT = 120;
 
@@ -45,9 +44,19 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
   /** When recording ends, on the monotonic clock. */
   long expiryNs;
 
+  /** The acquired slots whose changes it records, and the views of its sources. */
+  final int[] slots;
+
+  final int[] views;
+
+  /** Whether one of {@link #slots} has changed since {@link #recordChange}. */
+  boolean changed;
+
   private boolean hasFrozenWeights;
 
-  WeightRecorder(PartitionOwner owner) {
+  WeightRecorder(PartitionOwner owner, SourceScan scan, int slotCount) {
+    slots = new int[slotCount];
+    views = scan.sourceViews.intStream().distinct().toArray();
     this.owner = owner;
     graph = owner.getGraph();
   }
@@ -56,13 +65,11 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
     return Math.ceilDiv(settings.silentAfterMs(), BUCKET_COUNT);
   }
 
-  void startRecording() {
-    graph.getSources().addHeldListener(this);
-  }
+  /** Follows each update in which one of {@link #slots} has changed. */
+  void recordChange() {}
 
-  void stopRecording() {
-    graph.getSources().removeHeldListener(this);
-  }
+  /** See {@link SourceTable.HeldListener}. */
+  abstract void onHeldChanged(int handle, boolean held);
 
   /** Records the present weight, after {@code scan} has completed. */
   abstract void recordScan(SourceScan scan);
@@ -97,6 +104,12 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
   /** Returns the index of the first step that contains a source's event at {@code timeMs}. */
   final int findFirstStep(long timeMs, long sourceVersion) {
     int index = findFirstStep(timeMs);
+    if (index > 0
+        && (index == steps.size()
+            || steps.get(index).timeMs > timeMs + getBucketMs(graph.getSettings()))) {
+      // The event has not changed its view's row, or the change is not recorded yet.
+      return index - 1;
+    }
     // A step in the reading's millisecond can precede it. A late event also raises the source's
     // version, so the version decides only for a short step.
     boolean precedesEvent =

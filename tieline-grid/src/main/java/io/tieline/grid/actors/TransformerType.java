@@ -7,6 +7,7 @@ import io.tieline.api.Condition;
 import io.tieline.api.Input;
 import io.tieline.api.LinkPriority;
 import io.tieline.api.MutableRow;
+import io.tieline.api.PercentField;
 import io.tieline.api.Query;
 import io.tieline.api.Row;
 import java.util.List;
@@ -15,6 +16,9 @@ import java.util.List;
 final class TransformerType extends GridViewType {
   /** The index of the parameter that holds the rating in volt-amperes; 0 means no rating. */
   static final int RATING_VA = 0;
+
+  /** The index of the parameter that is 1 for a transformer that wildcard rules omit. */
+  private static final int CRITICAL = 1;
 
   /** When the present overload began; 0 without one. */
   static final int OVERLOAD_START_UNIX_MS = 19;
@@ -173,6 +177,16 @@ final class TransformerType extends GridViewType {
             && Math.abs(powerW) <= MeterType.MAX_NOISE_POWER_W
             && !meter.isHeld()
         : powerW != ActorSchema.NULL;
+  }
+
+  @Override
+  public List<PercentField> getPercentFields() {
+    return List.of(new PercentField("load_percent", POWER_W, RATING_VA));
+  }
+
+  @Override
+  public boolean isCritical(Row parameters) {
+    return parameters.get(CRITICAL) == 1;
   }
 
   @Override

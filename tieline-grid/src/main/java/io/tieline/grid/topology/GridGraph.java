@@ -86,7 +86,8 @@ public final class GridGraph {
                   regionIds.getOrDefault(view.address(), regionIds.getOrDefault(substation, "")),
                   view.site(),
                   view.parameters().isEmpty() ? 0 : view.parameters().getFirst(),
-                  view.sourceIds());
+                  view.sourceIds(),
+                  view.parameters().size() > 1 && view.parameters().get(1) == 1);
             })
             .toList());
   }
@@ -112,7 +113,8 @@ public final class GridGraph {
                 regionId,
                 member.site(),
                 member.ratingVa(),
-                member.meterIds()));
+                member.meterIds(),
+                member.critical()));
       }
     }
     return build(new Topology(linked), sites, settings);
@@ -176,7 +178,9 @@ public final class GridGraph {
               address,
               transformer.site(),
               path,
-              List.of(transformer.ratingVa()),
+              transformer.critical()
+                  ? List.of(transformer.ratingVa(), 1L)
+                  : List.of(transformer.ratingVa()),
               METER,
               transformer.meterIds(),
               List.of(),

@@ -34,7 +34,8 @@ import java.util.stream.Stream;
 public final class MeterChanges implements TopologyChanges {
   private static final List<String> COLUMNS =
       Stream.concat(
-              TopologyReader.REQUIRED_COLUMNS.stream(), Stream.of(TopologyReader.RATING_COLUMN))
+              TopologyReader.REQUIRED_COLUMNS.stream(),
+              Stream.of(TopologyReader.RATING_COLUMN, TopologyReader.CRITICAL_COLUMN))
           .toList();
 
   /** A column of the transformer {@code id}. */
@@ -86,7 +87,7 @@ public final class MeterChanges implements TopologyChanges {
         != null) {
       throw new IllegalArgumentException("meter " + quoteText(meterId) + " is repeated");
     }
-    for (int columnIndex = SUBSTATION; columnIndex <= RATING; columnIndex++) {
+    for (int columnIndex = SUBSTATION; columnIndex < COLUMNS.size(); columnIndex++) {
       if (table.isEmpty(columnIndex)) {
         continue;
       }
@@ -97,9 +98,11 @@ public final class MeterChanges implements TopologyChanges {
                 + " is not; a row that removes a meter has only its meter_id");
       }
       String value =
-          columnIndex == RATING
-              ? Long.toString(TopologyReader.readRatingVa(table))
-              : TopologyReader.readId(table, columnIndex);
+          switch (columnIndex) {
+            case RATING -> Long.toString(TopologyReader.readRatingVa(table));
+            case TopologyReader.CRITICAL -> Boolean.toString(TopologyReader.readCritical(table));
+            default -> TopologyReader.readId(table, columnIndex);
+          };
       if (columnIndex == SITE) {
         TopologyReader.checkSite(sites, value);
       }
@@ -233,7 +236,9 @@ public final class MeterChanges implements TopologyChanges {
         regionId,
         getValue(old, SITE, old.site()),
         Long.parseLong(getValue(old, RATING, Long.toString(old.ratingVa()))),
-        old.meterIds());
+        old.meterIds(),
+        Boolean.parseBoolean(
+            getValue(old, TopologyReader.CRITICAL, Boolean.toString(old.critical()))));
   }
 
   private String getValue(Transformer transformer, int columnIndex, String presentValue) {

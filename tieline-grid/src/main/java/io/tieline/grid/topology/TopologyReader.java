@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a topology file, which has one row per meter. The first invalid row ends the read. */
 public final class TopologyReader {
@@ -26,12 +28,14 @@ public final class TopologyReader {
       List.of("meter_id", "transformer_id", "substation_id", "region_id", "site");
   static final String RATING_COLUMN = "rating_kva";
 
+  static final String CRITICAL_COLUMN = "critical";
   static final int METER = 0;
   static final int TRANSFORMER = 1;
   static final int SUBSTATION = 2;
   static final int REGION = 3;
   static final int SITE = 4;
   static final int RATING = 5;
+  static final int CRITICAL = 6;
   private static final BigDecimal MAX_RATING_KVA = BigDecimal.valueOf(1_000_000_000);
 
   /** The value of a column, and the line that first gave it. */
@@ -45,6 +49,7 @@ public final class TopologyReader {
     String ratingText = "";
     long ratingVa;
     long ratingLineNumber;
+    @Nullable Assignment critical;
 
     PendingTransformer(Assignment substation, Assignment site, String regionId) {
       this.substation = substation;
@@ -76,7 +81,7 @@ public final class TopologyReader {
     }
     try (InputStream input = Files.newInputStream(file)) {
       return new TopologyReader(
-              new CsvTable(input, REQUIRED_COLUMNS, List.of(RATING_COLUMN)), sites)
+              new CsvTable(input, REQUIRED_COLUMNS, List.of(RATING_COLUMN, CRITICAL_COLUMN)), sites)
           .readRows();
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
@@ -109,7 +114,8 @@ public final class TopologyReader {
                 pending.regionId,
                 pending.site.value(),
                 pending.ratingVa,
-                List.copyOf(pending.meterIds))));
+                List.copyOf(pending.meterIds),
+                pending.critical != null && Boolean.parseBoolean(pending.critical.value()))));
     return new Topology(result);
   }
 
@@ -146,7 +152,28 @@ public final class TopologyReader {
     checkSameValue("transformer", transformerId, "sites", transformer.site, site);
     checkSameValue("substation", substationId, "regions", region, regionId);
     readRating(transformerId, transformer);
+    if (!table.isEmpty(CRITICAL)) {
+      String critical = Boolean.toString(readCritical(table));
+      if (transformer.critical == null) {
+        transformer.critical = new Assignment(critical, lineNumber);
+      }
+      checkSameValue(
+          "transformer", transformerId, "values of critical", transformer.critical, critical);
+    }
     transformer.meterIds.add(meterId);
+  }
+
+  static boolean readCritical(CsvTable table) {
+    return switch (table.getText(CRITICAL).toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "1" -> true;
+      case "false", "no", "0" -> false;
+      default ->
+          throw new IllegalArgumentException(
+              CRITICAL_COLUMN
+                  + " "
+                  + quoteText(table.getText(CRITICAL))
+                  + " is not true, false, yes, no, 1 or 0");
+    };
   }
 
   static String readId(CsvTable table, int columnIndex) {

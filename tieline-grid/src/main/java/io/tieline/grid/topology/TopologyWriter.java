@@ -5,9 +5,10 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Writes the topology file that {@link TopologyReader} reads. */
 public final class TopologyWriter {
@@ -19,10 +20,12 @@ public final class TopologyWriter {
    */
   public static void write(Topology topology, Writer output) throws IOException {
     try (CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output)) {
-      writer.writeRecord(
-          Stream.concat(
-                  TopologyReader.REQUIRED_COLUMNS.stream(), Stream.of(TopologyReader.RATING_COLUMN))
-              .toList());
+      List<String> columns = new ArrayList<>(TopologyReader.REQUIRED_COLUMNS);
+      columns.add(TopologyReader.RATING_COLUMN);
+      if (topology.transformers().stream().anyMatch(Transformer::critical)) {
+        columns.add(TopologyReader.CRITICAL_COLUMN);
+      }
+      writer.writeRecord(columns);
       Map<String, String> regionsBySubstation = new HashMap<>();
       for (Transformer transformer : topology.transformers()) {
         String ratingKva = formatRating(transformer.ratingVa());
@@ -31,12 +34,15 @@ public final class TopologyWriter {
                 transformer.substationId(), _ -> transformer.regionId());
         for (String meterId : transformer.meterIds()) {
           writer.writeRecord(
-              meterId,
-              transformer.id(),
-              transformer.substationId(),
-              regionId,
-              transformer.site(),
-              ratingKva);
+              List.of(
+                      meterId,
+                      transformer.id(),
+                      transformer.substationId(),
+                      regionId,
+                      transformer.site(),
+                      ratingKva,
+                      transformer.critical() ? "true" : "")
+                  .subList(0, columns.size()));
         }
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +22,22 @@ class TopologyReaderTest {
   private Topology readText(String text) throws IOException {
     return TopologyReader.read(
         Files.writeString(directory.resolve("grid.csv"), text), List.of("a", "b", "x@y"));
+  }
+
+  @Test
+  void readsAndWritesCriticalTransformers() throws IOException {
+    String header = "meter_id,transformer_id,substation_id,region_id,site,critical\n";
+    Topology topology = readText(header + "m1,T1,S1,R1,a,\nm2,T1,S1,R1,a,Yes\nm3,T2,S1,R1,a,0\n");
+    assertThat(topology.transformers()).map(Transformer::critical).containsExactly(true, false);
+    StringWriter output = new StringWriter();
+    TopologyWriter.write(GridGraph.extractTopology(GridGraph.build(topology)), output);
+    assertThat(readText(output.toString())).isEqualTo(topology);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText(header + "m1,T1,S1,R1,a,hospital\n"))
+        .withMessageContaining("line 2: critical");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText(header + "m1,T1,S1,R1,a,1\nm2,T1,S1,R1,a,no\n"))
+        .withMessageContaining("two values of critical");
   }
 
   @Test

@@ -103,6 +103,7 @@ final class RequestGuard {
       case PUBLIC, ANY_TOKEN -> true;
       case VIEWER -> role.includes(Role.VIEWER);
       case INGEST -> role.includes(Role.INGEST);
+      case DISPATCHER -> role.includes(Role.DISPATCHER);
       case ADMIN -> role.includes(Role.ADMIN);
     };
   }

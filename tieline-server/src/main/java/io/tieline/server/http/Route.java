@@ -20,6 +20,7 @@ public record Route(
     ANY_TOKEN,
     VIEWER,
     INGEST,
+    DISPATCHER,
     ADMIN
   }
 

@@ -73,11 +73,11 @@ final class Routes {
             views);
     RuleHandler rules =
         new RuleHandler(bridge, new AdminClient(bridge.getLoop(), node.getControlClient(), 0));
-    RestoreHandler restores =
-        new RestoreHandler(
+    RuleActionHandler actions =
+        new RuleActionHandler(
             bridge,
             new AdminClient(
-                bridge.getLoop(), node.getControlClient(), RestoreHandler.RETRY_TIMEOUT_NS),
+                bridge.getLoop(), node.getControlClient(), RuleActionHandler.RETRY_TIMEOUT_NS),
             guard,
             ingest.getBodyReader());
     SiteLinkProbe probe =
@@ -97,7 +97,15 @@ final class Routes {
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
         createGet("/v1/queries/{id}", Access.VIEWER, queries::runQuery),
         createGet("/v1/rules", Access.VIEWER, rules::listRules),
-        new Route(HttpMethod.POST, "/v1/rules/{name}/restore", Access.ADMIN, restores::restoreRule),
+        new Route(HttpMethod.POST, "/v1/rules/inhibit", Access.DISPATCHER, actions::takeAction),
+        new Route(HttpMethod.POST, "/v1/rules/release", Access.DISPATCHER, actions::takeAction),
+        new Route(
+            HttpMethod.POST, "/v1/rules/{name}/inhibit", Access.DISPATCHER, actions::takeAction),
+        new Route(
+            HttpMethod.POST, "/v1/rules/{name}/release", Access.DISPATCHER, actions::takeAction),
+        new Route(HttpMethod.POST, "/v1/rules/{name}/shed", Access.DISPATCHER, actions::takeAction),
+        new Route(
+            HttpMethod.POST, "/v1/rules/{name}/restore", Access.DISPATCHER, actions::takeAction),
         createGet("/v1/decisions", Access.VIEWER, rules::listDecisions),
         createGet("/v1/feeds", Access.VIEWER, feeds::listFeeds),
         new Route(HttpMethod.DELETE, "/v1/feeds/{id}", Access.ADMIN, feeds::retireFeed),

@@ -30,6 +30,7 @@ final class OwnerSample {
   long sourceCount;
   long unreachableSourceCount;
   long maxFeedAgeMs;
+  long inhibitCount;
   long awaitingRestoreCount;
   long lastCommandExpiryUnixMs;
 
@@ -44,7 +45,7 @@ final class OwnerSample {
         sourceCount += owner.getGraph().getSourceCount();
         addFeeds(owner);
         addViews(loop, owner);
-        rules.listStatuses().forEach(this::addRule);
+        addRules(rules);
         lastCommandExpiryUnixMs = Math.max(lastCommandExpiryUnixMs, rules.getLastExpiryUnixMs());
       }
     }
@@ -58,12 +59,14 @@ final class OwnerSample {
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  private void addRule(RuleStatus status) {
-    incrementCount(ruleCountsByPhase, status.phase());
-    if (status.command().awaitingRestore()
-        && (status.rule().armed() || status.command().disarmed())) {
-      awaitingRestoreCount++;
+  private void addRules(RuleEvaluator rules) {
+    int[] counts = rules.countPhases();
+    for (RuleStatus.Phase phase : RuleStatus.Phase.values()) {
+      ruleCountsByPhase.merge(
+          phase.name().toLowerCase(Locale.ROOT), (double) counts[phase.ordinal()], Double::sum);
     }
+    awaitingRestoreCount += rules.countAwaitedRestores();
+    inhibitCount = Math.max(inhibitCount, rules.countInhibits());
   }
 
   private void addFeeds(PartitionOwner owner) {

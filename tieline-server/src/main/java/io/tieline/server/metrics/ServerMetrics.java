@@ -308,6 +308,10 @@ public final class ServerMetrics {
         "Those rules whose shed only an operator or restore_after_ms will end",
         state -> state.owners().awaitingRestoreCount);
     addGauge(
+        "tieline.rule.inhibits",
+        "The inhibits in force in the partitions that this node owns",
+        state -> state.owners().inhibitCount);
+    addGauge(
         "tieline.command.last.expiry.timestamp.seconds",
         "When a command of those rules last expired undelivered; 0 if none did",
         state -> state.owners().lastCommandExpiryUnixMs / 1e3);

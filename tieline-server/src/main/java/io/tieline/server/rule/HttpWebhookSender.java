@@ -12,11 +12,11 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.SocketAddress;
@@ -25,10 +25,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Date;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +40,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +51,22 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt tries the addresses of the webhook's host until one accepts a connection. It starts
  * with the address that confirmed the previous attempt, or else with the one after that attempt's.
  * The JDK's client cannot do that: it connects only to a name's first address.
+ *
+ * <p>Connections are reused. The caller bounds the open attempts, and with them the connections.
  */
 public final class HttpWebhookSender implements WebhookSender {
   private static final int CONNECT_TIMEOUT_MS = 1_000;
   private static final long HANDSHAKE_TIMEOUT_MS = 3_000;
   private static final long MAX_ANSWER_TIMEOUT_MS = 60_000;
+
+  /** Below the 5 s after which common servers close an idle connection. */
+  private static final int KEEP_ALIVE_SECONDS = 3;
+
+  /** A connection whose response has no complete body by then is closed. */
+  private static final long BODY_TIMEOUT_MS = 200;
+
+  /** So high that no attempt waits in the pool, where it could outlast its command. */
+  private static final int MAX_POOL_SIZE = 16_384;
 
   /** {@link DateFormatter} throws on longer text. */
   private static final int MAX_DATE_LENGTH = 64;
@@ -104,13 +120,20 @@ public final class HttpWebhookSender implements WebhookSender {
     HttpClientOptions options =
         new HttpClientOptions()
             .setSsl(true)
+            .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
             .setConnectTimeout(CONNECT_TIMEOUT_MS)
             .setSslHandshakeTimeout(HANDSHAKE_TIMEOUT_MS)
             .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS);
     if (!pem.isEmpty()) {
       options.setTrustOptions(new PemTrustOptions().addCertValue(Buffer.buffer(pem)));
     }
-    return vertx.createHttpClient(options);
+    // Without a handler, Vert.x logs exceptions, whose messages can quote the response.
+    return vertx
+        .httpClientBuilder()
+        .with(options)
+        .with(new PoolOptions().setHttp1MaxSize(MAX_POOL_SIZE))
+        .withConnectHandler(connection -> connection.exceptionHandler(failure -> {}))
+        .build();
   }
 
   @Override
@@ -119,7 +142,8 @@ public final class HttpWebhookSender implements WebhookSender {
         .thenComposeAsync(
             client -> {
               URI url = URI.create(URI.create(rule.webhookUrl()).toASCIIString());
-              return postCommand(client, url, resolveAddresses(url), 0, command)
+              return postCommand(
+                      client, url, resolveAddresses(url), 0, command, rule.webhookSecret())
                   .toCompletionStage();
             },
             Thread::startVirtualThread)
@@ -143,22 +167,32 @@ public final class HttpWebhookSender implements WebhookSender {
 
   /** Fails only if no address from {@code index} on accepts a connection. */
   private Future<Result> postCommand(
-      HttpClientAgent client, URI url, List<InetAddress> addresses, int index, Decision command) {
+      HttpClientAgent client,
+      URI url,
+      List<InetAddress> addresses,
+      int index,
+      Decision command,
+      String secret) {
     boolean usesTls = url.getScheme().equals("https");
     int port = url.getPort() > 0 ? url.getPort() : usesTls ? 443 : 80;
-    HttpConnectOptions options =
-        new HttpConnectOptions()
+    String body = DecisionJson.formatCommand(command).toString();
+    RequestOptions options =
+        createOptions(url, command, secret, body)
+
+            // The pool compares servers by name, so this one has only its numeric address.
             .setServer(
-                SocketAddress.inetSocketAddress(new InetSocketAddress(addresses.get(index), port)))
+                SocketAddress.inetSocketAddress(
+                    new InetSocketAddress(
+                        InetAddress.ofLiteral(addresses.get(index).getHostAddress()), port)))
             .setHost(url.getHost())
             .setPort(port)
             .setSsl(usesTls);
     return client
-        .connect(options)
+        .request(options)
         .compose(
-            connection -> {
+            request -> {
               firstAddresses.put(url.getAuthority(), addresses.get((index + 1) % addresses.size()));
-              return sendRequest(connection, url, command)
+              return sendRequest(request, body, command)
                   .andThen(result -> {
                     if (result.result().delivery == Delivery.CONFIRMED) {
                       firstAddresses.put(url.getAuthority(), addresses.get(index));
@@ -167,15 +201,12 @@ public final class HttpWebhookSender implements WebhookSender {
             },
             failure ->
                 index + 1 < addresses.size()
-                    ? postCommand(client, url, addresses, index + 1, command)
+                    ? postCommand(client, url, addresses, index + 1, command, secret)
                     : Future.failedFuture(failure));
   }
 
-  /** Closes {@code connection} after the response's head, so a stalled body holds nothing. */
-  private static Future<Result> sendRequest(
-      HttpClientConnection connection, URI url, Decision command) {
-    // Without handlers, Vert.x logs exceptions, whose messages can quote the response.
-    connection.exceptionHandler(failure -> {});
+  private static RequestOptions createOptions(
+      URI url, Decision command, String secret, String body) {
     RequestOptions options =
         new RequestOptions()
             .setMethod(HttpMethod.POST)
@@ -184,21 +215,42 @@ public final class HttpWebhookSender implements WebhookSender {
                     + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery()))
             .putHeader("Host", url.getAuthority())
             .putHeader("User-Agent", "tieline")
-            .putHeader("Connection", "close")
             .putHeader("Content-Type", "application/json")
             .putHeader("Idempotency-Key", command.id());
-    return connection
-        .request(options)
-        .compose(request ->
-            request
-                .exceptionHandler(failure -> {})
-                .send(DecisionJson.formatCommand(command).toString()))
-        .map(HttpWebhookSender::readResponse)
+    return secret.isEmpty()
+        ? options
+        : options.putHeader("Tieline-Signature", "sha256=" + signBody(secret, body));
+  }
+
+  private static String signBody(String secret, String body) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), mac.getAlgorithm()));
+      return HexFormat.of().formatHex(mac.doFinal(body.getBytes(StandardCharsets.UTF_8)));
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("the JVM lacks HmacSHA256", exception);
+    }
+  }
+
+  /** When it completes, the connection is back in the pool or closed. */
+  private static Future<Result> sendRequest(
+      HttpClientRequest request, String body, Decision command) {
+    return request
+        .exceptionHandler(failure -> {})
+        .send(body)
+        .compose(response -> {
+          Result result = readResponse(response);
+          return response
+              .end()
+              .timeout(BODY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+              .onFailure(failure -> request.connection().close())
+              .transform(ended -> Future.succeededFuture(result));
+        })
         .timeout(
             Math.min(MAX_ANSWER_TIMEOUT_MS, command.expiryMs() + LATE_ANSWER_MS),
             TimeUnit.MILLISECONDS)
-        .otherwise(failure -> createFailure(Delivery.NOT_CONFIRMED, failure))
-        .andThen(result -> connection.close());
+        .onFailure(failure -> request.connection().close())
+        .otherwise(failure -> createFailure(Delivery.NOT_CONFIRMED, failure));
   }
 
   private static Result readResponse(HttpClientResponse response) {

@@ -2,11 +2,15 @@ package io.tieline.server.rule;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.csv.CsvException;
+import io.tieline.engine.rule.Restoration;
 import io.tieline.engine.rule.Rule;
 import io.tieline.server.configuration.YamlSection;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -60,7 +64,13 @@ public final class RuleFile {
         "max_clock_lag_ms",
         "accept_unproven",
         "restore_after_ms",
-        "shed_effect_ms");
+        "shed_effect_ms",
+        "below",
+        "restore",
+        "restore_hold_ms",
+        "min_shed_ms",
+        "restore_spread_ms",
+        "webhook_secret_file");
     long threshold = section.getValue(shedKey, RuleFile::parseInteger);
     long restoreThreshold = section.getValue(restoreKey, RuleFile::parseInteger);
     if (shedsAbove ? restoreThreshold >= threshold : restoreThreshold <= threshold) {
@@ -68,13 +78,19 @@ public final class RuleFile {
           restoreKey, "must be " + (shedsAbove ? "less" : "greater") + " than " + shedKey);
     }
     boolean armed = section.getValue("mode", RuleFile::parseMode, false);
+    ActorAddress view = section.getValue("view", ActorAddress::parse);
+    boolean wildcard = view.id().equals(Rule.WILDCARD_ID);
+    if (section.hasValue("below") && !wildcard) {
+      throw section.createError("below", "requires a view such as transformer/*");
+    }
+    int holdMs = section.getValue("hold_ms", text -> parseDuration(text, 0));
     return new Rule(
         section.getValue("name", RuleFile::parseName),
-        section.getValue("view", ActorAddress::parse),
+        view,
         section.getValue("field", text -> text, "power_w"),
         threshold,
         restoreThreshold,
-        section.getValue("hold_ms", text -> parseDuration(text, 0)),
+        holdMs,
         armed,
         armed || section.hasValue("webhook")
             ? section.getValue("webhook", RuleFile::parseWebhook)
@@ -88,7 +104,55 @@ public final class RuleFile {
         section.getValue(
             "restore_after_ms", text -> parseDuration(text, 1_000), Rule.DEFAULT_RESTORE_AFTER_MS),
         section.getValue(
-            "shed_effect_ms", text -> parseDuration(text, 0), Rule.DEFAULT_SHED_EFFECT_MS));
+            "shed_effect_ms", text -> parseDuration(text, 0), Rule.DEFAULT_SHED_EFFECT_MS),
+        parseRestoration(section, holdMs, wildcard),
+        section.hasValue("webhook_secret_file") ? readWebhookSecret(section) : "",
+        section.hasValue("below") ? section.getValue("below", ActorAddress::parse) : null);
+  }
+
+  private static Restoration parseRestoration(YamlSection section, int holdMs, boolean wildcard) {
+    boolean manual = section.getValue("restore", RuleFile::parseManualRestore, false);
+    for (String key : List.of("restore_hold_ms", "min_shed_ms", "restore_after_ms")) {
+      if (manual && section.hasValue(key)) {
+        throw section.createError(key, "has no effect with 'restore: manual'");
+      }
+    }
+    return new Restoration(
+        section.getValue("restore_hold_ms", text -> parseDuration(text, 0), holdMs),
+        section.getValue("min_shed_ms", text -> parseDuration(text, 0), 0),
+        section.getValue(
+            "restore_spread_ms",
+            text -> parseDuration(text, 0),
+            wildcard ? Restoration.DEFAULT_WILDCARD_SPREAD_MS : 0),
+        manual);
+  }
+
+  private static boolean parseManualRestore(String text) {
+    if (!text.equals("automatic") && !text.equals("manual")) {
+      throw new IllegalArgumentException(
+          "expected automatic or manual, got " + CsvException.quoteText(text));
+    }
+    return text.equals("manual");
+  }
+
+  /** No message quotes the file's content. */
+  private static String readWebhookSecret(YamlSection section) {
+    if (!section.hasValue("webhook")) {
+      throw section.createError("webhook_secret_file", "requires a webhook");
+    }
+    Path file = section.getPath("webhook_secret_file");
+    String content;
+    try (InputStream input = Files.newInputStream(file)) {
+      content = new String(input.readNBytes(1_024), StandardCharsets.ISO_8859_1);
+    } catch (IOException exception) {
+      throw section.createError("webhook_secret_file", file + " is not a readable file");
+    }
+    if (!content.matches("[!-~]{16,256}(\r?\n)?")) {
+      throw section.createError(
+          "webhook_secret_file",
+          file + " must have one line of 16 to 256 ASCII characters without spaces");
+    }
+    return content.strip();
   }
 
   private static String readWebhookCa(YamlSection section) {

@@ -4,9 +4,13 @@ import static io.tieline.formats.ViewJson.formatName;
 
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.CommandStatus;
+import io.tieline.engine.rule.Inhibit;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleFilter.Selection;
 import io.tieline.engine.rule.RuleStatus;
+import io.tieline.engine.rule.WildcardStatus;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -22,24 +26,41 @@ public final class RuleJson {
     list.rules().forEach(status -> rules.add(formatStatus(status)));
     ArrayNode removedRules = json.putArray("removed_rules");
     list.removedRules().forEach(status -> removedRules.add(formatStatus(status)));
+    ArrayNode wildcards = json.putArray("wildcard_rules");
+    list.wildcards().forEach(status -> wildcards.add(formatWildcard(status)));
+    ArrayNode inhibits = json.putArray("inhibits");
+    list.inhibits().forEach(inhibit -> inhibits.add(formatInhibit(inhibit)));
     list.unreachableSites().forEach(json.putArray("unreachable_sites")::add);
     return json;
   }
 
-  private static ObjectNode formatStatus(RuleStatus status) {
-    Rule rule = status.rule();
+  private static ObjectNode formatWildcard(WildcardStatus status) {
+    ObjectNode json = formatDefinition(status.rule(), false);
+    for (Selection selection : Selection.values()) {
+      json.put(
+          (selection == Selection.ALL ? "view" : formatName(selection)) + "_count",
+          status.getCount(selection));
+    }
+    return json;
+  }
+
+  private static ObjectNode formatInhibit(Inhibit inhibit) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("rule", inhibit.rule().isEmpty() ? null : inhibit.rule())
+        .put("view", Objects.toString(inhibit.view(), null))
+        .put("operator", inhibit.operator().isEmpty() ? null : inhibit.operator())
+        .put("reason", inhibit.reason())
+        .put("since_unix_ms", inhibit.unixMs());
+  }
+
+  private static ObjectNode formatDefinition(Rule rule, boolean removed) {
     boolean shedsAbove = rule.shedsAbove();
-    CommandStatus command = status.command();
-    String state =
-        switch (command.state()) {
-          case SHED -> "shed";
-          case RESTORE -> "restored";
-          case NONE -> "unknown";
-        };
     return JsonNodeFactory.instance
         .objectNode()
         .put("name", rule.name())
         .put("view", rule.view().toString())
+        .put("below", Objects.toString(rule.below(), null))
         .put("field", rule.field())
         .put(shedsAbove ? "shed_above" : "shed_below", rule.threshold())
         .put(shedsAbove ? "restore_below" : "restore_above", rule.restoreThreshold())
@@ -47,10 +68,26 @@ public final class RuleJson {
         .put("max_held_percent", rule.maxHeldPercent())
         .put("max_clock_lag_ms", rule.maxClockLagMs())
         .put("accept_unproven", rule.acceptUnproven())
+        .put("restore", rule.restoration().manual() ? "manual" : "automatic")
+        .put("restore_hold_ms", rule.restoration().holdMs())
+        .put("min_shed_ms", rule.restoration().minShedMs())
+        .put("restore_spread_ms", rule.restoration().spreadMs())
         .put("restore_after_ms", rule.restoreAfterMs())
         .put("shed_effect_ms", rule.shedEffectMs())
-        .put("mode", command.removed() ? "removed" : rule.armed() ? "armed" : "shadow")
-        .put("expiry_ms", rule.expiryMs())
+        .put("mode", removed ? "removed" : rule.armed() ? "armed" : "shadow")
+        .put("expiry_ms", rule.expiryMs());
+  }
+
+  private static ObjectNode formatStatus(RuleStatus status) {
+    CommandStatus command = status.command();
+    String state =
+        switch (command.state()) {
+          case SHED -> "shed";
+          case RESTORE -> "restored";
+          case NONE -> "unknown";
+        };
+    return formatDefinition(status.rule(), command.removed())
+        .put("inhibited", command.inhibited())
         .put("state", state)
         .put("state_since_unix_ms", convertTime(command.sinceUnixMs()))
         .put(

@@ -112,9 +112,9 @@ public final class TokenFile implements ClientAdmission.Authenticator {
 
   /** Parses the name of a role that a token can have. */
   public static Role parseRole(String text) {
-    if (!List.of("ingest", "viewer", "admin").contains(text)) {
+    if (!List.of("ingest", "viewer", "dispatcher", "admin").contains(text)) {
       throw new IllegalArgumentException(
-          "the role must be ingest, viewer or admin, got '" + text + "'");
+          "the role must be ingest, viewer, dispatcher or admin, got '" + text + "'");
     }
     return Role.valueOf(text.toUpperCase(Locale.ROOT));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.rule.Restoration;
 import io.tieline.engine.rule.Rule;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,7 +42,10 @@ class RuleFileTest {
                 "",
                 false,
                 900_000,
-                30_000));
+                30_000,
+                Restoration.createDefault(0),
+                "",
+                null));
   }
 
   @ParameterizedTest
@@ -65,6 +69,11 @@ class RuleFileTest {
       delimiter = '|',
       value = {
         "https|max_clock_lag_ms: 60|rules[0].max_clock_lag_ms: expected at least 6000 ms",
+        "https|below: region/R1|rules[0].below: requires a view such as transformer/*",
+        "https|restore: never|rules[0].restore: expected automatic or manual",
+        "https|min_shed_ms: -1|rules[0].min_shed_ms: expected 0 to",
+        "https|webhook_secret_file: key|key is not a readable file",
+        "https|webhook_secret_file: rules.yaml|rules.yaml must have one line of 16 to 256",
         "https|max_held_percent: 101|rules[0].max_held_percent: expected an integer from 0 to 100",
         "http|webhook_ca_file: ca.pem|rules[0].webhook_ca_file: requires a webhook with an https URL",
         "https|webhook_ca_file: ca.pem|ca.pem is not a readable file",

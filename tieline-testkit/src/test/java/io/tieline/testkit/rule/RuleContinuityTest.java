@@ -8,6 +8,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleBook;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -191,13 +192,14 @@ class RuleContinuityTest {
   @Test
   void aPermanentRefusalIsNotRetried() {
     List<Rule> rules =
-        IntStream.range(0, 1_001)
+        IntStream.range(0, RuleBook.MAX_RULE_COUNT + 1)
             .mapToObj(index -> createRule("rule-" + index, 1_000, false))
             .toList();
     CompletableFuture<?> result = fixture.createAdministration().replaceRules(rules);
     fixture.runFor(3_000);
     assertThat(result).isDone();
-    assertThatThrownBy(result::join).hasMessageContaining("a partition takes 1000 rules, got 1001");
+    assertThatThrownBy(result::join)
+        .hasMessageContaining("a partition takes 10000 rules, got 10001");
   }
 
   private static Rule createRule(String name, long threshold, boolean armed) {

@@ -8,11 +8,14 @@ import io.tieline.engine.identity.Timestamps;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Delivery;
-import io.tieline.engine.rule.RestoreRequest;
+import io.tieline.engine.rule.OperatorRequest;
+import io.tieline.engine.rule.Restoration;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
-import io.tieline.engine.rule.RuleRestorer;
+import io.tieline.engine.rule.RuleFilter;
+import io.tieline.engine.rule.RuleFilter.Selection;
+import io.tieline.engine.rule.RuleOperations;
 import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlanner;
@@ -52,6 +55,9 @@ final class RuleFixture {
   final List<Decision> commands = new ArrayList<>();
   final List<Long> attemptTimesMs = new ArrayList<>();
   final SimulatedCluster cluster;
+  String name = "rule";
+  int transformerCount = 4;
+  int criticalIndex = -1;
   int addedMeterCount;
   long ratingVa;
   int maxHeldPercent = Rule.DEFAULT_MAX_HELD_PERCENT;
@@ -62,6 +68,8 @@ final class RuleFixture {
   /** The fixture's receiver changes no load. */
   long shedEffectMs;
 
+  @Nullable Restoration restoration;
+  @Nullable ActorAddress below;
   long clockTickMs = 1;
   int removedMeter = -1;
   String webhookFailure = "";
@@ -188,7 +196,7 @@ final class RuleFixture {
 
   private Graph buildGraph() {
     List<Transformer> transformers = new ArrayList<>();
-    for (int index = 0; index < sites.length; index++) {
+    for (int index = 0; index < transformerCount; index++) {
       List<String> meterIds =
           IntStream.concat(
                   IntStream.range(10 * index, 10 * index + 10),
@@ -198,7 +206,13 @@ final class RuleFixture {
               .toList();
       transformers.add(
           new Transformer(
-              "T" + index, "S-" + sites[index], "R1", sites[index], ratingVa, meterIds));
+              "T" + index,
+              "S-" + sites[index],
+              "R1",
+              sites[index],
+              ratingVa,
+              meterIds,
+              index == criticalIndex));
     }
     return GridGraph.build(new Topology(transformers));
   }
@@ -249,7 +263,7 @@ final class RuleFixture {
     runFor(2_000);
     Rule rule =
         new Rule(
-            "rule",
+            name,
             ActorAddress.parse(view),
             field,
             threshold,
@@ -263,20 +277,42 @@ final class RuleFixture {
             "",
             acceptUnproven,
             restoreAfterMs,
-            shedEffectMs);
+            shedEffectMs,
+            restoration == null ? Restoration.createDefault(holdMs) : restoration,
+            "",
+            below);
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
   }
 
   Decision restoreRule(String name, boolean sendsCommand) {
     return cluster.waitForResult(
-        new RuleRestorer(cluster.createAdminClient("a"), cluster.getNewestMap("a"))
-            .restoreRule(
-                new RestoreRequest(
-                    name, null, "dispatcher", "the cable is repaired", sendsCommand)));
+        createOperations("a")
+            .decideAction(
+                new OperatorRequest(name, null, "dispatcher", "the cable is repaired"),
+                Action.RESTORE,
+                sendsCommand));
+  }
+
+  RuleOperations createOperations(String site) {
+    return new RuleOperations(cluster.createAdminClient(site), cluster.getNewestMap(site));
   }
 
   RuleList listRules() {
     return cluster.waitForResult(createAdministration().listRules());
+  }
+
+  /** Returns the states of all rules, those of wildcard rules included. */
+  List<RuleStatus> listStates() {
+    RuleFilter filter = new RuleFilter("", null, Selection.ALL, null);
+    return cluster.waitForResult(createAdministration().listRules(filter, 100)).rules();
+  }
+
+  /** Returns the action and the view's id of each attempt, in alphabetical order. */
+  List<String> listCommands() {
+    return commands.stream()
+        .map(command -> command.action() + " " + command.evidence().view().id())
+        .sorted()
+        .toList();
   }
 
   /** Returns the status of the first rule. */

@@ -5,6 +5,7 @@ import io.tieline.engine.history.HistoryLease;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleStatus;
+import io.tieline.engine.rule.WildcardStatus;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
 import io.tieline.protocol.admin.AdminClient;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +103,10 @@ public final class BackupWriter {
                     + list.unreachableSites()
                     + " are unavailable: a partition has no reachable owner, or a topology change is in progress");
           }
-          return list.rules().stream().map(RuleStatus::rule).toList();
+          return Stream.concat(
+                  list.rules().stream().map(RuleStatus::rule),
+                  list.wildcards().stream().map(WildcardStatus::rule))
+              .toList();
         });
   }
 

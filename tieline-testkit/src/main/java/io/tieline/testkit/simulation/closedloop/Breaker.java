@@ -62,15 +62,17 @@ final class Breaker {
     if (delivery == Delivery.CONFIRMED || delivery == Delivery.NOT_CONFIRMED) {
       executeCommand(command);
     }
-    if (behavior != Behavior.HANGS) {
-      long delayMs =
-          behavior == Behavior.ANSWERS_LATE ? random.nextLong(1_100, 2_500) : random.nextLong(50);
-      sender
-          .createTimer(() ->
-              callback.completeAttempt(
-                  delivery, delivery == Delivery.CONFIRMED ? "" : delivery.name(), 0))
-          .scheduleBy(sender.getNowNs() + delayMs * NS_PER_MS);
-    }
+    long delayMs =
+        switch (behavior) {
+          case HANGS -> command.expiryMs() + WebhookSender.LATE_ANSWER_MS;
+          case ANSWERS_LATE -> random.nextLong(1_100, 2_500);
+          default -> random.nextLong(50);
+        };
+    sender
+        .createTimer(() ->
+            callback.completeAttempt(
+                delivery, delivery == Delivery.CONFIRMED ? "" : delivery.name(), 0))
+        .scheduleBy(sender.getNowNs() + delayMs * NS_PER_MS);
   }
 
   private void executeCommand(Decision command) {

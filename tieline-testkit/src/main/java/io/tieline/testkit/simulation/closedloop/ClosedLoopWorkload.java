@@ -5,6 +5,8 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleFilter;
+import io.tieline.engine.rule.RuleFilter.Selection;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.closedloop.Breaker.Behavior;
@@ -31,6 +33,8 @@ public final class ClosedLoopWorkload {
    */
   private static final long TIMER_TOLERANCE_NS = 1_000 * NS_PER_MS;
 
+  private static final RuleFilter ALL_STATES = new RuleFilter("", null, Selection.ALL, null);
+
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -39,6 +43,7 @@ public final class ClosedLoopWorkload {
   private final SwitchedGrid grid;
   private final Breaker breaker;
   private final RuleOperator operator;
+  private final Inhibitor inhibitor;
   private final Map<String, Decision> commandsById = new HashMap<>();
   private long lastShedNs;
   private int lastRestoreNumber;
@@ -60,17 +65,19 @@ public final class ClosedLoopWorkload {
     grid = new SwitchedGrid(world, cluster.listSites(), settings);
     breaker = new Breaker(world);
     initializer.accept(grid.buildGraph());
+    operator = new RuleOperator(cluster, grid);
+    inhibitor = new Inhibitor(cluster, operator);
     cluster.addNodeStartListener(node ->
         node.getNode()
             .getPartitionHost()
             .setWebhookSender((rule, command, callback) -> {
+              inhibitor.checkAttempt(command);
               if (commandsById.putIfAbsent(command.id(), command) == null) {
                 checkCommand(command);
               }
               breaker.handleAttempt(node.getLoop(), command, callback);
             }));
     grid.startGateways(cluster, breaker::isOpen);
-    operator = new RuleOperator(cluster, grid);
     cluster.waitForResult(operator.applyRule(true));
     operator.scheduleOperation();
     changeDemand();
@@ -142,7 +149,7 @@ public final class ClosedLoopWorkload {
   }
 
   private void pollStates() {
-    waitForStates(operator.createAdministration().listRules(), world.getTimeNs());
+    waitForStates(operator.createAdministration().listRules(ALL_STATES, 100), world.getTimeNs());
   }
 
   /** A future would swallow a violation, so the check runs in a task of its own. */
@@ -180,6 +187,7 @@ public final class ClosedLoopWorkload {
     grid.setHighDemand(false);
     breaker.behavior = random.nextBoolean() ? Behavior.ANSWERS : Behavior.ANSWERS_LATE;
     cluster.waitForResult(operator.stopOperations());
+    inhibitor.releaseAll();
     cluster.waitForResult(operator.applyRule(true));
     long timeoutNs =
         Disruptions.RECOVERY_NS + silentAfterNs + MAX_DELAY_NS + operator.holdMs * NS_PER_MS;
@@ -196,7 +204,8 @@ public final class ClosedLoopWorkload {
   private void waitForBreaker(boolean open, long timeoutNs) {
     long deadlineNs = world.getTimeNs() + timeoutNs;
     while (true) {
-      RuleList list = cluster.waitForResult(operator.createAdministration().listRules());
+      RuleList list =
+          cluster.waitForResult(operator.createAdministration().listRules(ALL_STATES, 100));
       if (breaker.isOpen() == open
           && list.rules().stream()
               .anyMatch(status ->

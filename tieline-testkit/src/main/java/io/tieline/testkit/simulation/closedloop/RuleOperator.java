@@ -2,10 +2,12 @@ package io.tieline.testkit.simulation.closedloop;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
-import io.tieline.engine.rule.RestoreRequest;
+import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.OperatorRequest;
+import io.tieline.engine.rule.Restoration;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
-import io.tieline.engine.rule.RuleRestorer;
+import io.tieline.engine.rule.RuleOperations;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
@@ -63,6 +65,14 @@ final class RuleOperator {
     maxHeldPercent = random.nextBoolean() ? Rule.DEFAULT_MAX_HELD_PERCENT : 100;
   }
 
+  String getRuleName() {
+    return "rule-" + nameIndex;
+  }
+
+  ActorAddress getView() {
+    return ActorAddress.parse(watchesRegion ? "region/R1" : "transformer/T0");
+  }
+
   RuleAdministration createAdministration() {
     return new RuleAdministration(admin, map);
   }
@@ -70,11 +80,14 @@ final class RuleOperator {
   /** Each call also changes the rule's expiry slightly. */
   CompletableFuture<?> applyRule(boolean arms) {
     armed = arms;
+    // The other transformers are critical, so a wildcard covers the same view.
+    boolean wildcard = !watchesRegion && random.nextInt(4) > 0;
+    boolean scoped = random.nextInt(4) == 0;
     int scale = watchesRegion ? SwitchedGrid.TRANSFORMER_COUNT : 1;
     Rule rule =
         new Rule(
-            "rule-" + nameIndex,
-            ActorAddress.parse(watchesRegion ? "region/R1" : "transformer/T0"),
+            getRuleName(),
+            wildcard ? ActorAddress.parse("transformer/*") : getView(),
             "power_w",
             scale * SwitchedGrid.SHED_ABOVE_W,
             scale * SwitchedGrid.RESTORE_BELOW_W,
@@ -87,7 +100,10 @@ final class RuleOperator {
             "",
             false,
             restoreAfterMs,
-            SHED_EFFECT_MS);
+            SHED_EFFECT_MS,
+            Restoration.createDefault(holdMs),
+            "",
+            wildcard && scoped ? ActorAddress.parse("region/R1") : null);
     return createAdministration().replaceRules(List.of(rule));
   }
 
@@ -134,10 +150,12 @@ final class RuleOperator {
         yield createAdministration().replaceRules(List.of());
       }
       case RESTORE ->
-          new RuleRestorer(admin, map)
-              .restoreRule(
-                  new RestoreRequest(
-                      "rule-" + nameIndex, null, "", Integer.toString(++restoreCount), true));
+          new RuleOperations(admin, map)
+              .decideAction(
+                  new OperatorRequest(
+                      getRuleName(), getView(), "", Integer.toString(++restoreCount)),
+                  Action.RESTORE,
+                  true);
       case MOVE -> {
         grid.moveTransformer();
         Graph graph = grid.buildGraph();

@@ -123,7 +123,8 @@ final class SwitchedGrid {
                         "R1",
                         transformerSites.get(index),
                         0,
-                        transformers.get(index).stream().map(meter -> meter.id).toList()))
+                        transformers.get(index).stream().map(meter -> meter.id).toList(),
+                        index > 0))
                 .toList()),
         settings);
   }

@@ -1,0 +1,73 @@
+package io.tieline.engine.rule;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Logs the holds of an owner's watches, so that the next owner can resume them. */
+final class HoldLogger {
+  /** A change of owner adds up to this much to a hold's pause, with up to 512 holds. */
+  private static final long PERIOD_NS = 200_000_000;
+
+  /** Bounds the rate at which more holds are logged in turn. */
+  private static final long ENTRY_INTERVAL_NS = 50_000_000;
+
+  private static final int MAX_ENTRY_HOLD_COUNT = 256;
+
+  private final RuleContext context;
+  private final Set<RuleWatch> holdingWatches;
+  private final ArrayDeque<RuleWatch> dueWatches = new ArrayDeque<>();
+
+  /** Those whose logged hold has ended. The next owner must not resume it. */
+  private final ArrayDeque<RuleWatch> endedWatches = new ArrayDeque<>();
+
+  private long nextPeriodNs = Long.MIN_VALUE;
+  private long nextEntryNs = Long.MIN_VALUE;
+
+  HoldLogger(RuleContext context, Set<RuleWatch> holdingWatches) {
+    this.context = context;
+    this.holdingWatches = holdingWatches;
+  }
+
+  /** Returns whether the logged hold of {@code watch} has just ended. */
+  boolean checkLoggedHold(RuleWatch watch) {
+    if (watch.loggedHold == null || watch.loggedHold == watch.getHold()) {
+      return false;
+    }
+    watch.loggedHold = null;
+    return endedWatches.add(watch);
+  }
+
+  boolean hasEndedHolds() {
+    return !endedWatches.isEmpty();
+  }
+
+  /** Proposes at most one entry. */
+  void proposeHolds() {
+    long nowNs = context.loop().getNowNs();
+    if (nowNs >= nextPeriodNs && dueWatches.isEmpty()) {
+      nextPeriodNs = nowNs + PERIOD_NS;
+      dueWatches.addAll(holdingWatches);
+    }
+    if (endedWatches.isEmpty() && (dueWatches.isEmpty() || nowNs < nextEntryNs)) {
+      return;
+    }
+    nextEntryNs = nowNs + ENTRY_INTERVAL_NS;
+    List<RuleWatch> watches = new ArrayList<>();
+    for (ArrayDeque<RuleWatch> queue : List.of(endedWatches, dueWatches)) {
+      while (watches.size() < MAX_ENTRY_HOLD_COUNT && !queue.isEmpty()) {
+        RuleWatch watch = queue.remove();
+        if (!watch.isClosed()) {
+          watch.loggedHold = watch.getHold();
+          watches.add(watch);
+        }
+      }
+    }
+    long timeMs = context.owner().getTimeMs();
+    if (!watches.isEmpty()
+        && context.replica().propose(RuleEntries.encodeHolds(watches, timeMs)) < 0) {
+      dueWatches.addAll(watches);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.tieline.engine.rule;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's order that some rules decide nothing. A release names the ids that its operator has
+ * seen, so it never ends an inhibit that was made on the other side of a network partition.
+ *
+ * @param id random
+ * @param rule empty for all rules
+ * @param view null for all views of the rule
+ * @param operator the name of the operator's token; empty without tokens
+ * @param unixMs the time of the inhibit, or of its release
+ */
+public record Inhibit(
+    long id,
+    String rule,
+    @Nullable ActorAddress view,
+    String operator,
+    String reason,
+    long unixMs,
+    boolean released) {
+  /** What an inhibit applies to. */
+  record Target(String rule, @Nullable ActorAddress view) {}
+
+  Target getTarget() {
+    return new Target(rule, view);
+  }
+
+  Inhibit createRelease(long releaseUnixMs) {
+    return new Inhibit(id, rule, view, "", "", releaseUnixMs, true);
+  }
+
+  Inhibit selectNewer(Inhibit other) {
+    return (released == other.released ? unixMs >= other.unixMs : released) ? this : other;
+  }
+
+  void write(WireWriter output) {
+    RuleKey.writeOptionalView(output.writeLong(id).writeString(rule), view);
+    output.writeString(operator).writeString(reason).writeVarLong(unixMs).writeBoolean(released);
+  }
+
+  static Inhibit read(WireReader input) {
+    return new Inhibit(
+        input.readLong(),
+        input.readString(),
+        RuleKey.readOptionalView(input),
+        input.readString(),
+        input.readString(),
+        input.readVarLong(),
+        input.readBoolean());
+  }
+}

@@ -1,0 +1,79 @@
+package io.tieline.engine.rule;
+
+import io.tieline.engine.partition.explain.PartitionCoverage;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The control methods of a partition's rules. Each takes a partition id first. */
+public final class RuleMethods {
+  /** What the methods need of a node. */
+  public interface Host {
+    /** Returns null unless the node is the partition's proven owner. */
+    @Nullable RuleEvaluator findProvenRuleEvaluator(int partitionId);
+
+    PartitionCoverage createCoverage(int partitionId);
+  }
+
+  private final ControlServer server;
+  private final Host host;
+
+  private RuleMethods(ControlServer server, Host host) {
+    this.server = server;
+    this.host = host;
+  }
+
+  public static void registerMethods(ControlServer server, Host host) {
+    RuleMethods methods = new RuleMethods(server, host);
+    methods.registerMethod(
+        RuleAdministration.AUDIT_METHOD,
+        Role.VIEWER,
+        (rules, request) -> rules.book.writeAudit(methods.writeCoverage(rules), request));
+    methods.registerMethod(
+        RuleAdministration.LIST_METHOD,
+        Role.VIEWER,
+        (rules, request) ->
+            rules.createPage(RuleFilter.read(request)).write(methods.writeCoverage(rules)));
+    methods.registerMethod(
+        RuleOperations.PREPARE_METHOD, Role.ADMIN, RuleEvaluator::prepareDecision);
+    methods.registerMethod(
+        ViewLister.LIST_METHOD,
+        Role.ADMIN,
+        (rules, request) -> ViewLister.answerRequest(rules.context.owner().getGraph(), request));
+    methods.registerMethod(
+        PolicyReplicator.OFFER_METHOD,
+        Role.NODE,
+        (rules, request) ->
+            new WireWriter().writeBoolean(request.readLong() != rules.book.policy.computeDigest()));
+  }
+
+  private WireWriter writeCoverage(RuleEvaluator rules) {
+    return host.createCoverage(rules.context.replica().getGroupId()).write(new WireWriter());
+  }
+
+  private void registerMethod(
+      String name, Role role, BiFunction<RuleEvaluator, WireReader, WireWriter> handler) {
+    server.register(
+        name,
+        role,
+        (request, reply) -> {
+          RuleEvaluator rules = host.findProvenRuleEvaluator(request.readVarInt());
+          WireWriter body;
+          try {
+            body = rules == null ? null : handler.apply(rules, request);
+          } catch (AdminException exception) {
+            reply.onFailure(String.valueOf(exception.getMessage()));
+            return;
+          }
+          if (body == null) {
+            reply.onFailure("not the owner");
+          } else {
+            reply.onSuccess(body);
+          }
+        });
+  }
+}

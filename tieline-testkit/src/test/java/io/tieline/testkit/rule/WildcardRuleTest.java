@@ -1,0 +1,198 @@
+package io.tieline.testkit.rule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.DecisionFilter;
+import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleFilter;
+import io.tieline.engine.rule.RuleFilter.Selection;
+import io.tieline.engine.rule.RuleStatus;
+import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One rule for many views. Each transformer has ten meters and a rating of 1 kVA. */
+class WildcardRuleTest {
+  private static final String WILDCARD = "transformer/*";
+
+  private final RuleFixture fixture = new RuleFixture();
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 50, "");
+
+  WildcardRuleTest() {
+    fixture.ratingVa = 1_000;
+    changeTopology();
+  }
+
+  private void changeTopology() {
+    cluster.waitForResult(fixture.startTopologyChange());
+  }
+
+  private void applyRule() {
+    fixture.applyRule(WILDCARD, "load_percent", 120, 80, 500);
+  }
+
+  private List<String> runAtPower(long powerW) {
+    fixture.commands.clear();
+    gateway.powerW = powerW;
+    fixture.runFor(3_000);
+    return fixture.listCommands();
+  }
+
+  @Test
+  void eachViewThatIsNotCriticalDecidesAtItsShareOfItsRating() {
+    fixture.criticalIndex = 1;
+    changeTopology();
+    applyRule();
+    assertThat(runAtPower(120)).isEmpty();
+    assertThat(runAtPower(121)).containsExactly("SHED T0", "SHED T2", "SHED T3");
+    Decision shed = fixture.commands.getFirst();
+    assertThat(shed.evidence().field()).isEqualTo("power_w");
+    assertThat(shed.justification().threshold()).isEqualTo(1_200);
+    RuleList list = fixture.listRules();
+    assertThat(list.rules()).isEmpty();
+    assertThat(list.wildcards().getFirst().getCount(Selection.SHED)).isEqualTo(3);
+    assertThat(fixture.listStates()).map(RuleStatus::value).containsExactly(121L, 121L, 121L);
+    assertThat(runAtPower(80)).isEmpty();
+    assertThat(runAtPower(79)).containsExactly("RESTORE T0", "RESTORE T2", "RESTORE T3");
+  }
+
+  @Test
+  void aNewRatingChangesTheThreshold() {
+    applyRule();
+    fixture.ratingVa = 0;
+    changeTopology();
+    assertThat(runAtPower(200)).isEmpty();
+    assertThat(fixture.listStates()).map(RuleStatus::reason).containsOnly(Reason.NO_RATING);
+    fixture.ratingVa = 2_000;
+    changeTopology();
+    assertThat(runAtPower(240)).isEmpty();
+    assertThat(runAtPower(241)).hasSize(4);
+  }
+
+  @Test
+  void aShedOutlastsAMoveASplitARestartAndItsViewsExemption() {
+    applyRule();
+    assertThat(runAtPower(200)).hasSize(4);
+    splitPartition("transformer/T0");
+    fixture.sites[2] = "b";
+    fixture.criticalIndex = 1;
+    changeTopology();
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    fixture.runFor(15_000);
+    assertThat(runAtPower(10)).containsExactly("RESTORE T0", "RESTORE T2", "RESTORE T3");
+    assertThat(fixture.listRules().removedRules())
+        .map(status -> status.rule().view().id())
+        .containsExactly("T1");
+  }
+
+  private void splitPartition(String view) {
+    cluster.waitForResult(
+        new PartitionSplitter(
+                cluster.createAdminClient("a"), cluster.getNewestMap("a"), progress -> {})
+            .splitPartition(cluster.locatePartition(ActorAddress.parse(view)), 2));
+  }
+
+  @Test
+  void belowFollowsTheTopology() {
+    fixture.below = ActorAddress.parse("substation/S-a");
+    applyRule();
+    assertThat(runAtPower(200)).containsExactly("SHED T0", "SHED T1", "SHED T2");
+    runAtPower(10);
+    fixture.sites[0] = "b";
+    fixture.sites[3] = "a";
+    changeTopology();
+    fixture.runFor(10_000);
+    assertThat(runAtPower(200)).containsExactly("SHED T1", "SHED T2", "SHED T3");
+  }
+
+  @Test
+  void aViewThatIsAddedIsCoveredAndOneThatIsRestoredCanBeRemoved() {
+    fixture.below = ActorAddress.parse(RuleFixture.REGION);
+    applyRule();
+    fixture.transformerCount = 2;
+    changeTopology();
+    assertThat(fixture.listStates()).hasSize(2);
+    fixture.runFor(10_000);
+    fixture.transformerCount = 4;
+    changeTopology();
+    fixture.runFor(10_000);
+    assertThat(runAtPower(200)).hasSize(4);
+    fixture.transformerCount = 2;
+    assertThatThrownBy(this::changeTopology).hasMessageContaining("awaits 'tieline rules restore'");
+  }
+
+  @Test
+  void aSiteThatMissedTheRemovalGetsItAfterTheHeal() {
+    applyRule();
+    RuleAdministration administration =
+        new RuleAdministration(
+            cluster.createAdminClient("a", 2_000 * RuleFixture.MS), cluster.getNewestMap("a"));
+    cluster.getNetwork().isolate("b");
+    assertThatThrownBy(() -> cluster.waitForResult(administration.replaceRules(List.of())))
+        .hasMessageContaining("site b");
+    cluster.getNetwork().heal();
+    fixture.runFor(10_000);
+    assertThat(fixture.listRules().wildcards()).isEmpty();
+    assertThat(runAtPower(200)).isEmpty();
+  }
+
+  @Test
+  void anInvalidWildcardChangesNothing() {
+    applyRule();
+    assertThatThrownBy(() -> fixture.applyRule(WILDCARD, "lod_percent", 2, 1, 0))
+        .hasMessageContaining("no field lod_percent");
+    assertThatThrownBy(() -> fixture.applyRule("meter/*", "power_w", 2, 1, 0))
+        .hasMessageContaining("type of sources");
+    fixture.below = ActorAddress.parse("region/R2");
+    assertThatThrownBy(this::applyRule).hasMessageContaining("there is no view region/R2");
+    fixture.below = ActorAddress.parse("transformer/T0");
+    assertThatThrownBy(this::applyRule).hasMessageContaining("no transformer can be below");
+    assertThat(runAtPower(200)).hasSize(4);
+  }
+
+  @Test
+  void statesAndDecisionsArePaged() {
+    applyRule();
+    runAtPower(200);
+    runAtPower(10);
+    RuleAdministration administration = fixture.createAdministration();
+    RuleList first =
+        cluster.waitForResult(
+            administration.listRules(new RuleFilter("rule", null, null, null), 3));
+    RuleList second =
+        cluster.waitForResult(
+            administration.listRules(new RuleFilter("rule", null, null, first.nextKey()), 3));
+    assertThat(first.rules()).hasSize(3);
+    assertThat(second.rules()).map(status -> status.rule().view().id()).containsExactly("T3");
+    assertThat(second.nextKey()).isNull();
+
+    List<Decision> paged = new ArrayList<>();
+    for (boolean truncated = true; truncated; ) {
+      DecisionFilter.Position after =
+          paged.isEmpty() ? null : DecisionFilter.Position.of(paged.getLast());
+      RuleAdministration.Audit page =
+          cluster.waitForResult(
+              administration.readAudit(new DecisionFilter("rule", null, 0, after, 3)));
+      paged.addAll(page.decisions());
+      truncated = page.truncated();
+    }
+    assertThat(paged).hasSize(8).isEqualTo(fixture.listDecisions().reversed());
+    DecisionFilter filter =
+        new DecisionFilter(
+            "", ActorAddress.parse("transformer/T3"), paged.get(3).decidedUnixMs(), null, 9);
+    assertThat(cluster.waitForResult(administration.readAudit(filter)).decisions())
+        .map(Decision::action)
+        .containsExactly(Action.RESTORE);
+  }
+}
