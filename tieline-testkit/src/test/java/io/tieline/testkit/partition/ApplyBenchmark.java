@@ -18,6 +18,7 @@ import io.tieline.protocol.link.PartialAddress;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.runtime.wire.WireWriter;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,17 +32,20 @@ import org.jspecify.annotations.Nullable;
  * Measures the CPU time per reading of one thread that owns 2M meters, without sockets or disks.
  * Not a test; see docs/development.md.
  *
- * <p>Arguments: {@code counter|timestamp READINGS_PER_BATCH}. Meters report in a random order. Of
- * the readings, 0.5% are late, and 1% are repeated.
+ * <p>Arguments: {@code counter|timestamp READINGS_PER_BATCH [plain|held]}. Meters report in a
+ * random order. Of the readings, 0.5% are late and 1% are repeated, unless they are {@code plain}.
+ * {@code held} makes plain readings backfill.
  */
 final class ApplyBenchmark implements IngestTarget.Callback {
   private static final int PARTITION_COUNT = 20;
   private static final int METER_COUNT = 100_000;
-  private static final int CYCLE_COUNT = 30;
-  private static final int WARM_UP_CYCLE_COUNT = 20;
+  private static final int CYCLE_COUNT = 16;
+  private static final int WARM_UP_CYCLE_COUNT = 8;
   private static final long CYCLE_NS = 2_000_000_000L;
   private static final long MAX_COUNTER_ROUND_NS = 100_000_000;
   private static final int LATE_READING_INTERVAL = 200;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final ScriptedCluster cluster =
@@ -51,17 +55,27 @@ final class ApplyBenchmark implements IngestTarget.Callback {
   private final long[] timestampsMs = new long[METER_COUNT];
   private final long[] powersW = new long[METER_COUNT];
   private final List<Runnable> partialReads = new ArrayList<>();
+  private final long[] applyCostsNs = new long[CYCLE_COUNT];
   private final boolean numbered;
 
-  private ApplyBenchmark(boolean numbered) {
+  private final String variant;
+
+  private ApplyBenchmark(boolean numbered, String variant) {
     this.numbered = numbered;
+    this.variant = variant;
   }
 
   public static void main(String[] arguments) {
-    double costNs =
-        new ApplyBenchmark(arguments[0].equals("counter"))
-            .measureMedianNs(Integer.parseInt(arguments[1]));
-    System.out.printf("%s: %.1f ns%n", String.join(" ", arguments), costNs);
+    ApplyBenchmark benchmark =
+        new ApplyBenchmark(
+            arguments[0].equals("counter"), arguments.length > 2 ? arguments[2] : "");
+    double costNs = benchmark.measureMedianNs(Integer.parseInt(arguments[1]));
+    System.out.printf(
+        "%s: %.1f ns, of which %.1f ns apply and publish; checkpoint %.1f B per meter%n",
+        String.join(" ", arguments),
+        costNs,
+        computeMedianNs(benchmark.applyCostsNs),
+        (double) benchmark.cluster.getPartition(0).writeLeaderSnapshot().length / METER_COUNT);
   }
 
   private double measureMedianNs(int batchSize) {
@@ -78,11 +92,11 @@ final class ApplyBenchmark implements IngestTarget.Callback {
     for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
       for (int start = 0; start < METER_COUNT; start += batchSize) {
         byte[] batch = createBatch(order.subList(start, Math.min(METER_COUNT, start + batchSize)));
-        long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        runRound(batch);
+        long startNs = THREADS.getCurrentThreadCpuTime();
+        runRound(batch, cycle);
         // The look-ups run meanwhile.
         cluster.world.runFor(numbered ? Math.min(roundNs, MAX_COUNTER_ROUND_NS) : roundNs);
-        costsNs[cycle] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+        costsNs[cycle] += THREADS.getCurrentThreadCpuTime() - startNs;
       }
     }
     long powerW =
@@ -91,6 +105,10 @@ final class ApplyBenchmark implements IngestTarget.Callback {
       throw new IllegalStateException(
           "power_w is " + powerW + "; expected " + Arrays.stream(powersW).sum());
     }
+    return computeMedianNs(costsNs);
+  }
+
+  private static double computeMedianNs(long[] costsNs) {
     Arrays.sort(costsNs, WARM_UP_CYCLE_COUNT, CYCLE_COUNT);
     return (double) costsNs[(WARM_UP_CYCLE_COUNT + CYCLE_COUNT) / 2]
         / (PARTITION_COUNT * METER_COUNT);
@@ -114,16 +132,18 @@ final class ApplyBenchmark implements IngestTarget.Callback {
     }
   }
 
-  private void runRound(byte[] batch) {
+  private void runRound(byte[] batch, int cycle) {
     for (int id = 0; id < PARTITION_COUNT; id++) {
       cluster.getPartition(id).defersFollower = true;
-      cluster.getTarget(id).submit("gateway", false, ByteBuffer.wrap(batch), this);
+      cluster.getTarget(id).submit("gateway", variant.equals("held"), ByteBuffer.wrap(batch), this);
       cluster.confirmFeed(id, "gateway");
     }
+    applyCostsNs[cycle] -= THREADS.getCurrentThreadCpuTime();
     for (int id = 0; id < PARTITION_COUNT; id++) {
       cluster.getPartition(id).commitProposals();
     }
     partialReads.forEach(Runnable::run);
+    applyCostsNs[cycle] += THREADS.getCurrentThreadCpuTime();
   }
 
   private byte[] createBatch(List<Integer> handles) {
@@ -135,7 +155,7 @@ final class ApplyBenchmark implements IngestTarget.Callback {
         events.addEvent(handle, 0, skippedSequences[handle], timestampsMs[handle], fields, 0);
         skippedSequences[handle] = 0;
       }
-      int choice = random.nextInt(LATE_READING_INTERVAL);
+      int choice = variant.isEmpty() ? random.nextInt(LATE_READING_INTERVAL) : -1;
       if (numbered && choice == 0) {
         skippedSequences[handle] = ++sequences[handle];
       }
