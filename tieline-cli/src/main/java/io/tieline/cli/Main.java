@@ -13,10 +13,13 @@ import io.tieline.cli.security.SecurityCommand;
 import io.tieline.cli.source.SourceCommand;
 import io.tieline.cli.topology.TopologyCommand;
 import io.tieline.cli.verify.VerifyCommand;
+import io.tieline.cli.view.EventsCommand;
 import io.tieline.cli.view.ExplainCommand;
 import io.tieline.cli.view.GetCommand;
 import io.tieline.cli.view.QueryCommand;
 import io.tieline.cli.view.ReadingsCommand;
+import io.tieline.cli.view.ReportCommand;
+import io.tieline.cli.view.SamplesCommand;
 import io.tieline.cli.view.WatchCommand;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -52,6 +55,9 @@ public final class Main {
           ExplainCommand.class,
           QueryCommand.class,
           ReadingsCommand.class,
+          EventsCommand.class,
+          SamplesCommand.class,
+          ReportCommand.class,
           FeedsCommand.class,
           SourceCommand.class,
           RulesCommand.class,

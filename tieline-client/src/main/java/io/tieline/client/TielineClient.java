@@ -7,6 +7,8 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.RemoteDirectory;
+import io.tieline.protocol.event.EventPage;
+import io.tieline.protocol.event.EventQuery;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.link.LinkClient;
 import io.tieline.protocol.link.ViewSnapshot;
@@ -22,6 +24,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -42,6 +45,7 @@ public final class TielineClient implements AutoCloseable {
   private final Role role;
   private final AccessMonitor access;
   private final TopologyQueries topologyQueries;
+  private final EventReader events;
   private volatile ClusterMap map;
 
   private TielineClient(
@@ -62,6 +66,7 @@ public final class TielineClient implements AutoCloseable {
           return node == null ? null : node.endpoint();
         });
     topologyQueries = new TopologyQueries(loop.getLoop(), control, directory);
+    events = new EventReader(loop, control, directory);
     access = new AccessMonitor(loop.getLoop(), control, directory);
     loop.getLoop().setTokenRefusalListener(access::recordRefusal);
     router = new IngestRouter(loop.getLoop(), directory, options.routerOptions());
@@ -124,6 +129,18 @@ public final class TielineClient implements AutoCloseable {
     Subscription subscription = new Subscription(loop.getLoop(), access, address, listener);
     loop.getLoop().execute(() -> subscription.openLink(links));
     return subscription;
+  }
+
+  /**
+   * Requests a page of the event log. The result completes on the client's thread. If it fails,
+   * repeat the query with the same cursor.
+   */
+  public CompletableFuture<EventPage> readEvents(EventQuery query) {
+    checkRole(Role.VIEWER);
+    if (!loop.isRunning()) {
+      throw new IllegalStateException("the client is closed");
+    }
+    return events.readEvents(query);
   }
 
   /** Like {@link #get(ActorAddress, long)}, at any version. */

@@ -212,6 +212,109 @@ paths:
                   inputs: {type: array, items: {type: string}}
                   input_count: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: Read or follow the event log, which docs/events.md describes. Needs the role viewer.
+      parameters:
+        - $ref: "#/components/parameters/Scope"
+        - {name: type, in: query, schema: {type: string}, description: "Event types, separated by commas."}
+        - {name: view_type, in: query, schema: {type: string}, description: "Actor types, separated by commas."}
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - {name: order, in: query, schema: {enum: [oldest_first, newest_first], default: oldest_first}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "At most 10,000 are listed."}
+        - {name: cursor, in: query, schema: {type: string}, description: The next_cursor of the previous page.}
+        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 30000}, description: How long to hold an empty page.}
+      responses:
+        "200":
+          description: One page. Together, the pages have each event once, or one of them has gap.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, next_cursor, has_more, gap, unreachable_sites]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/RecordedEvent"}}
+                  next_cursor: {type: string}
+                  has_more: {type: boolean}
+                  gap: {type: boolean}
+                  unreachable_sites: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/history/{type}/{id}:
+    get:
+      operationId: listSamples
+      summary: List a field's minimum, mean and maximum per step, by default for the last hour. Needs the role viewer.
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Id"
+        - {name: field, in: query, required: true, schema: {type: string}, example: power_w}
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - {name: step_ms, in: query, schema: {type: integer, format: int64, minimum: 1}, description: "Rounded up to a multiple of the view's interval. The range has at most 10,080 steps."}
+        - {name: format, in: query, schema: {enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: Each step from the first recorded one to the last. A stale one has no values.
+          content:
+            text/csv:
+              schema: {type: string}
+            application/json:
+              schema:
+                type: object
+                required: [view, field, step_ms, samples, retained_from_unix_ms, unreachable_sites]
+                properties:
+                  view: {type: string}
+                  field: {type: string}
+                  step_ms: {type: integer, format: int64}
+                  samples:
+                    type: array
+                    items:
+                      type: object
+                      required: [unix_ms, min, mean, max, status]
+                      properties:
+                        unix_ms: {type: integer, format: int64, description: The start of the step.}
+                        min: {type: [integer, "null"], format: int64}
+                        mean: {type: [integer, "null"], format: int64}
+                        max: {type: [integer, "null"], format: int64}
+                        status: {type: string, enum: [fresh, degraded, stale], description: The worst in the step.}
+                  retained_from_unix_ms: {type: integer, format: int64}
+                  unreachable_sites: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reports/reliability:
+    get:
+      operationId: getReliability
+      summary: Compute the indices of IEEE 1366 for the interruptions that start in a range. Needs the role viewer.
+      parameters:
+        - $ref: "#/components/parameters/Scope"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - {name: sustained_after_ms, in: query, schema: {type: integer, format: int64, minimum: 0, default: 300000}}
+      responses:
+        "200":
+          description: An index is null if its divisor is 0. Unreachable sites count neither interruptions nor meters.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [saidi_minutes, saifi, caidi_minutes, maifi, unknown_meter_minutes, meter_count, unreachable_sites]
+                properties:
+                  view: {type: [string, "null"]}
+                  from_unix_ms: {type: integer, format: int64}
+                  to_unix_ms: {type: integer, format: int64}
+                  saidi_minutes: {type: [number, "null"]}
+                  saifi: {type: [number, "null"]}
+                  caidi_minutes: {type: [number, "null"]}
+                  maifi: {type: [number, "null"]}
+                  unknown_meter_minutes: {type: number}
+                  meter_count: {type: integer}
+                  interruption_meter_minutes: {type: number}
+                  sustained_count: {type: integer, format: int64}
+                  momentary_count: {type: integer, format: int64}
+                  unclassified_count: {type: integer, format: int64}
+                  retained_from_unix_ms: {type: integer, format: int64}
+                  unreachable_sites: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/rules:
     get:
       operationId: listRules
@@ -437,6 +540,9 @@ components:
   parameters:
     Type: {name: type, in: path, required: true, schema: {type: string}, example: region}
     Id: {name: id, in: path, required: true, schema: {type: string}, example: R1}
+    Scope: {name: view, in: query, schema: {type: string}, description: Only this view and what lies below it.}
+    From: {name: from_unix_ms, in: query, schema: {type: integer, format: int64, minimum: 0}}
+    To: {name: to_unix_ms, in: query, schema: {type: integer, format: int64, minimum: 0}}
   responses:
     IngestResult:
       description: No event needs a retry. The status is 422 if any is rejected.
@@ -509,6 +615,18 @@ components:
         description: The application's attributes, such as a region's local_views.
         type: array
         items: {type: string}
+    RecordedEvent:
+      type: object
+      required: [id, type, view, parent, site, unix_ms, recorded_unix_ms, value]
+      properties:
+        id: {type: string}
+        type: {type: string}
+        view: {type: string}
+        parent: {type: [string, "null"], description: The view of a source.}
+        site: {type: string}
+        unix_ms: {type: integer, format: int64}
+        recorded_unix_ms: {type: integer, format: int64}
+        value: {type: object, additionalProperties: {type: [integer, boolean, string]}}
     QueryPage:
       type: object
       required: [matches, total_count, next_cursor, topology_changing, unreachable_sites]

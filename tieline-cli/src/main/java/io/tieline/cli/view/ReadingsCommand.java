@@ -6,21 +6,14 @@ import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
 import io.tieline.cli.PositiveIntegerConverter;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZoneId;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.JsonNode;
 
 /** Prints one page of a source's stored events. */
@@ -29,23 +22,6 @@ import tools.jackson.databind.JsonNode;
     description = "List the stored readings of a meter, in the order in which they were saved.")
 public final class ReadingsCommand implements Callable<Integer> {
   private static final String SAVED_TIME = "saved_unix_ms";
-  private static final DateTimeFormatter TIME_FORMAT =
-      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX").withZone(ZoneId.systemDefault());
-
-  /** Reads Unix milliseconds, or an ISO 8601 time with an offset. */
-  static final class TimeConverter implements ITypeConverter<Long> {
-    @Override
-    public Long convert(String text) {
-      try {
-        return text.matches("[0-9]{1,18}")
-            ? Long.parseLong(text)
-            : OffsetDateTime.parse(text).toInstant().toEpochMilli();
-      } catch (DateTimeParseException exception) {
-        throw new TypeConversionException(
-            "expected Unix milliseconds or a time such as 2026-01-31T08:00Z, got '" + text + "'");
-      }
-    }
-  }
 
   @Parameters(paramLabel = "SOURCE", description = "type/id, such as meter/M1.")
   private String source;
@@ -99,7 +75,9 @@ public final class ReadingsCommand implements Callable<Integer> {
     TextTable table = new TextTable();
     table.appendColumn(
         "saved",
-        readings.stream().map(reading -> formatTime(reading.path(SAVED_TIME).asLong())).toList());
+        readings.stream()
+            .map(reading -> TimeConverter.formatTime(reading.path(SAVED_TIME).asLong()))
+            .toList());
     Set<String> names = new LinkedHashSet<>();
     readings.forEach(reading -> names.addAll(reading.propertyNames()));
     names.remove(SAVED_TIME);
@@ -120,12 +98,10 @@ public final class ReadingsCommand implements Callable<Integer> {
     long retainedFromUnixMs = page.path("retained_from_unix_ms").asLong();
     if (retainedFromUnixMs > fromUnixMs) {
       summary +=
-          "\nReadings saved before " + formatTime(retainedFromUnixMs) + " may no longer be stored.";
+          "\nReadings saved before "
+              + TimeConverter.formatTime(retainedFromUnixMs)
+              + " may no longer be stored.";
     }
     return summary;
-  }
-
-  private static String formatTime(long unixMs) {
-    return TIME_FORMAT.format(Instant.ofEpochMilli(unixMs));
   }
 }

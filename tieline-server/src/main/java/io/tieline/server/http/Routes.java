@@ -85,6 +85,7 @@ final class Routes {
             bridge.getLoop(), self.site(), node.getDirectory(), node.getControlClient());
     bridge.getLoop().execute(() -> probe.registerControlMethod(node.getControlServer()));
     FeedHandler feeds = new FeedHandler(bridge, new FeedAdministration(node.getControlClient()));
+    TimelineHandler timeline = new TimelineHandler(bridge, node.getTimelineService());
     ResourceHandler resources = new ResourceHandler();
     return List.of(
         createGet("/v1/views/{type}/{id}", Access.VIEWER, views::getView),
@@ -96,6 +97,9 @@ final class Routes {
         createGet("/v1/explain/{type}/{id}", Access.VIEWER, explain::explainView),
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
         createGet("/v1/queries/{id}", Access.VIEWER, queries::runQuery),
+        createGet("/v1/events", Access.VIEWER, timeline::listEvents),
+        createGet("/v1/history/{type}/{id}", Access.VIEWER, timeline::listSamples),
+        createGet("/v1/reports/reliability", Access.VIEWER, timeline::getReliability),
         createGet("/v1/rules", Access.VIEWER, rules::listRules),
         new Route(HttpMethod.POST, "/v1/rules/inhibit", Access.DISPATCHER, actions::takeAction),
         new Route(HttpMethod.POST, "/v1/rules/release", Access.DISPATCHER, actions::takeAction),
