@@ -34,6 +34,9 @@ final class ConditionScanner {
 
   private static final int MAX_TRANSITION_COUNT = 512;
 
+  /** Further {@link #activeViews} wait for the turn of their range. */
+  private static final int MAX_VERIFIED_COUNT = 256;
+
   private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
@@ -47,6 +50,9 @@ final class ConditionScanner {
 
   /** The views that had a source in a condition at their last scan. */
   private final BitSet watchedViews = new BitSet();
+
+  /** Those in which such a source was reporting, so that it may soon leave the condition. */
+  private final BitSet activeViews = new BitSet();
 
   private final ScannedView scanned = new ScannedView();
   private final List<Transition> transitions = new ArrayList<>();
@@ -92,18 +98,30 @@ final class ConditionScanner {
   }
 
   /**
-   * Marks the views in a range that need a scan although no trigger has changed: the deferred ones,
+   * Marks the views that need a scan although no trigger has changed: the deferred ones in a range,
    * and those in which one source may have left a condition just as another entered it.
    */
   void verifyViews(int firstView, int endView) {
     for (int view = firstView; view < endView; view++) {
-      try {
-        if (deferredViews.get(view) || (watchedViews.get(view) && hasEndedSource(view))) {
-          markedViews.set(view);
-        }
-      } catch (Throwable thrown) {
-        logFailure(view, thrown);
+      if (deferredViews.get(view)) {
+        markedViews.set(view);
+      } else if (watchedViews.get(view)) {
+        verifyView(view);
       }
+    }
+    int view = -1;
+    for (int count = 0; count < MAX_VERIFIED_COUNT && (view = activeViews.nextSetBit(view + 1)) >= 0; count++) {
+      verifyView(view);
+    }
+  }
+
+  private void verifyView(int view) {
+    try {
+      if (hasEndedSource(view)) {
+        markedViews.set(view);
+      }
+    } catch (Throwable thrown) {
+      logFailure(view, thrown);
     }
   }
 
@@ -188,6 +206,7 @@ final class ConditionScanner {
       ViewPeriods periods = recording.getViewPeriods(node.address());
       observedSinceMs = Math.max(recording.getLastGapEndMs(), scanFeeds(node, periods));
       watchedViews.clear(view);
+      activeViews.clear(view);
       for (Condition condition : conditionsByType.get(node.typeIndex())) {
         matchingCount = 0;
         sourceChangeMs = 0;
@@ -251,6 +270,9 @@ final class ConditionScanner {
         if (scanSource(node.address(), name, test, periods, handle)) {
           matchingCount++;
           watchedViews.set(view);
+          if (sources.isReporting(handle)) {
+ activeViews.set(view);
+}
         }
       }
     }

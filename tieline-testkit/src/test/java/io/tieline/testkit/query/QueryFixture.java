@@ -55,6 +55,7 @@ final class QueryFixture {
   /** These report 0 V together with their power. */
   final BitSet zeroVoltageMeters = new BitSet();
 
+  final BitSet removedMeters = new BitSet();
   final BitSet stoppedGateways = new BitSet();
   final BitSet backfillingGateways = new BitSet();
   final SimulatedCluster cluster;
@@ -67,11 +68,22 @@ final class QueryFixture {
   }
 
   QueryFixture(Map<String, String> settings, UnaryOperator<Graph> initialGraphEdit) {
+    this(new SimulatedWorld(1), settings, initialGraphEdit);
+  }
+
+  /** Returns a fixture whose batch limits and intervals vary, so that it seals and merges often. */
+  static QueryFixture createVaried(long seed) {
+    SimulatedWorld world = new SimulatedWorld(seed);
+    world.setConstantSeed(seed + 1);
+    return new QueryFixture(world, Map.of(), UnaryOperator.identity());
+  }
+
+  private QueryFixture(SimulatedWorld world, Map<String, String> settings, UnaryOperator<Graph> initialGraphEdit) {
     this.settings = settings;
     Arrays.fill(powersW, 100);
     cluster =
         new SimulatedCluster(
-            new SimulatedWorld(1), new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
+            world, new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
     List.of("a", "b", "c").forEach(site -> cluster.addNodes(site, 3));
     cluster.initialize(initialGraphEdit.apply(buildGraph()), settings, definition -> definition);
   }
@@ -90,7 +102,7 @@ final class QueryFixture {
         "R",
         sites[index],
         index == 1 ? 190_000 : 10_000,
-        IntStream.range(10 * index, 10 * index + 10).mapToObj(meter -> "M" + meter).toList());
+        IntStream.range(10 * index, 10 * index + 10).filter(meter -> !removedMeters.get(meter)).mapToObj(meter -> "M" + meter).toList());
   }
 
   QueryFixture startGateways() {

@@ -1,4 +1,7 @@
 package io.tieline.examples.parking;
+import static org.assertj.core.api.Assertions.tuple;
+import io.tieline.protocol.event.RecordedEvent;
+import io.tieline.protocol.event.EventQuery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -65,6 +68,14 @@ class ParkingClusterTest {
             assertThat(city.getField("full_garage_count")).isEqualTo(1);
             assertThat(city.getStatus()).isEqualTo(ViewStatus.FRESH);
           });
+      assertThat(sendPassage(writer, "harbour-main", 3, -2)).isEqualTo(EventResult.SAVED);
+      EventQuery query = EventQuery.ALL.withView("city/springfield").withTypes(List.of("full_start", "full_end"));
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() ->
+              assertThat(client.readEvents(query).get().events())
+                  .map(RecordedEvent::type, RecordedEvent::view)
+                  .containsExactly(tuple("full_start", "garage/harbour"), tuple("full_end", "garage/harbour")));
     }
   }
 
