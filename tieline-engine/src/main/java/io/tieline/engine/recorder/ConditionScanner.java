@@ -110,7 +110,9 @@ final class ConditionScanner {
       }
     }
     int view = -1;
-    for (int count = 0; count < MAX_VERIFIED_COUNT && (view = activeViews.nextSetBit(view + 1)) >= 0; count++) {
+    for (int count = 0;
+        count < MAX_VERIFIED_COUNT && (view = activeViews.nextSetBit(view + 1)) >= 0;
+        count++) {
       verifyView(view);
     }
   }
@@ -271,8 +273,8 @@ final class ConditionScanner {
           matchingCount++;
           watchedViews.set(view);
           if (sources.isReporting(handle)) {
- activeViews.set(view);
-}
+            activeViews.set(view);
+          }
         }
       }
     }

@@ -38,8 +38,7 @@ public final class Recording {
   /** What follows the type of a log entry. Ordinals are logged. */
   private enum Body {
     TRANSITIONS,
-    SAMPLES,
-    EVENT
+    SAMPLES
   }
 
   /** What the transitions need from the graph. */
@@ -76,12 +75,6 @@ public final class Recording {
   public static WireWriter encodeSamples(
       WireWriter output, long nowMs, int rowCount, WireWriter rows) {
     return startBody(output, Body.SAMPLES, nowMs).writeVarLong(rowCount).writeRaw(rows.toBuffer());
-  }
-
-  /** Encodes an event that belongs to no actor. */
-  public static WireWriter encodeEvent(
-      WireWriter output, long nowMs, String type, Map<String, Object> value) {
-    return EventValues.write(startBody(output, Body.EVENT, nowMs).writeString(type), value);
   }
 
   private static WireWriter startBody(WireWriter output, Body body, long nowMs) {
@@ -134,6 +127,12 @@ public final class Recording {
     flushEvents(unixMs);
   }
 
+  /** Like {@link #appendEvent}, for an event of the whole partition. */
+  public void appendPartitionEvent(String type, long unixMs, Map<String, Object> value) {
+    drafts.add(new Draft(type, "", "", unixMs, Period.NONE, value));
+    flushEvents(unixMs);
+  }
+
   /** Applies what one of the {@code encode} methods has written. */
   public void applyEntry(WireReader input, Actors actors) {
     Body body = input.readEnum(Body.values());
@@ -145,9 +144,6 @@ public final class Recording {
               .forEach(transition -> applyTransition(transition, actors));
       case SAMPLES ->
           samples.appendBatch(input.readVarInt(), nowMs, input.readRaw(input.getRemaining()));
-      case EVENT ->
-          drafts.add(
-              new Draft(input.readString(), "", "", nowMs, Period.NONE, EventValues.read(input)));
     }
     flushEvents(nowMs);
   }
@@ -249,7 +245,7 @@ public final class Recording {
   }
 
   /** Appends the drafts as one batch. The recorded time never falls, so the rows are in order. */
-  public void flushEvents(long nowMs) {
+  private void flushEvents(long nowMs) {
     if (drafts.isEmpty()) {
       return;
     }
@@ -296,9 +292,7 @@ public final class Recording {
     }
   }
 
-  /**
-   * Ends the conditions of a source that leaves the topology. Call {@link #flushEvents} after it.
-   */
+  /** Ends the conditions of a source that leaves the topology, with the next appended event. */
   public void endSource(int handle, ActorAddress source, ActorAddress view, long unixMs) {
     for (String name : sourcePeriods.keySet()) {
       applySourceTransition(

@@ -156,7 +156,8 @@ final class TransformerType extends GridViewType {
     return List.of(
         new Condition(
             "outage",
-            List.of(DARK_METER_COUNT, CONFIRMED_DARK_METER_COUNT, SILENT_METER_COUNT, SILENT_POWER_W),
+            List.of(
+                DARK_METER_COUNT, CONFIRMED_DARK_METER_COUNT, SILENT_METER_COUNT, SILENT_POWER_W),
             TransformerType::hasLostSupply,
             row -> row.getMatchingSourceCount() > 0 && isOutage(row.getMatchingSourceCount(), row),
             List.of(METER_COUNT, CONFIRMED_DARK_METER_COUNT)),

@@ -8,6 +8,7 @@ import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.engine.timeline.SampleRequest;
 import io.tieline.engine.timeline.SampleSeries;
 import io.tieline.engine.timeline.TimelineService;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.event.EventQuery;

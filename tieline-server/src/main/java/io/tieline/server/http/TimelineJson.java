@@ -5,6 +5,8 @@ import io.tieline.api.ActorSchema;
 import io.tieline.engine.timeline.Report;
 import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.engine.timeline.SampleSeries;
+import io.tieline.formats.EventJson;
+import io.tieline.formats.ViewJson;
 import io.tieline.protocol.event.EventPage;
 import io.tieline.protocol.event.RecordedEvent;
 import tools.jackson.core.JsonGenerator;
@@ -17,34 +19,15 @@ final class TimelineJson {
 
   static void writePage(JsonGenerator json, EventPage page) {
     json.writeArrayPropertyStart("events");
-    page.events().forEach(event -> writeEvent(json, event));
+    for (RecordedEvent event : page.events()) {
+      EventJson.writeMembers(json.writeStartObject(), event);
+      json.writeEndObject();
+    }
     json.writeEndArray()
         .writeStringProperty("next_cursor", page.nextCursor())
         .writeBooleanProperty("has_more", page.hasMore())
         .writeBooleanProperty("gap", page.gap());
     ViewJson.writeStrings(json, "unreachable_sites", page.unreachableSites());
-  }
-
-  private static void writeEvent(JsonGenerator json, RecordedEvent event) {
-    json.writeStartObject()
-        .writeStringProperty("id", event.id())
-        .writeStringProperty("type", event.type())
-        .writeStringProperty("view", event.view())
-        .writeStringProperty("parent", event.parent())
-        .writeStringProperty("site", event.site())
-        .writeNumberProperty("unix_ms", event.unixMs())
-        .writeNumberProperty("recorded_unix_ms", event.recordedUnixMs())
-        .writeObjectPropertyStart("value");
-    event
-        .value()
-        .forEach((name, member) -> {
-          switch (member) {
-            case Long number -> json.writeNumberProperty(name, number);
-            case Boolean flag -> json.writeBooleanProperty(name, flag);
-            default -> json.writeStringProperty(name, member.toString());
-          }
-        });
-    json.writeEndObject().writeEndObject();
   }
 
   static void writeSeries(

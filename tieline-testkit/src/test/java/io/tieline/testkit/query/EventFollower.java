@@ -33,12 +33,19 @@ final class EventFollower {
 
   private void requestPage() {
     List<SimulatedNode> nodes = cluster.listNodes(site);
-    nodes.get(requestCount++ % nodes.size()).getNode().getTimelineService().readEvents(query)
+    nodes
+        .get(requestCount++ % nodes.size())
+        .getNode()
+        .getTimelineService()
+        .readEvents(query)
         .whenComplete((page, failure) -> {
           if (failure == null) {
             addPage(page);
           }
-          cluster.getWorld().schedule(failure == null && page.hasMore() ? 1 : POLL_INTERVAL_NS, this::requestPage);
+          cluster
+              .getWorld()
+              .schedule(
+                  failure == null && page.hasMore() ? 1 : POLL_INTERVAL_NS, this::requestPage);
         });
   }
 
@@ -49,11 +56,15 @@ final class EventFollower {
     query = query.withCursor(page.nextCursor());
   }
 
-  /** Reads the pages of {@code query} from the first node of {@code site}, until one is the last. */
+  /**
+   * Reads the pages of {@code query} from the first node of {@code site}, until one is the last.
+   */
   static List<RecordedEvent> readAll(SimulatedCluster cluster, String site, EventQuery query) {
     List<RecordedEvent> events = new ArrayList<>();
     for (EventQuery next = query; ; ) {
-      EventPage page = cluster.waitForResult(cluster.listNodes(site).getFirst().getNode().getTimelineService().readEvents(next));
+      EventPage page =
+          cluster.waitForResult(
+              cluster.listNodes(site).getFirst().getNode().getTimelineService().readEvents(next));
       events.addAll(page.events());
       if (!page.hasMore()) {
         return events;

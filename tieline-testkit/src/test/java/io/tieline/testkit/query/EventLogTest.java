@@ -1,10 +1,10 @@
 package io.tieline.testkit.query;
-import io.tieline.engine.partition.PartitionHost;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.timeline.Report;
 import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.protocol.event.EventPage;
@@ -36,7 +36,10 @@ class EventLogTest {
 
   private static Report computeReport(QueryFixture fixture) {
     return fixture.cluster.waitForResult(
-        fixture.getNode().getTimelineService().computeReport(new ReportRequest("", "outage", 0, Long.MAX_VALUE, 300_000)));
+        fixture
+            .getNode()
+            .getTimelineService()
+            .computeReport(new ReportRequest("", "outage", 0, Long.MAX_VALUE, 300_000)));
   }
 
   @Test
@@ -52,8 +55,10 @@ class EventLogTest {
     fixture.deenergizedMeters.clear();
     fixture.runForMs(1_000);
 
-    assertThat(describeEvents(follower.events)).containsExactly("outage_start meter/M10", "outage_end meter/M10");
-    assertThat((long) follower.events.getLast().value().get("unknown_ms")).isBetween(30_000L, 35_000L);
+    assertThat(describeEvents(follower.events))
+        .containsExactly("outage_start meter/M10", "outage_end meter/M10");
+    assertThat((Long) follower.events.getLast().value().get("unknown_ms"))
+        .isBetween(30_000L, 35_000L);
     assertThat(computeReport(fixture).unknownSourceMs).isBetween(20 * 30_000L, 20 * 35_000L);
     assertThat(follower.gapCount).isZero();
   }
@@ -79,7 +84,10 @@ class EventLogTest {
 
     assertThat(before.events()).hasSize(2);
     assertThat(after.gap()).isTrue();
-    assertThat(after.events()).hasSize(6).map(RecordedEvent::id).doesNotContainAnyElementsOf(before.events().stream().map(RecordedEvent::id).toList());
+    assertThat(after.events())
+        .hasSize(6)
+        .map(RecordedEvent::id)
+        .doesNotContainAnyElementsOf(before.events().stream().map(RecordedEvent::id).toList());
     assertThat(readPage(fixture, METER_EVENTS.withCursor(after.nextCursor())).gap()).isFalse();
   }
 
@@ -87,8 +95,16 @@ class EventLogTest {
   void aCursorBehindExpiredEventsGetsAGap() {
     QueryFixture fixture = QueryFixture.createVaried(1).startGateways();
     String cursor = readPage(fixture, METER_EVENTS).nextCursor();
-    fixture.cluster.listNodes("a").forEach(
-        node -> node.getNode().getPartitionHost().getHistoryService().getFiles().getInventory().setMaxBytes(400_000));
+    fixture
+        .cluster
+        .listNodes("a")
+        .forEach(node ->
+            node.getNode()
+                .getPartitionHost()
+                .getHistoryService()
+                .getFiles()
+                .getInventory()
+                .setMaxBytes(400_000));
     for (int round = 0; round < 300; round++) {
       fixture.deenergizedMeters.flip(0, 10);
       fixture.runForMs(400);
@@ -98,7 +114,8 @@ class EventLogTest {
 
     assertThat(page.gap()).isTrue();
     assertThat(page.events().getFirst().unixMs()).isGreaterThan(fixture.getWallClockMs() - 115_000);
-    assertThat(computeReport(fixture).retainedFromUnixMs).isCloseTo(page.events().getFirst().unixMs(), within(1_000L));
+    assertThat(computeReport(fixture).retainedFromUnixMs)
+        .isCloseTo(page.events().getFirst().unixMs(), within(1_000L));
     assertThat(readPage(fixture, METER_EVENTS.withCursor(page.nextCursor())).gap()).isFalse();
   }
 
@@ -114,6 +131,8 @@ class EventLogTest {
     assertThat(describeEvents(readPage(fixture, METER_EVENTS.withView("transformer/T3")).events()))
         .containsExactly("outage_start meter/M31", "outage_end meter/M31");
     assertThat(computeReport(fixture).unclassifiedCount).isZero();
+    assertThat(readPage(fixture, EventQuery.ALL.withTypes(List.of("topology_change"))).events())
+        .anyMatch(event -> event.view().equals("site/c") && Long.valueOf(1).equals(event.value().get("departed_count")));
   }
 
   @Test
@@ -127,7 +146,9 @@ class EventLogTest {
 
     assertThat(page).isDone();
     assertThat(describeEvents(page.join().events())).containsExactly("outage_start meter/M55");
-    assertThatThrownBy(() -> readPage(fixture, METER_EVENTS.withNewestFirst(true).withCursor(page.join().nextCursor())))
+    assertThatThrownBy(() ->
+            readPage(
+                fixture, METER_EVENTS.withNewestFirst(true).withCursor(page.join().nextCursor())))
         .hasMessageContaining("the same order");
   }
 
@@ -165,19 +186,24 @@ class EventLogTest {
     }
     fixture.runForMs(80_000 - 12 * 3_000);
 
-    List<RecordedEvent> events = EventFollower.readAll(fixture.cluster, "b", EventQuery.ALL.withLimit(1_000));
-    assertThat(follower.events.stream().map(RecordedEvent::id).sorted().toList()).isEqualTo(events.stream().map(RecordedEvent::id).sorted().toList());
+    List<RecordedEvent> events =
+        EventFollower.readAll(fixture.cluster, "b", EventQuery.ALL.withLimit(1_000));
+    assertThat(follower.events.stream().map(RecordedEvent::id).sorted().toList())
+        .isEqualTo(events.stream().map(RecordedEvent::id).sorted().toList());
     assertThat(follower.gapCount).isZero();
     Map<String, Long> startsMs = new HashMap<>();
     for (RecordedEvent event : events) {
       if (event.type().equals("outage_start")) {
         assertThat(startsMs.put(event.view(), event.unixMs())).as("%s", event).isNull();
       } else if (event.type().equals("outage_end")) {
-        assertThat(startsMs.remove(event.view())).as("%s", event).isEqualTo(event.value().get("start_unix_ms"));
+        assertThat(startsMs.remove(event.view()))
+            .as("%s", event)
+            .isEqualTo(event.value().get("start_unix_ms"));
       }
     }
     assertThat(startsMs.keySet().stream().filter(view -> view.startsWith("meter/")))
-        .containsExactlyInAnyOrderElementsOf(fixture.deenergizedMeters.stream().mapToObj(meter -> "meter/M" + meter).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            fixture.deenergizedMeters.stream().mapToObj(meter -> "meter/M" + meter).toList());
     assertThat(fixture.cluster.listNodes())
         .anyMatch(node -> {
           PartitionHost host = node.getNode().getPartitionHost();
@@ -187,10 +213,14 @@ class EventLogTest {
         });
   }
 
-  private static void flipMeters(QueryFixture fixture, SplittableRandom random, int remainingCount) {
-    random.ints(3, 0, 60).forEach(fixture.deenergizedMeters::flip);
+  private static void flipMeters(
+      QueryFixture fixture, SplittableRandom random, int remainingCount) {
+    random.ints(10, 0, 60).forEach(fixture.deenergizedMeters::flip);
     if (remainingCount > 0) {
-      fixture.cluster.getWorld().schedule(70_000_000, () -> flipMeters(fixture, random, remainingCount - 1));
+      fixture
+          .cluster
+          .getWorld()
+          .schedule(70_000_000, () -> flipMeters(fixture, random, remainingCount - 1));
     }
   }
 }

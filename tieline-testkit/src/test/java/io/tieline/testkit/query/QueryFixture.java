@@ -78,12 +78,12 @@ final class QueryFixture {
     return new QueryFixture(world, Map.of(), UnaryOperator.identity());
   }
 
-  private QueryFixture(SimulatedWorld world, Map<String, String> settings, UnaryOperator<Graph> initialGraphEdit) {
+  private QueryFixture(
+      SimulatedWorld world, Map<String, String> settings, UnaryOperator<Graph> initialGraphEdit) {
     this.settings = settings;
     Arrays.fill(powersW, 100);
     cluster =
-        new SimulatedCluster(
-            world, new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
+        new SimulatedCluster(world, new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
     List.of("a", "b", "c").forEach(site -> cluster.addNodes(site, 3));
     cluster.initialize(initialGraphEdit.apply(buildGraph()), settings, definition -> definition);
   }
@@ -102,7 +102,10 @@ final class QueryFixture {
         "R",
         sites[index],
         index == 1 ? 190_000 : 10_000,
-        IntStream.range(10 * index, 10 * index + 10).filter(meter -> !removedMeters.get(meter)).mapToObj(meter -> "M" + meter).toList());
+        IntStream.range(10 * index, 10 * index + 10)
+            .filter(meter -> !removedMeters.get(meter))
+            .mapToObj(meter -> "M" + meter)
+            .toList());
   }
 
   QueryFixture startGateways() {

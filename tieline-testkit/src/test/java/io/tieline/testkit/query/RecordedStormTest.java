@@ -17,12 +17,12 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -30,6 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * An owner in site c is killed, T4 moves from c to a, site b is cut off, and the gateway of T5
  * stops. Outages and overloads last through each of these.
  */
+@ParameterizedClass
+@MethodSource("listSeeds")
 class RecordedStormTest {
   private static final int METER_COUNT = 60;
   private static final int POWER_FIELD = 2;
@@ -48,26 +50,34 @@ class RecordedStormTest {
 
   private record Outage(int meter, boolean silent, long startMs, long endMs) {
     long computeUnknownMs() {
-      return meter >= 50 && startMs < FEED_STOP_MS && endMs > FEED_START_MS ? FEED_START_MS - FEED_STOP_MS : 0;
+      return meter >= 50 && startMs < FEED_STOP_MS && endMs > FEED_START_MS
+          ? FEED_START_MS - FEED_STOP_MS
+          : 0;
     }
   }
 
-  private QueryFixture fixture;
+  private final QueryFixture fixture;
   private final List<Outage> outages = new ArrayList<>();
   private long originMs;
+
+  private final long seed;
+
+  RecordedStormTest(long seed) {
+    this.seed = seed;
+    fixture = QueryFixture.createVaried(seed).startGateways();
+  }
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("recording.seeds", 1));
   }
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void theRecordEqualsTheScript(long seed) {
+  @Test
+  void theRecordEqualsTheScript() {
     generateOutages(new SplittableRandom(seed));
-    fixture = QueryFixture.createVaried(seed).startGateways();
     originMs = fixture.getWallClockMs();
     EventFollower follower = new EventFollower(fixture.cluster, "a", EventQuery.ALL.withLimit(7));
-    EventFollower substationFollower = new EventFollower(fixture.cluster, "b", EventQuery.ALL.withView("substation/S2"));
+    EventFollower substationFollower =
+        new EventFollower(fixture.cluster, "b", EventQuery.ALL.withView("substation/S2"));
     runStorm();
 
     List<RecordedEvent> events = EventFollower.readAll(fixture.cluster, "c", EventQuery.ALL);
@@ -76,25 +86,41 @@ class RecordedStormTest {
     assertThat(follower.unreachableSites).contains("b");
     assertThat(substationFollower.events)
         .containsExactlyInAnyOrderElementsOf(
-            events.stream().filter(event -> (event.parent() == null ? event.view() : event.parent()).matches("transformer/T[2-5]")).toList());
+            events.stream()
+                .filter(event ->
+                    (event.parent() == null ? event.view() : event.parent())
+                        .matches("transformer/T[2-5]"))
+                .toList());
     assertThat(follower.gapCount + substationFollower.gapCount).isZero();
-    assertThat(EventFollower.readAll(fixture.cluster, "a", EventQuery.ALL.withNewestFirst(true).withLimit(11)))
+    assertThat(
+            EventFollower.readAll(
+                fixture.cluster, "a", EventQuery.ALL.withNewestFirst(true).withLimit(11)))
         .containsExactlyInAnyOrderElementsOf(events)
-        .isSortedAccordingTo((first, second) -> Long.compare(second.recordedUnixMs(), first.recordedUnixMs()));
+        .isSortedAccordingTo(
+            (first, second) -> Long.compare(second.recordedUnixMs(), first.recordedUnixMs()));
     IntStream.range(0, METER_COUNT).forEach(meter -> checkMeterEvents(events, meter));
     checkTransformerEvents(events);
     checkReport("", meter -> true);
     checkReport("substation/S2", meter -> meter >= 20);
     checkReport("transformer/T4", meter -> meter / 10 == 4);
     assertThat(checkSamples("region/R", meter -> true, CUT_MS + 1_500, HEAL_MS)).isGreaterThan(12);
-    assertThat(checkSamples("transformer/T5", meter -> meter >= 50, FEED_STOP_MS + 1_500, FEED_START_MS)).isPositive();
+    assertThat(
+            checkSamples(
+                "transformer/T5", meter -> meter >= 50, FEED_STOP_MS + 1_500, FEED_START_MS))
+        .isPositive();
     assertThat(checkSamples("transformer/T4", meter -> meter / 10 == 4, 0, 0)).isGreaterThan(1);
-    assertThat(readSamples("region_local/R@b", CUT_MS, HEAL_MS)).hasSizeGreaterThan(4).noneMatch(sample -> sample.status() == ViewStatus.STALE);
+    assertThat(readSamples("region_local/R@b", CUT_MS, HEAL_MS))
+        .hasSizeGreaterThan(4)
+        .noneMatch(sample -> sample.status() == ViewStatus.STALE);
   }
 
-  /** T1 loses supply as a whole inside the cut. A meter's outages are over 8 s long, or have a last gasp. */
+  /**
+   * T1 loses supply as a whole inside the cut. A meter's outages are over 8 s long, or have a last
+   * gasp.
+   */
   private void generateOutages(SplittableRandom random) {
-    IntStream.range(10, 20).forEach(meter -> outages.add(new Outage(meter, meter % 2 == 0, 80_000, 110_000)));
+    IntStream.range(10, 20)
+        .forEach(meter -> outages.add(new Outage(meter, meter % 2 == 0, 80_000, 110_000)));
     for (int meter = 0; meter < METER_COUNT; meter++) {
       for (long timeMs = 2_000; meter / 10 != 1 && meter % 10 != 0 && timeMs < END_MS - 100_000; ) {
         boolean silent = random.nextBoolean();
@@ -107,7 +133,8 @@ class RecordedStormTest {
 
   /** The gateways resend nothing, so the time of a change during a fault is not observable. */
   private static long avoidFaults(long timeMs) {
-    for (long[] fault : new long[][] {{KILL_MS, KILL_MS}, {MOVE_MS, MOVE_MS}, {FEED_STOP_MS, FEED_START_MS}}) {
+    for (long[] fault :
+        new long[][] {{KILL_MS, KILL_MS}, {MOVE_MS, MOVE_MS}, {FEED_STOP_MS, FEED_START_MS}}) {
       if (timeMs > fault[0] - 8_000 && timeMs < fault[1] + 5_000) {
         return fault[1] + 5_000;
       }
@@ -147,11 +174,13 @@ class RecordedStormTest {
   }
 
   private void applyScript(long timeMs) {
-    IntStream.range(0, METER_COUNT).forEach(meter -> fixture.powersW[meter] = getLoadW(meter, timeMs));
+    IntStream.range(0, METER_COUNT)
+        .forEach(meter -> fixture.powersW[meter] = getLoadW(meter, timeMs));
     fixture.stoppedGateways.set(5, timeMs >= FEED_STOP_MS && timeMs < FEED_START_MS);
     for (Outage outage : outages) {
       if (outage.startMs() == timeMs || outage.endMs() == timeMs) {
-        (outage.silent() ? fixture.silentMeters : fixture.deenergizedMeters).set(outage.meter(), outage.startMs() == timeMs);
+        (outage.silent() ? fixture.silentMeters : fixture.deenergizedMeters)
+            .set(outage.meter(), outage.startMs() == timeMs);
       }
     }
   }
@@ -160,9 +189,14 @@ class RecordedStormTest {
     EventQuery query = EventQuery.ALL.withViewTypes(List.of("transformer")).withLimit(10_000);
     var inside = getService("b").readEvents(query);
     var outside = getService("a").readEvents(query);
-    var report = getService("b").computeReport(new ReportRequest("region/R", "outage", 0, Long.MAX_VALUE, SUSTAINED_AFTER_MS));
+    var report =
+        getService("b")
+            .computeReport(
+                new ReportRequest("region/R", "outage", 0, Long.MAX_VALUE, SUSTAINED_AFTER_MS));
     assertThat(fixture.cluster.waitForResult(inside).unreachableSites()).containsExactly("a", "c");
-    assertThat(inside.join().events()).filteredOn(event -> event.view().equals("transformer/T1")).hasSize(2);
+    assertThat(inside.join().events())
+        .filteredOn(event -> event.view().equals("transformer/T1"))
+        .hasSize(2);
     assertThat(fixture.cluster.waitForResult(outside).unreachableSites()).containsExactly("b");
     assertThat(outside.join().events()).isNotEmpty().noneMatch(event -> event.site().equals("b"));
     assertThat(fixture.cluster.waitForResult(report).unreachableSites).containsExactly("a", "c");
@@ -175,29 +209,49 @@ class RecordedStormTest {
 
   private void checkMeterEvents(List<RecordedEvent> events, int meter) {
     long[] expectedMs =
-        outages.stream().filter(outage -> outage.meter() == meter).flatMapToLong(outage -> LongStream.of(outage.startMs(), outage.endMs())).toArray();
+        outages.stream()
+            .filter(outage -> outage.meter() == meter)
+            .flatMapToLong(outage -> LongStream.of(outage.startMs(), outage.endMs()))
+            .toArray();
     checkTimes(events, "meter/M" + meter, "outage", expectedMs);
   }
 
   private void checkTransformerEvents(List<RecordedEvent> events) {
     checkTimes(events, "transformer/T1", "outage", 80_000, 110_000);
     for (int index = 0; index < 6; index++) {
-      checkTimes(events, "transformer/T" + index, "overload", index == 4 ? new long[] {5_000, 60_000} : new long[0]);
+      checkTimes(
+          events,
+          "transformer/T" + index,
+          "overload",
+          index == 4 ? new long[] {5_000, 60_000} : new long[0]);
     }
     List<RecordedEvent> feedEvents =
-        events.stream().filter(event -> event.type().startsWith("feed_") && event.unixMs() > originMs + HEAL_MS).toList();
-    assertThat(feedEvents).map(event -> event.type() + " " + event.view()).containsExactly("feed_lost transformer/T5", "feed_restored transformer/T5");
-    assertThat(feedEvents.getFirst().value()).containsEntry("feed", "gateway-5").containsEntry("unreachable_source_count", 10L);
+        events.stream()
+            .filter(
+                event -> event.type().startsWith("feed_") && event.unixMs() > originMs + HEAL_MS)
+            .toList();
+    assertThat(feedEvents)
+        .map(event -> event.type() + " " + event.view())
+        .containsExactly("feed_lost transformer/T5", "feed_restored transformer/T5");
+    assertThat(feedEvents.getFirst().value())
+        .containsEntry("feed", "gateway-5")
+        .containsEntry("unreachable_source_count", 10L);
   }
 
   /** {@code expectedMs} alternates between starts and ends. */
-  private void checkTimes(List<RecordedEvent> events, String view, String condition, long... expectedMs) {
-    List<RecordedEvent> actual = events.stream().filter(event -> event.view().equals(view) && event.type().startsWith(condition)).toList();
+  private void checkTimes(
+      List<RecordedEvent> events, String view, String condition, long... expectedMs) {
+    List<RecordedEvent> actual =
+        events.stream()
+            .filter(event -> event.view().equals(view) && event.type().startsWith(condition))
+            .toList();
     assertThat(actual).as("%s of %s", condition, view).hasSize(expectedMs.length);
     for (int index = 0; index < expectedMs.length; index++) {
       RecordedEvent event = actual.get(index);
       assertThat(event.type()).isEqualTo(condition + (index % 2 == 0 ? "_start" : "_end"));
-      assertThat(event.unixMs() - originMs).as("%s", event).isCloseTo(expectedMs[index], within(TOLERANCE_MS));
+      assertThat(event.unixMs() - originMs)
+          .as("%s", event)
+          .isCloseTo(expectedMs[index], within(TOLERANCE_MS));
       if (index % 2 == 1) {
         assertThat(event.value()).containsEntry("start_unix_ms", actual.get(index - 1).unixMs());
       }
@@ -208,31 +262,56 @@ class RecordedStormTest {
     long fromMs = 30_500;
     long toMs = 150_500;
     List<Outage> selected =
-        outages.stream().filter(outage -> isSelected.test(outage.meter()) && outage.startMs() > fromMs && outage.startMs() < toMs).toList();
+        outages.stream()
+            .filter(outage ->
+                isSelected.test(outage.meter())
+                    && outage.startMs() > fromMs
+                    && outage.startMs() < toMs)
+            .toList();
     LongSummaryStatistics sustainedMs =
         selected.stream()
             .mapToLong(outage -> outage.endMs() - outage.startMs() - outage.computeUnknownMs())
             .filter(knownMs -> knownMs > SUSTAINED_AFTER_MS)
             .summaryStatistics();
-    long momentaryCount = selected.stream().filter(outage -> outage.endMs() - outage.startMs() <= SUSTAINED_AFTER_MS).count();
+    long momentaryCount =
+        selected.stream()
+            .filter(outage -> outage.endMs() - outage.startMs() <= SUSTAINED_AFTER_MS)
+            .count();
 
     Report report =
-        fixture.cluster.waitForResult(getService("a").computeReport(new ReportRequest(view, "outage", originMs + fromMs, originMs + toMs, SUSTAINED_AFTER_MS)));
+        fixture.cluster.waitForResult(
+            getService("a")
+                .computeReport(
+                    new ReportRequest(
+                        view, "outage", originMs + fromMs, originMs + toMs, SUSTAINED_AFTER_MS)));
 
-    assertThat(report.sourceCount).isEqualTo(IntStream.range(0, METER_COUNT).filter(isSelected).count());
+    assertThat(report.sourceCount)
+        .isEqualTo(IntStream.range(0, METER_COUNT).filter(isSelected).count());
     assertThat(List.of(report.sustainedCount, report.momentaryCount, report.unclassifiedCount))
         .as("sustained, momentary and unclassified in '%s'", view)
-        .containsExactly(sustainedMs.getCount(), momentaryCount, selected.size() - sustainedMs.getCount() - momentaryCount);
-    assertThat(report.sustainedMs).isCloseTo(sustainedMs.getSum(), within(TOLERANCE_MS * sustainedMs.getCount()));
-    assertThat(report.unknownSourceMs).isCloseTo(isSelected.test(50) ? 10 * (FEED_START_MS - FEED_STOP_MS) : 0, within(20 * TOLERANCE_MS));
+        .containsExactly(
+            sustainedMs.getCount(),
+            momentaryCount,
+            selected.size() - sustainedMs.getCount() - momentaryCount);
+    assertThat(report.sustainedMs)
+        .isCloseTo(sustainedMs.getSum(), within(TOLERANCE_MS * sustainedMs.getCount()));
+    assertThat(report.unknownSourceMs)
+        .isCloseTo(
+            isSelected.test(50) ? 10 * (FEED_START_MS - FEED_STOP_MS) : 0,
+            within(20 * TOLERANCE_MS));
   }
 
   private List<Sample> readSamples(String view, long fromMs, long toMs) {
-    SampleRequest request = new SampleRequest(ActorAddress.parse(view), POWER_FIELD, originMs + fromMs, originMs + toMs, 1);
+    SampleRequest request =
+        new SampleRequest(
+            ActorAddress.parse(view), POWER_FIELD, originMs + fromMs, originMs + toMs, 1);
     return fixture.cluster.waitForResult(getService("a").readSamples(request)).listSamples();
   }
 
-  /** Returns the number of known samples. The view was stale from {@code staleFromMs} to {@code staleToMs}. */
+  /**
+   * Returns the number of known samples. The view was stale from {@code staleFromMs} to {@code
+   * staleToMs}.
+   */
   private int checkSamples(String view, IntPredicate isSelected, long staleFromMs, long staleToMs) {
     List<Sample> samples = readSamples(view, 0, END_MS);
     long stepMs = samples.get(1).unixMs() - samples.getFirst().unixMs();
@@ -242,18 +321,39 @@ class RecordedStormTest {
     for (Sample sample : samples) {
       long startMs = sample.unixMs() - originMs;
       if (startMs < staleToMs && startMs + stepMs > staleFromMs) {
-        assertThat(sample).isEqualTo(new Sample(sample.unixMs(), ActorSchema.NULL, ActorSchema.NULL, ActorSchema.NULL, ViewStatus.STALE));
+        assertThat(sample)
+            .isEqualTo(
+                new Sample(
+                    sample.unixMs(),
+                    ActorSchema.NULL,
+                    ActorSchema.NULL,
+                    ActorSchema.NULL,
+                    ViewStatus.STALE));
       } else if (sample.status() != ViewStatus.STALE) {
         knownCount++;
-        LongSummaryStatistics inner = summarizePower(isSelected, startMs + marginMs, startMs + stepMs - marginMs);
-        LongSummaryStatistics outer = summarizePower(isSelected, startMs - marginMs, startMs + stepMs + marginMs);
-        // Changes of one second arrive in any order, so a row can lie between two states of the script.
+        LongSummaryStatistics inner =
+            summarizePower(isSelected, startMs + marginMs, startMs + stepMs - marginMs);
+        LongSummaryStatistics outer =
+            summarizePower(isSelected, startMs - marginMs, startMs + stepMs + marginMs);
+        // Changes of one second arrive in any order, so a row can lie between two states of the
+        // script.
         long slackW = 160L * 4;
-        assertThat(sample.min()).as("%s %s", view, sample).isBetween(outer.getMin() - slackW, inner.getMin());
-        assertThat(sample.max()).as("%s %s", view, sample).isBetween(inner.getMax(), outer.getMax() + slackW);
+        assertThat(sample.min())
+            .as("%s %s", view, sample)
+            .isBetween(outer.getMin() - slackW, inner.getMin());
+        assertThat(sample.max())
+            .as("%s %s", view, sample)
+            .isBetween(inner.getMax(), outer.getMax() + slackW);
         assertThat((double) sample.mean())
             .as("%s %s", view, sample)
-            .isCloseTo(summarizePower(isSelected, startMs, startMs + stepMs).getAverage(), within(1 + (double) (sumChangesW(isSelected, startMs - marginMs, startMs + stepMs) * marginMs) / (double) stepMs));
+            .isCloseTo(
+                summarizePower(isSelected, startMs, startMs + stepMs).getAverage(),
+                within(
+                    1
+                        + (double)
+                                (sumChangesW(isSelected, startMs - marginMs, startMs + stepMs)
+                                    * marginMs)
+                            / (double) stepMs));
       }
     }
     return knownCount;
@@ -271,9 +371,16 @@ class RecordedStormTest {
   private LongSummaryStatistics summarizePower(IntPredicate isSelected, long fromMs, long toMs) {
     return LongStream.iterate(fromMs, timeMs -> timeMs < toMs, timeMs -> timeMs + 100)
         .map(timeMs ->
-            IntStream.range(0, METER_COUNT).filter(isSelected).mapToLong(meter -> getLoadW(meter, timeMs)).sum()
+            IntStream.range(0, METER_COUNT)
+                    .filter(isSelected)
+                    .mapToLong(meter -> getLoadW(meter, timeMs))
+                    .sum()
                 - outages.stream()
-                    .filter(outage -> !outage.silent() && isSelected.test(outage.meter()) && outage.startMs() <= timeMs && timeMs < outage.endMs())
+                    .filter(outage ->
+                        !outage.silent()
+                            && isSelected.test(outage.meter())
+                            && outage.startMs() <= timeMs
+                            && timeMs < outage.endMs())
                     .mapToLong(outage -> getLoadW(outage.meter(), timeMs))
                     .sum())
         .summaryStatistics();

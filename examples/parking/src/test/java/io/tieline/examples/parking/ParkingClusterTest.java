@@ -1,9 +1,7 @@
 package io.tieline.examples.parking;
-import static org.assertj.core.api.Assertions.tuple;
-import io.tieline.protocol.event.RecordedEvent;
-import io.tieline.protocol.event.EventQuery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.tieline.api.ActorAddress;
@@ -16,6 +14,8 @@ import io.tieline.client.View;
 import io.tieline.client.WriterOptions;
 import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.local.LocalClusterOptions;
+import io.tieline.protocol.event.EventQuery;
+import io.tieline.protocol.event.RecordedEvent;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewStatus;
@@ -69,13 +69,15 @@ class ParkingClusterTest {
             assertThat(city.getStatus()).isEqualTo(ViewStatus.FRESH);
           });
       assertThat(sendPassage(writer, "harbour-main", 3, -2)).isEqualTo(EventResult.SAVED);
-      EventQuery query = EventQuery.ALL.withView("city/springfield").withTypes(List.of("full_start", "full_end"));
+      EventQuery query =
+          EventQuery.ALL.withView("city/springfield").withTypes(List.of("full_start", "full_end"));
       await()
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(() ->
               assertThat(client.readEvents(query).get().events())
                   .map(RecordedEvent::type, RecordedEvent::view)
-                  .containsExactly(tuple("full_start", "garage/harbour"), tuple("full_end", "garage/harbour")));
+                  .containsExactly(
+                      tuple("full_start", "garage/harbour"), tuple("full_end", "garage/harbour")));
     }
   }
 

@@ -376,7 +376,7 @@ public final class ChangeState {
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
     RecoverySteps.reportMissingStates(graph, getEdit(), states.keySet());
-    new RecordedActors(graph).dropDepartures(getEdit());
+    new RecordedActors(graph).recordEdit(getEdit(), status.version());
     if (getEdit().inPlace()) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
     } else {

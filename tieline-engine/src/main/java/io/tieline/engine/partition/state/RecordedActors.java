@@ -1,4 +1,6 @@
 package io.tieline.engine.partition.state;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
@@ -45,7 +47,7 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
   }
 
   /** Call this before the edit is applied. The conditions of a removed actor end. */
-  void dropDepartures(PartitionEdit edit) {
+  void recordEdit(PartitionEdit edit, long topologyVersion) {
     Recording recording = graph.getRecording();
     for (Move departure : edit.departures()) {
       ActorAddress actor = departure.address();
@@ -58,7 +60,11 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
       }
       importState(actor, handle, NO_STATE);
     }
-    recording.flushEvents(graph.getWallClockMs());
+    Map<String, Object> value = new LinkedHashMap<>();
+    value.put("topology_version", topologyVersion);
+    value.put("arrived_count", (long) edit.arrivals().size());
+    value.put("departed_count", (long) edit.departures().size());
+    recording.appendPartitionEvent("topology_change", graph.getWallClockMs(), value);
   }
 
   /** Call this on the edited graph. */
