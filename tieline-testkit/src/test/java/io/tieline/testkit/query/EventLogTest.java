@@ -132,7 +132,9 @@ class EventLogTest {
         .containsExactly("outage_start meter/M31", "outage_end meter/M31");
     assertThat(computeReport(fixture).unclassifiedCount).isZero();
     assertThat(readPage(fixture, EventQuery.ALL.withTypes(List.of("topology_change"))).events())
-        .anyMatch(event -> event.view().equals("site/c") && Long.valueOf(1).equals(event.value().get("departed_count")));
+        .anyMatch(event ->
+            event.view().equals("site/c")
+                && Long.valueOf(1).equals(event.value().get("departed_count")));
   }
 
   @Test

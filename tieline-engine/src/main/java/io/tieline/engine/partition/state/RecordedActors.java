@@ -1,12 +1,12 @@
 package io.tieline.engine.partition.state;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.recording.Recording;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.agrona.collections.IntArrayList;
 
 /** Connects a graph's actors to its {@link Recording}, also through topology edits. */
