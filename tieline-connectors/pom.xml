@@ -7,7 +7,10 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>tieline-connectors</artifactId>
-  <description>Sources that copy events from Kafka and MQTT into a cluster</description>
+  <description>Sources that copy events from Kafka and MQTT, and sinks for Kafka and OPC UA</description>
+  <properties>
+    <milo.version>1.2.1</milo.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tieline</groupId>
@@ -27,6 +30,28 @@
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
       <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.milo</groupId>
+      <artifactId>milo-sdk-server</artifactId>
+      <version>${milo.version}</version>
+      <exclusions>
+        <!-- In Netty 4.2 this artifact only bundles optional codecs. -->
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>netty-codec</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.milo</groupId>
+      <artifactId>milo-sdk-client</artifactId>
+      <version>${milo.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.hivemq</groupId>

@@ -10,6 +10,7 @@ import io.tieline.cli.local.LocalCommand;
 import io.tieline.cli.node.ServerCommand;
 import io.tieline.cli.rule.RulesCommand;
 import io.tieline.cli.security.SecurityCommand;
+import io.tieline.cli.sink.SinkCommand;
 import io.tieline.cli.source.SourceCommand;
 import io.tieline.cli.topology.TopologyCommand;
 import io.tieline.cli.verify.VerifyCommand;
@@ -60,6 +61,7 @@ public final class Main {
           ReportCommand.class,
           FeedsCommand.class,
           SourceCommand.class,
+          SinkCommand.class,
           RulesCommand.class,
           ServerCommand.class,
           ClusterCommand.class,

@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Creates the Kafka clients of a source. */
-final class KafkaClients {
+public final class KafkaClients {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaClients.class);
   private static final int START_TIMEOUT_MS = 15_000;
 
@@ -41,7 +41,7 @@ final class KafkaClients {
 
   /** The messages of Kafka's parser quote parts of the password, so none becomes a cause. */
   @SuppressWarnings("UnusedException")
-  static void checkLoginConfiguration(Map<String, String> properties) {
+  public static void checkLoginConfiguration(Map<String, String> properties) {
     String text = properties.get(SaslConfigs.SASL_JAAS_CONFIG);
     try {
       if (text != null) {
@@ -126,14 +126,18 @@ final class KafkaClients {
         throw new IllegalArgumentException(subject + " does not exist", exception);
       }
       if (exception.getCause() instanceof TimeoutException) {
-        throw new IOException(
-            "no Kafka broker answered at "
-                + options.bootstrapServers()
-                + "; check the address, and security.protocol if the broker needs TLS or SASL",
-            exception);
+        throw createTimeoutFailure(options.bootstrapServers(), exception);
       }
       throw createFailure(options, exception);
     }
+  }
+
+  public static IOException createTimeoutFailure(String bootstrapServers, Exception cause) {
+    return new IOException(
+        "no Kafka broker answered at "
+            + bootstrapServers
+            + "; check the address, and security.protocol if the broker needs TLS or SASL",
+        cause);
   }
 
   static IOException createFailure(KafkaSource.Options options, Exception cause) {

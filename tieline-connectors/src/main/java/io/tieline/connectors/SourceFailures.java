@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 
 /** Turns the nested exceptions of a broker's client into one message. */
-final class SourceFailures {
+public final class SourceFailures {
   private SourceFailures() {}
 
   /** Returns an exception that names {@code operation} and the innermost cause. */
-  static IOException createFailure(String operation, Throwable failure) {
+  public static IOException createFailure(String operation, Throwable failure) {
     String cause = failure.toString();
     for (Throwable inner = failure; inner != null; inner = inner.getCause()) {
       if (inner.getMessage() != null) {

@@ -1,5 +1,6 @@
 package io.tieline.cli.source;
 
+import io.tieline.cli.KafkaOptions;
 import io.tieline.cli.OutputOptions;
 import io.tieline.connectors.KafkaSource;
 import io.tieline.connectors.MessageSink;
@@ -7,14 +8,9 @@ import io.tieline.formats.EventMapping;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,14 +22,8 @@ import picocli.CommandLine.Option;
         "Copy a Kafka topic. Offsets are committed after the events are saved, and lag makes views stale.")
 final class KafkaSourceCommand implements Callable<Integer> {
   @Mixin private SourceOptions source;
+  @Mixin private KafkaOptions kafka;
   @Mixin private OutputOptions output;
-
-  @Option(
-      names = "--bootstrap-servers",
-      required = true,
-      paramLabel = "HOST:PORT,...",
-      description = "Kafka brokers.")
-  private String bootstrapServers;
 
   @Option(names = "--topic", required = true, description = "The topic to read.")
   private String topic;
@@ -57,15 +47,9 @@ final class KafkaSourceCommand implements Callable<Integer> {
           "The feed's name. Default: kafka/TOPIC, then --partitions, then a hash of the topic's id and the group.")
   private @Nullable String feed;
 
-  @Option(
-      names = "--kafka-config",
-      paramLabel = "FILE",
-      description = "A properties file with Kafka client settings, such as TLS and SASL.")
-  private @Nullable Path configurationFile;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Map<String, String> properties = readProperties();
+    Map<String, String> properties = kafka.readProperties();
     return source.runSource(
         EventMapping.Input.KAFKA,
         settings -> feed != null ? feed : createOptions(settings, properties).createFeedName(),
@@ -87,21 +71,10 @@ final class KafkaSourceCommand implements Callable<Integer> {
   private KafkaSource.Options createOptions(
       ClusterSettings settings, Map<String, String> properties) {
     return new KafkaSource.Options(
-        bootstrapServers,
+        kafka.getBootstrapServers(),
         topic,
         partitions,
         group != null ? group : source.createConsumerName(settings),
         properties);
-  }
-
-  private Map<String, String> readProperties() throws IOException {
-    Properties properties = new Properties();
-    if (configurationFile != null) {
-      try (Reader reader = Files.newBufferedReader(configurationFile)) {
-        properties.load(reader);
-      }
-    }
-    return properties.stringPropertyNames().stream()
-        .collect(Collectors.toMap(name -> name, properties::getProperty));
   }
 }

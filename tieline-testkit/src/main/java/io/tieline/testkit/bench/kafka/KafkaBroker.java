@@ -1,9 +1,8 @@
 package io.tieline.testkit.bench.kafka;
 
 import io.tieline.devtools.process.JavaProcess;
-import io.tieline.devtools.process.PortAllocator;
+import io.tieline.devtools.process.KafkaProcess;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +16,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 
 /** One local broker process, from the jars in {@code KAFKA_CLASSPATH}. */
 final class KafkaBroker implements AutoCloseable {
@@ -28,33 +26,9 @@ final class KafkaBroker implements AutoCloseable {
   private final Admin admin;
 
   KafkaBroker(String classPath, Path directory) throws IOException, InterruptedException {
-    PortAllocator ports = new PortAllocator();
-    address = "127.0.0.1:" + ports.allocatePort();
-    Path configuration =
-        Files.writeString(
-            directory.resolve("server.properties"),
-            """
-            process.roles=broker,controller
-            node.id=1
-            listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
-            controller.listener.names=CONTROLLER
-            controller.quorum.voters=1@127.0.0.1:%2$d
-            log.dirs=%s
-            log.cleaner.dedupe.buffer.size=2000000
-            offsets.topic.num.partitions=1
-            offsets.topic.replication.factor=1
-            """
-                .formatted(address, ports.allocatePort(), directory.resolve("data")));
-    Path logFile = directory.resolve("kafka.log");
-    List<String> jvmOptions = List.of("-cp", classPath, "-Xmx2g");
-    JavaProcess.start(
-            logFile,
-            jvmOptions,
-            "kafka.tools.StorageTool",
-            List.of("format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + configuration))
-        .waitForExit();
-    process =
-        JavaProcess.start(logFile, jvmOptions, "kafka.Kafka", List.of(configuration.toString()));
+    KafkaProcess broker = KafkaProcess.start(classPath, directory);
+    address = broker.address();
+    process = broker.process();
     admin = Admin.create(Map.of("bootstrap.servers", address));
   }
 
