@@ -103,7 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "PART",
       description =
-          "For storm: omit outage, backlog, undeclared, restarts, moves, kills, http or check.")
+          "For storm: omit outage, backlog, undeclared, restarts, moves, kills, rules, http or check.")
   private Set<StormOptions.Part> omittedParts = Set.of();
 
   @Option(names = "--keep-logs", description = "Keep the nodes' logs of a correct run too.")

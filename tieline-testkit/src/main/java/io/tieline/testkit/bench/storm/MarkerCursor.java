@@ -18,6 +18,7 @@ final class MarkerCursor {
   private final MeterModel model;
   private final List<Integer> meters;
   private long nextIndex;
+  private long nextDueMs;
 
   MarkerCursor(MeterModel model, String regionId) {
     this.model = model;
@@ -50,6 +51,7 @@ final class MarkerCursor {
     while (model.isDark(getNextMeter(), getNextCycle() - 1)) {
       nextIndex++;
     }
+    nextDueMs = model.getTimeMs(getNextMeter(), getNextCycle());
   }
 
   boolean isFinished() {
@@ -57,7 +59,7 @@ final class MarkerCursor {
   }
 
   long getNextDueMs() {
-    return model.getTimeMs(getNextMeter(), getNextCycle());
+    return nextDueMs;
   }
 
   private int getNextMeter() {

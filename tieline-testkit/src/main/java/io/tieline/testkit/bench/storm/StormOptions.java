@@ -28,6 +28,7 @@ public record StormOptions(Variant variant, Set<Part> omittedParts) {
     RESTARTS,
     MOVES,
     KILLS,
+    RULES,
     /** Without it, every gateway uses the binary protocol. */
     HTTP,
     /** Without it, the run ends with the window and is never correct. That suits profiling. */

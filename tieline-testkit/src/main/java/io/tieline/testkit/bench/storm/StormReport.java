@@ -135,6 +135,12 @@ public final class StormReport {
                 .mapToDouble(Long::doubleValue)
                 .max()
                 .orElse(Double.NaN))
+        .putNumber("shed_count", control.shedCount())
+        .putNumber(
+            "command_delay_max_ms",
+            plan.options.includes(StormOptions.Part.RULES)
+                ? (double) control.maxCommandDelayMs()
+                : Double.NaN)
         .putNumber("gateway_count", plan.gateways.size())
         .putNumber("checked_view_count", viewCount)
         .putNumber("checked_outage_count", control.checkedOutageCount())

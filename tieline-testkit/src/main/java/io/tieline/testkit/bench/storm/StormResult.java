@@ -36,5 +36,7 @@ record StormResult(
       ServerUsage servers,
       List<Integer> killSeconds,
       List<Long> changeDurationsMs,
-      int checkedOutageCount) {}
+      int checkedOutageCount,
+      int shedCount,
+      long maxCommandDelayMs) {}
 }

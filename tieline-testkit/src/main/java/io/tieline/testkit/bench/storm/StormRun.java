@@ -23,6 +23,7 @@ import io.tieline.testkit.bench.ShardResult;
 import io.tieline.testkit.bench.storm.StormOptions.Part;
 import io.tieline.testkit.bench.storm.StormResult.Control;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +47,9 @@ final class StormRun {
   /** That many link each of six regions. */
   private static final int MIN_SUBSCRIBERS_PER_SITE = 3;
 
+  /** Counts from the time at which every meter is live. */
+  private static final Duration SHED_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(120);
 
   private final BenchOptions options;
@@ -59,6 +63,7 @@ final class StormRun {
   private final StormCheck check;
   private final ShardProcesses children = new ShardProcesses();
   private final Timeline timeline;
+  private @Nullable StormRule rule;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("storm-", 0).daemon().factory());
 
@@ -98,10 +103,17 @@ final class StormRun {
         testbed == null && shard.index() == 0
             ? prepareCluster()
             : Collections.nCopies(plan.getTransformerCount(), 0L);
+    if (shard.index() == 0 && plan.options.includes(Part.RULES)) {
+      rule = new StormRule(URI.create(access.urls().getFirst()));
+      closeActions.push(rule::close);
+      rule.applyRule(session, map);
+    }
     options.progress().accept("connecting " + plan.selectGateways(shard).size() + " gateways");
     GatewayFleet fleet = new GatewayFleet(plan, shard, map, access.credentials());
     closeActions.push(fleet::close);
     fleet.waitUntilLocated();
+    // Later collections then copy little, so their pauses add little to the lag.
+    System.gc();
     ShardClock.Start start = shardClock.waitForShards(ShardClock.Barrier.LOAD_START);
     StormClock clock = StormClock.create(start.timeNs(), options.warmUp());
     MeterModel model = new MeterModel(plan, clock);
@@ -219,6 +231,10 @@ final class StormRun {
     LocalCluster cluster = testbed == null ? null : testbed.getCluster();
     ServerMonitor monitor = new ServerMonitor(map.listNodes(), access.credentials(), cluster);
     TransformerMoves moves = new TransformerMoves(plan);
+    CommandCheck commands = new CommandCheck(model, errors);
+    if (rule != null) {
+      rule.startReceiver(commands, clock);
+    }
     Future<List<Integer>> kills =
         executor.submit(() ->
             cluster != null && plan.options.includes(Part.KILLS)
@@ -235,6 +251,13 @@ final class StormRun {
       waitForResult(changes);
       options.progress().accept("checking every view");
       check.checkLiveViews(model, moves.listTransformers(moves.listDurationsMs().size()));
+      if (rule != null
+          && !Polling.waitUntil(() -> commands.listMissingSheds().length == 0, SHED_TIMEOUT)) {
+        for (int transformer : commands.listMissingSheds()) {
+          errors.addError(
+              "an overloaded transformer was not shed", plan.getAddress(transformer)::toString);
+        }
+      }
     }
     return new Control(
         clock.windowStartUnixMs(),
@@ -242,7 +265,9 @@ final class StormRun {
         servers,
         waitForResult(kills),
         moves.listDurationsMs(),
-        waitForResult(outageCount));
+        waitForResult(outageCount),
+        commands.countSheds(),
+        commands.findMaxDelayMs());
   }
 
   private Report createReport(StormResult result) throws IOException, InterruptedException {

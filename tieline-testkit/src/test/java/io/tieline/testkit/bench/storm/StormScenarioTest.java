@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.devtools.load.GatewayOptions;
 import io.tieline.devtools.load.SequenceMode;
 import io.tieline.devtools.load.Shard;
+import io.tieline.devtools.process.JsonFiles;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.testkit.bench.BenchOptions;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 class StormScenarioTest {
   private static final StormPlan PLAN =
@@ -70,6 +72,41 @@ class StormScenarioTest {
   }
 
   @Test
+  void detectsAWrongAndAMissingCommand() {
+    ErrorLog errors = new ErrorLog(_ -> {});
+    CommandCheck check = new CommandCheck(MODEL, errors);
+    int[] overloaded = check.listMissingSheds();
+    assertThat(overloaded).hasSizeGreaterThan(2_000);
+    int transformer =
+        IntStream.of(overloaded)
+            .filter(index ->
+                PLAN.streamMeters(index).map(MODEL::getMeanPowerW).sum()
+                    < PLAN.getTransformer(index).ratingVa())
+            .findFirst()
+            .orElseThrow();
+    ObjectNode command =
+        JsonFiles.MAPPER
+            .createObjectNode()
+            .put("action", "shed")
+            .put("view", PLAN.getAddress(transformer).toString())
+            .put("value", 2 * PLAN.streamMeters(transformer).map(MODEL::getMeanPowerW).sum());
+    long holdEndMs = MODEL.getRestorationMs(transformer) + CommandCheck.HOLD_MS;
+
+    check.addCommand(command.put("id", "early"), holdEndMs - 1);
+    assertThat(errors.listErrors())
+        .singleElement()
+        .asString()
+        .startsWith("a shed was not justified");
+    assertThat(check.listMissingSheds()).contains(transformer);
+
+    check.addCommand(command.put("id", "timely"), holdEndMs);
+    assertThat(check.listMissingSheds()).hasSize(overloaded.length - 1).doesNotContain(transformer);
+
+    check.addCommand(command.put("id", "restore").put("action", "restore"), holdEndMs);
+    assertThat(errors.listErrors()).hasSize(2);
+  }
+
+  @Test
   void aSmallStormEndsWithExactViews(@TempDir Path directory) throws Exception {
     BenchOptions options =
         new BenchOptions(
@@ -89,6 +126,7 @@ class StormScenarioTest {
     assertThat(report.getErrors())
         .allMatch(error -> error.endsWith("buffered readings were saved within the window"));
     assertThat(report.toMap()).containsEntry("kill_count", 1L);
+    assertThat(report.toMap().get("shed_count")).isNotEqualTo(0L);
     assertThat(report.toMap().get("lag_max_ms"))
         .isInstanceOfSatisfying(Long.class, lagMs -> assertThat(lagMs).isPositive());
   }
