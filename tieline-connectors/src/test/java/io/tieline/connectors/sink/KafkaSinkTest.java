@@ -3,6 +3,8 @@ package io.tieline.connectors.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.devtools.process.KafkaProcess;
+import io.tieline.protocol.event.EventQuery;
+import io.tieline.protocol.event.RecordedEvent;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +21,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 @SuppressWarnings("NullAway.Init")
 class KafkaSinkTest extends SinkTestBase {
+  private static final List<String> OVERLOADS = List.of("overload_start", "overload_end");
+
   private static KafkaProcess broker;
   private static KafkaTarget target;
 
@@ -71,6 +75,50 @@ class KafkaSinkTest extends SinkTestBase {
 
   private Future<?> startViewSink() {
     return startSink(new KafkaViewSink(client, target, "views", List.of(), 1_000));
+  }
+
+  /** Waits until the topic has exactly the log's events, and returns their number with repeats. */
+  private int waitForEvents(String... expected) {
+    waitUntil(() -> {
+      List<JsonNode> records = readRecords("events");
+      assertThat(records.stream().distinct())
+          .map(record -> record.get("type").asString() + " " + record.get("view").asString())
+          .containsExactlyInAnyOrder(expected);
+      assertThat(records.stream().map(record -> record.get("id").asString()).distinct())
+          .containsExactlyInAnyOrderElementsOf(listLoggedIds());
+    });
+    return readRecords("events").size();
+  }
+
+  private List<String> listLoggedIds() {
+    return client.readEvents(EventQuery.ALL.withTypes(OVERLOADS)).join().events().stream()
+        .map(RecordedEvent::id)
+        .toList();
+  }
+
+  @Test
+  void eventsResumeAtTheCursorAfterARestartDuringASplit() throws Exception {
+    String nearStart = "overload_start transformer/a1";
+    String nearEnd = "overload_end transformer/a1";
+    Future<?> sink = startSink(new KafkaEventSink(client, target, "events", OVERLOADS));
+    powersW.put("a1", 2_000L);
+    waitForEvents(nearStart);
+
+    splitSites();
+    powersW.put("b1", 2_000L);
+    powersW.put("a1", 100L);
+    waitForEvents(nearStart, nearEnd);
+    sink.cancel(true);
+    sink = startSink(new KafkaEventSink(client, target, "events", OVERLOADS));
+    cluster.getNetwork().heal();
+    assertThat(waitForEvents(nearStart, nearEnd, "overload_start transformer/b1"))
+        .as("only the last page before the restart may be repeated")
+        .isBetween(3, 4);
+    assertThat(readRecords("events"))
+        .filteredOn(record ->
+            nearStart.equals(record.get("type").asString() + " " + record.get("view").asString()))
+        .hasSize(1);
+    assertThat(sink).isNotDone();
   }
 
   @Test
