@@ -41,7 +41,13 @@ function createReply(url) {
       confirmation_waits: node.confirmationWaits,
       types: ["meter", "transformer", "region"].map((name) => ({ name })),
     },
-    "/v1/rules": { rules: node.rules, removed_rules: node.removedRules, unreachable_sites: node.unreachableRuleSites },
+    "/v1/rules": {
+      rules: node.rules,
+      removed_rules: node.removedRules,
+      wildcard_rules: [],
+      inhibits: [],
+      unreachable_sites: node.unreachableRuleSites,
+    },
     "/v1/views/region": {
       views: [{ view: "region/R1", local_views: ["region_local/R1@a", "region_local/R1@b"] }],
       next_cursor: null,

@@ -6,6 +6,7 @@ import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { request } from "node:https";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { after, afterEach, before, test } from "node:test";
 import { DESKTOP_VIEWPORT, launchBrowser, TIME_ZONE } from "./browser.js";
 import {
@@ -387,6 +388,91 @@ test("a command shows as undelivered while its webhook fails or hangs, also on t
       await browser.waitForText("[role=status]", banner);
     });
   }
+});
+
+test("a dispatcher inhibits, releases, sheds and restores after a confirmation, and a viewer cannot", async (context) => {
+  const commands = [];
+  const receiver = createServer(async (message, response) => {
+    const { action, view, operator, reason } = await json(message);
+    commands.push(`${action} ${view} ${operator} ${reason}`);
+    response.end();
+  });
+  context.after(() => receiver.close().closeAllConnections());
+  await once(receiver.listen(0, "127.0.0.1"), "listening");
+  const rule = {
+    name: "all",
+    view: "transformer/*",
+    below: "substation/S-medium",
+    field: "load_percent",
+    shed_above: 900,
+    restore_below: 800,
+  };
+  const delivery = {
+    hold_ms: 0,
+    restore_spread_ms: 0,
+    mode: "armed",
+    webhook: `http://127.0.0.1:${receiver.address().port}`,
+  };
+  writeFileSync(join(directory, "rules.yaml"), JSON.stringify({ rules: [{ ...rule, ...delivery }] }));
+  await runTieline("rules", "apply", join(directory, "rules.yaml"));
+  const token = (
+    await runTieline("security", "create-token", "alice", "--role", "dispatcher", "--directory", securityDirectory)
+  ).trim();
+  await waitUntil(() => runTieline("get", "region/R1", `--token=${token}`).catch(() => false));
+
+  const signIn = async (browser, newToken) => {
+    await browser.page.click("#sign-out");
+    await browser.waitForText("#sign-in", /needs a token/);
+    await browser.submitInput("token", newToken);
+    await browser.waitForText(
+      '[aria-label="Wildcard rules"] tbody tr',
+      /^all transformer\/\* below substation\/S-medium armed/,
+    );
+  };
+  const openDialog = async (browser, label) => {
+    await browser.waitForText(`[aria-label="${label}"]`, /./);
+    await browser.page.focus(`[aria-label="${label}"]`);
+    await browser.page.keyboard.press("Enter");
+    assert.deepEqual(await browser.listTexts("dialog h2"), [`${label}?`]);
+  };
+  const takeAction = async (browser, label, result) => {
+    await openDialog(browser, label);
+    await browser.submitInput("reason", browser.name);
+    await browser.waitForText("#action-result", result);
+    await browser.page.click("#action-close");
+  };
+
+  for (const [browser, viewer] of [browsers, browsers.toReversed()]) {
+    await signIn(browser, token);
+    await openDialog(browser, "Inhibit all rules");
+    await browser.page.click("#action-confirm");
+    assert.deepEqual(await browser.listTexts("#action-result"), [""]);
+    await browser.page.click("#action-close");
+    await takeAction(browser, "Inhibit all rules", /in force in every site/);
+    await viewer.waitForText("[role=status]", /^■ INHIBITED: all rules\./);
+    await viewer.waitForText('[aria-label="Inhibits"] tbody tr', new RegExp(`^all rules .* alice ${browser.name}$`));
+    assert.deepEqual(await viewer.listTexts(".actions button"), []);
+    await takeAction(browser, "Release all rules", /in force in every site/);
+
+    await browser.openPage("view=transformer/T-medium");
+    await takeAction(browser, "Shed all on transformer/T-medium", /shed is decided/);
+    await viewer.waitForText("[role=status]", /^■ Load is shed by: all on 1 of 1 views\./);
+    await browser.openPage("");
+    await browser.saveScreenshot("dispatcher");
+    await takeAction(browser, "Restore all on transformer/*", /restores have started/);
+    await viewer.waitForText("[role=status]", /^$/);
+    assert.deepEqual(
+      commands.splice(0),
+      ["shed", "restore"].map((action) => `${action} transformer/T-medium alice ${browser.name}`),
+    );
+    await signIn(browser, viewerToken);
+  }
+  const statuses = await browsers[0].page.evaluate(async (bearer) => {
+    const options = { method: "POST", headers: { Authorization: `Bearer ${bearer}` }, body: '{"reason": "test"}' };
+    const paths = ["inhibit", "release", "all/inhibit", "all/release", "all/shed", "all/restore"];
+    return (await Promise.all(paths.map((path) => fetch(`/v1/rules/${path}`, options)))).map(({ status }) => status);
+  }, viewerToken);
+  assert.deepEqual(statuses, Array(6).fill(403));
 });
 
 test("every page fits a screen of 390 px", () =>

@@ -21,7 +21,7 @@ async function listViews(type) {
 
 /** @param {string} path */
 async function loadCluster(path) {
-  /** @type {{ node: { name: string, site: string }, nodes: { site: string }[], sites: string[], types: { name: string }[], confirmation_waits: ConfirmationWait[] }} */
+  /** @type {{ role: string, node: { name: string, site: string }, nodes: { site: string }[], sites: string[], types: { name: string }[], confirmation_waits: ConfirmationWait[] }} */
   const description = await requestJson(path);
   // A node that waits for a confirmation lists no views.
   const types = description.confirmation_waits.some(({ site }) => site === description.node.site)

@@ -6,7 +6,7 @@ import { formatCount, formatWords, splitViewName } from "./format.js";
 import { readView } from "./live-view.js";
 import { createQueryPanel, METERS, MISSING_METERS, PROBLEM_QUERIES, TRANSFORMERS } from "./queries.js";
 import { Resource } from "./resource.js";
-import { createDecisionPanel, createRuleBanner, createRulePanel } from "./rules.js";
+import { createDecisionPanel, createRuleBanner, createRulePanels } from "./rules.js";
 import { createSiteCards } from "./sites.js";
 import { createPagedTable, createPanel } from "./tables.js";
 import { createCard, createFieldList, createLiveColumns } from "./views.js";
@@ -63,7 +63,7 @@ function createOverview() {
       (getRegion) => createCard(getRegion().globalView),
     ),
     createSiteCards(),
-    createRulePanel(),
+    ...createRulePanels(),
     createWidget("div", "columns", createDecisionPanel(), createFeedPanel()),
   ];
 }
@@ -106,7 +106,7 @@ function createDetail(name) {
     createParentLinks(name),
     createCard(name),
     ...createContentPanels(name),
-    createRulePanel(name),
+    ...createRulePanels(name),
     createFieldList(name),
   ];
 }

@@ -4,11 +4,19 @@
  * @typedef {{ name: string, view: string, field: string, value: number | null, mode: string, shed_above?: number, shed_below?: number,
  *   state: string, state_since_unix_ms: number | null, phase: string, phase_since_unix_ms: number, reason: string | null,
  *   hold_ms: number, hold_elapsed_ms: number, undelivered_action: string | null, delivery: string | null, awaiting_restore: boolean,
- *   restore_due_unix_ms: number | null, unproven_source_count: number | null, isUnreachable?: boolean }} Rule
+ *   restore_due_unix_ms: number | null, unproven_source_count: number | null, inhibited: boolean,
+ *   isUnreachable?: boolean }} Rule
  */
-/** @typedef {{ rules: Rule[], removed_rules: Rule[], unreachable_sites: string[] }} RuleList */
-/** @typedef {{ id: string, decided_unix_ms: number, rule: string, action: string, outcome: string, view: string, field: string, value: number }} Decision */
+/**
+ * @typedef {Pick<Rule, "name" | "view" | "field" | "mode" | "shed_above" | "shed_below"> & { below: string | null }
+ *   & Record<`${"view" | "shed" | "unknown" | "awaiting_restore" | "holding" | "blocked" | "inhibited"}_count`, number>} Wildcard
+ */
+/** @typedef {{ rule: string | null, view: string | null, operator: string | null, reason: string, since_unix_ms: number }} Inhibit */
+/** @typedef {{ rules: Rule[], removed_rules: Rule[], wildcard_rules: Wildcard[], inhibits: Inhibit[], unreachable_sites: string[] }} RuleList */
+/** @typedef {{ id: string, decided_unix_ms: number, rule: string, action: string, outcome: string, operator: string | null, reason: string | null,
+ *   view: string, field: string, value: number }} Decision */
 
+import { createActionButtons, describeTarget, mayDispatch } from "./actions.js";
 import {
   formatCount,
   formatDuration,
@@ -22,11 +30,12 @@ import { Resource } from "./resource.js";
 import { requestJson } from "./session.js";
 import { createPagedTable, createPanel, createTextColumn } from "./tables.js";
 import { NAME_COLUMN } from "./views.js";
-import { addAction, createBadge, createText } from "./widgets.js";
+import { addAction, createBadge, createText, createWidget } from "./widgets.js";
 
 const PAGE_SIZE = 10;
 const MAX_DECISION_COUNT = 100;
 const MAX_BANNER_NAME_COUNT = 5;
+const MAX_WILDCARD_STATE_COUNT = 100;
 
 /** @type {Resource<RuleList>} */
 const rules = new Resource("/v1/rules", undefined, loadRules);
@@ -85,7 +94,7 @@ function describePhase({ phase, phase_since_unix_ms, reason, hold_elapsed_ms, ho
   return phase === "holding" ? `holding, ${formatDuration(hold_elapsed_ms)} of ${formatDuration(hold_ms)}` : phase;
 }
 
-/** @param {Rule} rule */
+/** @param {Rule | Wildcard} rule */
 function describeCondition({ field, shed_above, shed_below }) {
   return `${formatLabel(field)} ${shed_above === undefined ? "<" : ">"} ${formatField(field, shed_above ?? shed_below)}`;
 }
@@ -120,12 +129,63 @@ const RULE_COLUMNS = [
   ),
 ];
 
+/** @type {Column<Wildcard>[]} */
+const WILDCARD_COLUMNS = [
+  createTextColumn("Rule", (rule) => rule.name),
+  createTextColumn("Covers", (rule) => rule.view + (rule.below ? ` below ${rule.below}` : "")),
+  createTextColumn("Mode", (rule) => rule.mode),
+  createTextColumn("Sheds if", describeCondition),
+  createTextColumn("Views", (rule) => formatCount(rule.view_count), true),
+  createTextColumn("Shed", (rule) => formatCount(rule.shed_count), true),
+  createTextColumn("Unknown", (rule) => formatCount(rule.unknown_count), true),
+  createTextColumn("Holding", (rule) => formatCount(rule.holding_count), true),
+  createTextColumn("Blocked", (rule) => formatCount(rule.blocked_count), true),
+];
+
+/** @type {Column<Inhibit>[]} */
+const INHIBIT_COLUMNS = [
+  createTextColumn("Applies to", describeTarget),
+  createTextColumn("Since", (inhibit) => formatTime(inhibit.since_unix_ms)),
+  createTextColumn("By", (inhibit) => inhibit.operator ?? ""),
+  createTextColumn("Reason", (inhibit) => inhibit.reason),
+];
+
+/**
+ * Adds the buttons, if the token may use them.
+ * @template T
+ * @param {Column<T>[]} columns @param {(item: T) => import("./actions.js").Action[]} listActions @returns {Column<T>[]}
+ */
+function addActionColumn(columns, listActions) {
+  if (!mayDispatch()) return columns;
+  return [...columns, { label: "Actions", createCell: (getItem) => createActionButtons(() => listActions(getItem())) }];
+}
+
+/** @param {Rule} rule */
+function listRuleActions(rule) {
+  const actions = [
+    rule.mode !== "removed" && "inhibit",
+    rule.mode === "armed" && rule.state !== "shed" && "shed",
+    controlsLoad(rule) && rule.state !== "restored" && "restore",
+  ];
+  return actions.flatMap((action) => (action ? [{ action, rule: rule.name, view: rule.view }] : []));
+}
+
+/** @param {Wildcard} wildcard */
+function listWildcardActions({ name, view, mode, shed_count, unknown_count }) {
+  const restores = mode === "armed" && shed_count + unknown_count > 0 ? [{ action: "restore", rule: name, view }] : [];
+  return [{ action: "inhibit", rule: name, view: null }, ...restores];
+}
+
 /** @type {Column<Decision>[]} */
 const DECISION_COLUMNS = [
   createTextColumn("Time", (decision) => formatTime(decision.decided_unix_ms)),
   createTextColumn("Rule", (decision) => decision.rule),
   NAME_COLUMN,
-  createTextColumn("Action", (decision) => `${decision.action}, ${decision.outcome}`),
+  createTextColumn(
+    "Action",
+    (decision) =>
+      `${decision.action}, ${decision.outcome}${decision.reason ? `, by ${decision.operator ?? "an operator"}: ${decision.reason}` : ""}`,
+  ),
   createTextColumn("Value", (decision) => formatField(decision.field, decision.value), true),
 ];
 
@@ -142,38 +202,114 @@ function getShownView(view) {
   return type === "region_global" ? `region/${id.slice(0, id.lastIndexOf("@"))}` : view;
 }
 
-/** The rules that watch `view`, or all rules. Shed and blocked ones come first. @param {string} [view] */
-export function createRulePanel(view) {
-  const listRules = () =>
-    (rules.reply?.rules ?? [])
+/**
+ * The rules that watch `view`, or all rules. Shed and blocked ones come first. Of wildcard rules it has the states on `view`,
+ * or else some that are shed.
+ * @param {string} [view]
+ */
+function createStatePanel(view) {
+  const filter = view ? `view=${encodeURIComponent(view)}` : `state=shed&limit=${MAX_WILDCARD_STATE_COUNT}`;
+  /** @type {Resource<RuleList>} */
+  const states = new Resource(`/v1/rules?${filter}`);
+  const hasWildcards = () => Boolean(rules.reply?.wildcard_rules.length);
+  const listRules = () => {
+    const wildcardStates = (hasWildcards() ? (states.reply?.rules ?? []) : []).map((rule) =>
+      states.isStale() ? { ...rule, isUnreachable: true } : rule,
+    );
+    return [
+      ...new Map([...wildcardStates, ...(rules.reply?.rules ?? [])].map((rule) => [getRuleKey(rule), rule])).values(),
+    ]
       .filter((rule) => view === undefined || getShownView(rule.view) === getShownView(view))
       .sort((first, second) => computeSeverity(second) - computeSeverity(first));
-  const count = createText("span", "muted", () => formatCount(rules.reply && listRules().length));
-  return createPanel("Rules", rules, count, createPagedTable(RULE_COLUMNS, listRules, getRuleKey, PAGE_SIZE));
+  };
+  const summary = createWidget(
+    "span",
+    "",
+    createText("span", "muted", () => formatCount(rules.reply && listRules().length)),
+    " ",
+    createActionButtons(() => [{ action: "inhibit", rule: null, view: null }]),
+  );
+  const table = createPagedTable(addActionColumn(RULE_COLUMNS, listRuleActions), listRules, getRuleKey, PAGE_SIZE);
+  return addAction(() => hasWildcards() && states.refresh(), createPanel("Rules", rules, summary, table));
 }
 
-/** @param {string} label @param {(rule: Rule) => boolean} filter */
-function describeArmedRules(label, filter) {
-  const names = (rules.reply?.rules ?? [])
-    .filter((rule) => controlsLoad(rule) && filter(rule))
-    .map((rule) => rule.name + (rule.isUnreachable ? " (last known)" : ""));
+/**
+ * A panel that is hidden while it has no rows.
+ * @template T
+ * @param {string} title @param {Column<T>[]} columns @param {() => T[]} listItems @param {(item: T) => string} getKey
+ */
+function createOptionalPanel(title, columns, listItems, getKey) {
+  const count = createText("span", "muted", () => formatCount(listItems().length));
+  const panel = createPanel(title, rules, count, createPagedTable(columns, listItems, getKey, PAGE_SIZE));
+  return addAction((element) => element.toggleAttribute("hidden", !listItems().length), panel);
+}
+
+/** The panels of the overview, or of the page of `view`. @param {string} [view] */
+export function createRulePanels(view) {
+  return [
+    createOptionalPanel(
+      "Inhibits",
+      addActionColumn(INHIBIT_COLUMNS, (inhibit) => [{ action: "release", rule: inhibit.rule, view: inhibit.view }]),
+      () => rules.reply?.inhibits ?? [],
+      (inhibit) => JSON.stringify(inhibit),
+    ),
+    createOptionalPanel(
+      "Wildcard rules",
+      addActionColumn(WILDCARD_COLUMNS, listWildcardActions),
+      () => (view ? [] : (rules.reply?.wildcard_rules ?? [])),
+      (rule) => rule.name,
+    ),
+    createStatePanel(view),
+  ];
+}
+
+/** @param {string} label @param {string[]} names */
+function describeNames(label, names) {
   const remainder = names.length > MAX_BANNER_NAME_COUNT ? ` and ${names.length - MAX_BANNER_NAME_COUNT} more` : "";
   return names.length ? `${label}: ${names.slice(0, MAX_BANNER_NAME_COUNT).join(", ")}${remainder}. ` : "";
 }
 
-/** Names the armed rules that have shed load or cannot act. */
+/** @param {string} label @param {(rule: Rule) => boolean} filter @param {(rule: Wildcard) => number} countViews */
+function describeArmedRules(label, filter, countViews = () => 0) {
+  const wildcardNames = (rules.reply?.wildcard_rules ?? [])
+    .filter((rule) => rule.mode === "armed" && countViews(rule) > 0)
+    .map((rule) => `${rule.name} on ${formatCount(countViews(rule))} of ${formatCount(rule.view_count)} views`);
+  const names = (rules.reply?.rules ?? [])
+    .filter((rule) => controlsLoad(rule) && filter(rule))
+    .map((rule) => rule.name + (rule.isUnreachable ? " (last known)" : ""));
+  return describeNames(label, [...wildcardNames, ...names]);
+}
+
+/** Names the inhibits, and the armed rules that have shed load or cannot act. */
 export function createRuleBanner() {
   const describeRules = () => {
     const sites = rules.reply?.unreachable_sites ?? [];
     const deliveryProblems = [...new Set(rules.reply?.rules.map(describeDelivery))].filter(Boolean);
     const text =
+      describeNames("■ INHIBITED", [...new Set(rules.reply?.inhibits.map(describeTarget))]) +
       deliveryProblems
         .map((problem) => describeArmedRules(problem, (rule) => describeDelivery(rule) === problem))
         .join("") +
-      describeArmedRules("■ Load is shed by", (rule) => rule.state === "shed" && !rule.undelivered_action) +
-      describeArmedRules("▲ Shed state unknown", (rule) => rule.state === "unknown" && !rule.undelivered_action) +
-      describeArmedRules("▲ Awaiting restore", (rule) => rule.awaiting_restore) +
-      describeArmedRules("▲ Blocked", (rule) => rule.phase === "blocked" && !rule.awaiting_restore) +
+      describeArmedRules(
+        "■ Load is shed by",
+        (rule) => rule.state === "shed" && !rule.undelivered_action,
+        (rule) => rule.shed_count,
+      ) +
+      describeArmedRules(
+        "▲ Shed state unknown",
+        (rule) => rule.state === "unknown" && !rule.undelivered_action,
+        (rule) => rule.unknown_count,
+      ) +
+      describeArmedRules(
+        "▲ Awaiting restore",
+        (rule) => rule.awaiting_restore,
+        (rule) => rule.awaiting_restore_count,
+      ) +
+      describeArmedRules(
+        "▲ Blocked",
+        (rule) => rule.phase === "blocked" && !rule.awaiting_restore && !rule.inhibited,
+        (rule) => rule.blocked_count - rule.awaiting_restore_count - rule.inhibited_count,
+      ) +
       (sites.length ? `▲ The state of any rules in ${sites.join(", ")} is unknown. ` : "");
     const problem = rules.isLoading() ? "" : rules.describeProblem();
     return text ? text + problem : problem && `▲ The state of the rules is unknown. ${problem}`;
