@@ -181,6 +181,14 @@ final class Hold {
     samples.getLast().provenMs = provenMs;
   }
 
+  /** Includes a version that arrived during the last sample, and had the same held sources. */
+  void lowerLastMargin(long weightMargin) {
+    Sample last = samples.peekLast();
+    if (last != null) {
+      last.weightMargin = Math.min(last.weightMargin, weightMargin);
+    }
+  }
+
   /** Sets the weight margin of the samples that end after {@code timeMs} to {@code margin}. */
   void setWeightMargins(long timeMs, long margin) {
     samples.stream()
@@ -441,12 +449,5 @@ final class Hold {
       hold.samples.forEach(sample -> sample.oldWeight = input.readVarLong());
     }
     return hold;
-  }
-
-  /** Returns a paused copy, which an owner can change without changing the replicated hold. */
-  Hold createCopy() {
-    WireWriter output = new WireWriter();
-    write(output, 0);
-    return read(new WireReader(output.toByteArray()), 0);
   }
 }

@@ -7,11 +7,11 @@ import java.util.Set;
 
 /** Logs the holds of an owner's watches, so that the next owner can resume them. */
 final class HoldLogger {
-  /** A change of owner adds up to this much to a hold's pause, with up to 512 holds. */
+  /**
+   * A change of owner adds up to this much to a hold's pause, with up to 256 holds. It also bounds
+   * the rate at which more are logged in turn.
+   */
   private static final long PERIOD_NS = 200_000_000;
-
-  /** Bounds the rate at which more holds are logged in turn. */
-  private static final long ENTRY_INTERVAL_NS = 50_000_000;
 
   private static final int MAX_ENTRY_HOLD_COUNT = 256;
 
@@ -23,7 +23,6 @@ final class HoldLogger {
   private final ArrayDeque<RuleWatch> endedWatches = new ArrayDeque<>();
 
   private long nextPeriodNs = Long.MIN_VALUE;
-  private long nextEntryNs = Long.MIN_VALUE;
 
   HoldLogger(RuleContext context, Set<RuleWatch> holdingWatches) {
     this.context = context;
@@ -46,16 +45,19 @@ final class HoldLogger {
   /** Proposes at most one entry. */
   void proposeHolds() {
     long nowNs = context.loop().getNowNs();
-    if (nowNs >= nextPeriodNs && dueWatches.isEmpty()) {
-      nextPeriodNs = nowNs + PERIOD_NS;
-      dueWatches.addAll(holdingWatches);
-    }
-    if (endedWatches.isEmpty() && (dueWatches.isEmpty() || nowNs < nextEntryNs)) {
+    boolean due = nowNs >= nextPeriodNs;
+    if (!due && endedWatches.isEmpty()) {
       return;
     }
-    nextEntryNs = nowNs + ENTRY_INTERVAL_NS;
+    if (due) {
+      nextPeriodNs = nowNs + PERIOD_NS;
+      if (dueWatches.isEmpty()) {
+        dueWatches.addAll(holdingWatches);
+      }
+    }
     List<RuleWatch> watches = new ArrayList<>();
-    for (ArrayDeque<RuleWatch> queue : List.of(endedWatches, dueWatches)) {
+    for (ArrayDeque<RuleWatch> queue :
+        due ? List.of(endedWatches, dueWatches) : List.of(endedWatches)) {
       while (watches.size() < MAX_ENTRY_HOLD_COUNT && !queue.isEmpty()) {
         RuleWatch watch = queue.remove();
         if (!watch.isClosed()) {

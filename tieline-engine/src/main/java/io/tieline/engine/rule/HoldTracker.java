@@ -70,7 +70,7 @@ final class HoldTracker {
       weightMargin = predecessor.weightMargin;
       topologyVersion = predecessor.topologyVersion;
     } else if (state.hold != null) {
-      hold = state.hold.createCopy();
+      hold = state.hold.decodeHold();
     }
     // A lower timeout dates sources as held at times at which the samples count them as live.
     if (hold != null
@@ -97,6 +97,18 @@ final class HoldTracker {
     }
     if (hold != null && hold.exceedsPauseLimit(nowMs)) {
       hold = null;
+    }
+  }
+
+  /**
+   * Includes the versions since the last {@link #continueHold}, which differ only in their value.
+   *
+   * @param worstValue the one that least favors {@code condition}
+   */
+  void recordSkippedVersions(Condition condition, long worstValue, long lastValue) {
+    if (hold != null && !hold.isPaused()) {
+      hold.lowerLastMargin(condition.computeWeightMargin(worstValue - heldValue));
+      weightMargin = condition.computeWeightMargin(lastValue - heldValue);
     }
   }
 

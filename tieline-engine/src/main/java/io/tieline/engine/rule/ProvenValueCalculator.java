@@ -63,9 +63,10 @@ final class ProvenValueCalculator {
   /** Adds the source that {@link #assessor} has just assessed. */
   void addSource(int handle) {
     SourceWeigher weigher = views.getLast().weigher;
-    views.getLast().terms.add(createTerm(handle, weigher));
+    Term term = createTerm(handle, weigher);
+    views.getLast().terms.add(term);
     if (request.scope() == Scope.HOLD && request.action() == Action.SHED) {
-      long weight = computeBaselineWeight(handle, weigher);
+      long weight = computeBaselineWeight(term, weigher);
       if (weight > 0) {
         reply.baseline().addSource(hashId(handle), weight);
       }
@@ -73,9 +74,13 @@ final class ProvenValueCalculator {
   }
 
   /** Where contributions cannot be added, each source that may favor the shed has the weight 1. */
-  private long computeBaselineWeight(int handle, SourceWeigher weigher) {
+  private long computeBaselineWeight(Term term, SourceWeigher weigher) {
+    int handle = term.handle;
     if (weigher.isAdditive()) {
-      return condition.computeFavoringWeight(weigher.computeValue(graph.readSource(handle)));
+      return condition.computeFavoringWeight(
+          term.status == Status.PROVEN && !weigher.readsView()
+              ? term.value
+              : weigher.computeValue(graph.readSource(handle)));
     }
     boolean favors =
         weigher.isBoundedByView()

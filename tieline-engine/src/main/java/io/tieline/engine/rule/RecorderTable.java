@@ -13,6 +13,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * view, so its cost does not depend on the number of holds.
  */
 final class RecorderTable implements RowTable.Listener, SourceTable.HeldListener {
+  /** Beyond this, the holds of single local views get no recorder. */
+  private static final int FULL_COUNT = 64;
+
   private final PartitionOwner owner;
   private final Int2ObjectHashMap<List<WeightRecorder>> recordersBySlot = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<List<WeightRecorder>> recordersByView = new Int2ObjectHashMap<>();
@@ -23,6 +26,10 @@ final class RecorderTable implements RowTable.Listener, SourceTable.HeldListener
     this.owner = owner;
     owner.getTable().addListener(this);
     owner.getGraph().getSources().addHeldListener(this);
+  }
+
+  boolean isFull() {
+    return recorderCount >= FULL_COUNT;
   }
 
   void addRecorder(WeightRecorder recorder) {

@@ -397,7 +397,12 @@ public final class RuleBook {
               ? rules.get(RuleKey.read(input))
               : new FormerRuleEntries(this, 2).findState(input.readString());
       long revision = input.readVarLong();
-      Hold hold = !incremental || input.readBoolean() ? Hold.read(input, timeMs) : null;
+      LoggedHold hold = null;
+      if (!incremental) {
+        hold = LoggedHold.read(input, timeMs);
+      } else if (input.readBoolean()) {
+        hold = new LoggedHold(input.readBytes(), timeMs);
+      }
       if (state != null && state.revision == revision) {
         state.hold = hold;
       }

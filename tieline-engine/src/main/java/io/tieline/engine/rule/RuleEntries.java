@@ -92,11 +92,13 @@ final class RuleEntries {
   static byte[] encodeHolds(List<RuleWatch> watches, long timeMs) {
     WireWriter output =
         startEntry(EntryType.RULE_HOLDS).writeVarLong(timeMs).writeVarLong(watches.size());
+    WireWriter encoding = new WireWriter();
     for (RuleWatch watch : watches) {
       Hold hold = watch.getHold();
       watch.key.write(output).writeVarLong(watch.revision).writeBoolean(hold != null);
       if (hold != null) {
-        hold.write(output, timeMs);
+        hold.write(encoding.reset(), timeMs);
+        output.writeBytes(encoding.toByteArray());
       }
     }
     return output.toByteArray();

@@ -70,6 +70,10 @@ final class RuleScanner {
             || nowMs >= lastStartMs + periodMs);
   }
 
+  boolean hasPassed(long durationMs, long nowMs) {
+    return nowMs >= lastStartMs + durationMs;
+  }
+
   /**
    * Starts a scan. {@code callback} gets null if it fails, or if a topology change makes it cover
    * other sources than the view's row.
@@ -118,7 +122,7 @@ final class RuleScanner {
 
   /** Keeps the partitions' records of a hold running while a scan is slow. */
   void renewRecording(Action action, Condition condition, long nowMs) {
-    if (nowMs >= nextRecordingMs && condition.isOnSum()) {
+    if (nowMs >= nextRecordingMs && running != null && condition.isOnSum()) {
       // A failure only leaves a later scan without the recorded margins.
       var _ = sendRequest(new ScanRequest(Scope.RECORDING, action, condition, null), nowMs);
     }

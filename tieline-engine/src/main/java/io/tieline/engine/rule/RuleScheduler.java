@@ -1,60 +1,58 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Evaluates the watches whose views have changed or whose timers are due, in bounded tasks.
  *
  * <p>A <em>pass</em> evaluates the watches that {@linkplain RuleWatch#needsPolling need polling},
- * and the others if a change of their row matters. It follows each update of the table, but many
- * watches lengthen the time between passes to {@link #TICK_NS}. The <em>sweep</em> visits all
- * watches in turn, at a fixed rate, and alone starts the scans that no hold waits for. A watch with
- * a hold also observes each version of its view.
+ * and follows each update of the table, but many such watches lengthen the time between passes. The
+ * {@link ChangeFilter} reports each version that matters. The <em>sweep</em> visits all watches in
+ * turn, at a fixed rate, and alone starts the scans that no hold waits for.
  */
 final class RuleScheduler implements RowTable.Listener {
   private static final long TICK_NS = 100_000_000;
 
-  /** Each watch adds this to the time between passes. */
-  private static final long PASS_SPACING_NS = 30_000;
+  /** Each polled watch beyond a few adds this to the time between passes, up to a limit. */
+  private static final long PASS_SPACING_NS = 200_000;
 
-  /** The work of one task, in units of one evaluation, which takes about a microsecond. */
-  static final int TASK_WORK = 1_024;
+  private static final long MAX_PASS_INTERVAL_NS = 250_000_000;
 
-  /** A scan costs this, and a unit for each two sources of its first slice. */
-  private static final int SCAN_WORK = 16;
+  /** This many holds add a millisecond to the time between the urgent scans of each. */
+  private static final int HOLDS_PER_MS = 3;
+
+  /** The work of one task, in units of one evaluation, which takes a few microseconds. */
+  private static final int TASK_WORK = 512;
+
+  /** A scan costs this, and a unit for each four sources of its first slice. */
+  private static final int SCAN_WORK = 8;
 
   private static final int MAX_SCAN_WORK = 2_048;
 
   /** The watches that the sweep visits per tick. One that has nothing to decide counts thrice. */
   private static final int SWEEP_COUNT = 96;
 
+  final ChangeFilter filter;
+
   private final RuleContext context;
   private final HoldLogger holdLogger;
   private final Timer timer;
-  private final long[] row = new long[RowLayout.MAX_LENGTH];
-  private final Int2ObjectHashMap<List<RuleWatch>> watchesBySlot = new Int2ObjectHashMap<>();
+
   private final Set<RuleWatch> polledWatches = new LinkedHashSet<>();
   private final Set<RuleWatch> holdingWatches = new LinkedHashSet<>();
   private final SequencedSet<RuleWatch> sweepOrder = new LinkedHashSet<>();
   private final ArrayDeque<RuleWatch> dueWatches = new ArrayDeque<>();
 
-  /** The slots that have changed since the last pass. */
-  private final BitSet changedSlots = new BitSet();
-
-  /** Those that have changed since the holds last observed their views. */
-  private final BitSet unobservedSlots = new BitSet();
+  /** Those with a hold that have yet to observe a version. */
+  private final List<RuleWatch> changedWatches = new ArrayList<>();
 
   private long nextTickNs = Long.MIN_VALUE;
   private long earliestPassNs = Long.MIN_VALUE;
@@ -62,6 +60,7 @@ final class RuleScheduler implements RowTable.Listener {
 
   RuleScheduler(RuleContext context) {
     this.context = context;
+    filter = new ChangeFilter(context.owner().getTable(), this::onWatchTriggered);
     holdLogger = new HoldLogger(context, holdingWatches);
     timer = context.loop().createTimer(this::runTask);
     context.owner().getTable().addListener(this);
@@ -73,7 +72,7 @@ final class RuleScheduler implements RowTable.Listener {
   }
 
   void addWatch(RuleWatch watch) {
-    watchesBySlot.computeIfAbsent(watch.getSlot(), _ -> new ArrayList<>(1)).add(watch);
+    filter.addWatch(watch);
     sweepOrder.addFirst(watch);
     // The first scan of a few new watches does not wait for the sweep.
     watch.sweepDue = sweepOrder.size() <= SWEEP_COUNT;
@@ -83,7 +82,7 @@ final class RuleScheduler implements RowTable.Listener {
   }
 
   void removeWatch(RuleWatch watch) {
-    Objects.requireNonNull(watchesBySlot.get(watch.getSlot())).remove(watch);
+    filter.removeWatch(watch);
     sweepOrder.remove(watch);
     polledWatches.remove(watch);
     holdingWatches.remove(watch);
@@ -119,29 +118,43 @@ final class RuleScheduler implements RowTable.Listener {
     if (holdingWatches.isEmpty() || !graph.runGuarded(graph::publishViews)) {
       return;
     }
-    for (int slot = unobservedSlots.nextSetBit(0);
-        slot >= 0;
-        slot = unobservedSlots.nextSetBit(slot + 1)) {
-      for (RuleWatch watch : watchesBySlot.getOrDefault(slot, List.of())) {
-        if (watch.holding) {
-          watch.observeRow();
-          onWatchEvaluated(watch);
-        }
+    for (RuleWatch watch : changedWatches) {
+      if (!watch.isClosed()) {
+        watch.observeRow();
+        onWatchEvaluated(watch);
       }
     }
-    unobservedSlots.clear();
+    changedWatches.clear();
+  }
+
+  private void onWatchTriggered(RuleWatch watch) {
+    enqueueWatch(watch);
+    if (watch.holding) {
+      changedWatches.add(watch);
+    }
+  }
+
+  /** Returns the shortest time between the scans of a hold, which bounds their total rate. */
+  long getUrgentIntervalMs() {
+    return holdingWatches.size() / HOLDS_PER_MS;
   }
 
   @Override
   public void onSlotChanged(int slot) {
-    changedSlots.set(slot);
-    unobservedSlots.set(slot);
+    filter.onRowChanged(slot, 0);
+  }
+
+  @Override
+  public void onValuesChanged(int slot, long changedMask) {
+    filter.onRowChanged(slot, changedMask);
   }
 
   @Override
   public void onUpdate() {
-    if (!sweepOrder.isEmpty()) {
-      passRequested = true;
+    passRequested = !polledWatches.isEmpty();
+    if (!dueWatches.isEmpty()) {
+      timer.scheduleBy(context.loop().getNowNs());
+    } else if (passRequested) {
       timer.scheduleBy(Math.max(context.loop().getNowNs(), earliestPassNs));
     }
   }
@@ -155,8 +168,9 @@ final class RuleScheduler implements RowTable.Listener {
     }
     if (passRequested && nowNs >= earliestPassNs) {
       passRequested = false;
-      earliestPassNs = nowNs + Math.min(TICK_NS, sweepOrder.size() / 32 * 32 * PASS_SPACING_NS);
-      startPass();
+      earliestPassNs =
+          nowNs + Math.min(MAX_PASS_INTERVAL_NS, polledWatches.size() / 16 * 16 * PASS_SPACING_NS);
+      polledWatches.forEach(this::enqueueWatch);
     }
     for (int work = 0; work < TASK_WORK && !dueWatches.isEmpty(); work++) {
       work += evaluateWatch(dueWatches.remove());
@@ -181,20 +195,6 @@ final class RuleScheduler implements RowTable.Listener {
     }
   }
 
-  private void startPass() {
-    polledWatches.forEach(this::enqueueWatch);
-    for (int slot = changedSlots.nextSetBit(0);
-        slot >= 0;
-        slot = changedSlots.nextSetBit(slot + 1)) {
-      for (RuleWatch watch : watchesBySlot.getOrDefault(slot, List.of())) {
-        if (!watch.queued && watch.hasRelevantChange(row)) {
-          enqueueWatch(watch);
-        }
-      }
-    }
-    changedSlots.clear();
-  }
-
   private void enqueueWatch(RuleWatch watch) {
     if (!watch.queued) {
       watch.queued = true;
@@ -208,6 +208,6 @@ final class RuleScheduler implements RowTable.Listener {
     watch.queued = false;
     watch.sweepDue = false;
     long scannedCount = watch.isClosed() ? -1 : watch.evaluateRule(sweepDue);
-    return scannedCount < 0 ? 0 : SCAN_WORK + (int) Math.min(MAX_SCAN_WORK, scannedCount / 2);
+    return scannedCount < 0 ? 0 : SCAN_WORK + (int) Math.min(MAX_SCAN_WORK, scannedCount / 4);
   }
 }

@@ -64,7 +64,7 @@ final class RuleState {
   boolean moving;
 
   /** The hold as the owner last logged it. */
-  @Nullable Hold hold;
+  @Nullable LoggedHold hold;
 
   /** That of the sheds since the last restore; null if there is none, or if it is unknown. */
   @Nullable ShedBaseline baseline;
@@ -186,7 +186,7 @@ final class RuleState {
         .writeVarLong(unconfirmedAction.ordinal())
         .writeBoolean(hold != null);
     if (hold != null) {
-      hold.write(output, baseMs);
+      hold.decodeHold().write(output, baseMs);
     }
     writeShed(output, baseMs);
   }
@@ -224,7 +224,7 @@ final class RuleState {
       state.clusterId = (flags & HAS_CLUSTER_ID) == 0 ? NO_CLUSTER : input.readLong();
       state.unconfirmedAction =
           (flags & HAS_UNCONFIRMED_ACTION) == 0 ? Action.NONE : input.readEnum(Action.values());
-      state.hold = input.readBoolean() ? Hold.read(input, baseMs) : null;
+      state.hold = input.readBoolean() ? LoggedHold.read(input, baseMs) : null;
       if ((flags & HAS_SHED) != 0) {
         state.readShed(input, baseMs);
       }

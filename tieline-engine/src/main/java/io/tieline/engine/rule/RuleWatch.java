@@ -35,11 +35,12 @@ final class RuleWatch {
   boolean sweepDue;
   boolean polled;
   boolean holding;
+  int filterOffset;
 
   /**
    * The hold that the next owner would resume; null if there is none, or its end is being logged.
    */
-  @Nullable Hold loggedHold;
+  @Nullable Object loggedHold;
 
   private final RuleContext context;
   private final RuleScheduler scheduler;
@@ -165,13 +166,32 @@ final class RuleWatch {
         && scanReason != Reason.DEPENDS_ON_SHED;
   }
 
-  /** Returns false if an evaluation would only copy the view's row. {@code row} is a buffer. */
-  boolean hasRelevantChange(long[] row) {
-    if (action != Action.NONE || !view.peekRow(row)) {
-      return true;
+  /** Returns the versions that would select the same action, and be blocked for the same reason. */
+  private ChangeFilter.@Nullable Range findUnchangedRange() {
+    if (view.withheld || RowLayout.hasMixedTopology(view.row) || !carriedFields.isEmpty()) {
+      return null;
     }
-    long heldCount = row[RowLayout.HELD_COUNT];
-    return findAction(row) != Action.NONE || heldCount != 0 || view.row[RowLayout.HELD_COUNT] != 0;
+    long value = shedCondition.getValue(view.row);
+    long low = ActorSchema.NULL + 1;
+    long high = Long.MAX_VALUE;
+    long triggerMask = (1L << RowLayout.FIRST_FIELD) - 1;
+    for (int index = 0; index < 4; index++) {
+      Condition condition = index < 2 ? shedCondition : restoreCondition;
+      long limit =
+          condition.threshold() + (index % 2 == 0 ? 0 : value - condition.getLiveValue(view.row));
+      low = limit <= value ? Math.max(low, limit + 1) : low;
+      high = limit >= value ? Math.min(high, limit - 1) : high;
+      if (condition.kind() == Condition.Kind.HELD_SUMS) {
+        triggerMask |= 1L << RowLayout.FIRST_FIELD + condition.heldField();
+      }
+    }
+    if (value == ActorSchema.NULL || low > high || low > value || high < value) {
+      // A value that is null or at a limit may only stay as it is.
+      low = value;
+      high = value;
+    }
+    return new ChangeFilter.Range(
+        triggerMask, RowLayout.FIRST_FIELD + shedCondition.field(), low, high);
   }
 
   void close() {
@@ -184,10 +204,20 @@ final class RuleWatch {
     return conditionAction == Action.SHED ? shedCondition : restoreCondition;
   }
 
-  /** Reads the view, and starts, continues, pauses or ends the hold. Call it for each version. */
+  /**
+   * Reads the view, and starts, continues, pauses or ends the hold. Call it for each version that
+   * the {@link ChangeFilter} reports.
+   */
   void observeRow() {
     long nowMs = context.owner().getTimeMs();
+    ChangeFilter filter = scheduler.filter;
+    if (tracker.hold != null && filter.hasSkippedVersions(this)) {
+      Condition condition = getCondition(tracker.hold.action);
+      tracker.recordSkippedVersions(
+          condition, filter.getExtremeValue(this, condition.above()), filter.getLastValue(this));
+    }
     tracker.readView(shedCondition, restoreCondition, nowMs);
+    filter.setRange(this, findUnchangedRange());
     selectAction(nowMs);
     // A row of mixed topology may count a source twice or not at all, so it ends no hold.
     if (tracker.hold != null
@@ -357,7 +387,10 @@ final class RuleWatch {
         return;
       }
     }
-    if (!scanner.isScanDue(Scope.HOLD, tracker.needsScan(getCondition(action)), nowMs)) {
+    boolean urgent =
+        tracker.needsScan(getCondition(action))
+            && scanner.hasPassed(scheduler.getUrgentIntervalMs(), nowMs);
+    if (!scanner.isScanDue(Scope.HOLD, urgent, nowMs)) {
       scanner.renewRecording(action, getCondition(action), nowMs);
       return;
     }

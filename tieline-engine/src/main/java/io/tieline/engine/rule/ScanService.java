@@ -36,6 +36,7 @@ public final class ScanService {
 
   private final Map<RecorderKey, WeightRecorder> recorders = new HashMap<>();
   private final Map<PartitionOwner, RecorderTable> recorderTables = new HashMap<>();
+  private final SourceWeigher.Cache weighers = new SourceWeigher.Cache();
   private final EventLoop loop;
   private final PartitionClient partitions;
   private final ScanRouter router;
@@ -88,7 +89,7 @@ public final class ScanService {
       int partitionId, ScanRequest request, List<Integer> path, List<ActorAddress> actors) {
     PartitionOwner owner = owners.apply(partitionId);
     if (owner != null) {
-      SourceScan scan = new SourceScan(owner, request);
+      SourceScan scan = new SourceScan(owner, request, weighers);
       GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
       if (actors.stream().allMatch(actor -> walk.addActor(actor, path))) {
         return walk.runSlices(loop, () -> owners.apply(partitionId) == owner)
@@ -110,7 +111,15 @@ public final class ScanService {
   }
 
   private void addHistory(RecorderKey key, SourceScan scan) {
-    if (!scan.recordable) {
+    RecorderTable table = recorderTables.get(key.owner());
+    // A rule's copy of a single local view has no delay, so its inferred weights are close.
+    boolean omitted =
+        key.path().isEmpty()
+            && scan.leafViews.size() == 1
+            && table != null
+            && table.isFull()
+            && !recorders.containsKey(key);
+    if (!scan.recordable || omitted) {
       scan.reply.frozen().histories.add(new WeightHistory(0));
     } else if (!scan.leafViews.isEmpty()) {
       WeightRecorder recorder = recorders.computeIfAbsent(key, _ -> startRecorder(key, scan));

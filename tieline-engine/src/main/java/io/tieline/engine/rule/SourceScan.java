@@ -12,9 +12,7 @@ import io.tieline.engine.rule.ScanRequest.Scope;
 import io.tieline.engine.rule.SourceAssessor.Status;
 import io.tieline.protocol.cluster.ClusterSettings;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 
@@ -68,7 +66,7 @@ final class SourceScan implements GraphWalk.Visitor {
   private final SourceAssessor assessor;
   private final ProvenValueCalculator calculator;
   private final FrozenValues frozen = reply.frozen();
-  private final Map<List<Integer>, SourceWeigher> weighers = new HashMap<>();
+  private final SourceWeigher.Cache weighers;
   private final long retentionMs;
   private final long ageStepMs;
   private SourceWeigher weigher;
@@ -76,7 +74,8 @@ final class SourceScan implements GraphWalk.Visitor {
   private int cachedFeedId;
   private long cachedFeedAgeMs;
 
-  SourceScan(PartitionOwner owner, ScanRequest request) {
+  SourceScan(PartitionOwner owner, ScanRequest request, SourceWeigher.Cache weighers) {
+    this.weighers = weighers;
     this.owner = owner;
     this.request = request;
     visitsSources = request.scope() != Scope.RECORDING;
@@ -84,7 +83,7 @@ final class SourceScan implements GraphWalk.Visitor {
     graph = owner.getGraph();
     assessor = new SourceAssessor(owner, request);
     calculator = new ProvenValueCalculator(graph, request, assessor, reply);
-    weigher = new SourceWeigher(condition, List.of());
+    weigher = weighers.getWeigher(condition, List.of());
     calculator.enterView(-1, weigher);
     frozen.silentAfterMs = graph.getSettings().silentAfterMs();
     retentionMs = getRetentionMs(graph.getSettings());
@@ -116,7 +115,9 @@ final class SourceScan implements GraphWalk.Visitor {
 
   @Override
   public boolean enterView(int view, List<Integer> path) {
-    weigher = weighers.computeIfAbsent(path, this::createWeigher);
+    List<ViewType> types = new ArrayList<>(path.size());
+    path.forEach(typeIndex -> types.add((ViewType) graph.getType(typeIndex)));
+    weigher = weighers.getWeigher(condition, types);
     ViewNode node = graph.getViews().getNode(view);
     boolean leaf = node.inputs().isEmpty();
     if (leaf) {
@@ -132,11 +133,6 @@ final class SourceScan implements GraphWalk.Visitor {
             ? weigher.isExtremeOfSources()
             : weigher.isSumOfViews() && (leaf || node.sources().isEmpty());
     return visitsSources;
-  }
-
-  private SourceWeigher createWeigher(List<Integer> path) {
-    return new SourceWeigher(
-        condition, path.stream().map(typeIndex -> (ViewType) graph.getType(typeIndex)).toList());
   }
 
   @Override

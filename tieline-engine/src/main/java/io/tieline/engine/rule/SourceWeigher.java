@@ -12,7 +12,9 @@ import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
 import io.tieline.protocol.link.RowLayout;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Computes a source's weight, which is how far its value favors a condition: for a sum, its
@@ -20,6 +22,27 @@ import java.util.List;
  * application's {@link ViewType#addInput} is run on the source alone.
  */
 final class SourceWeigher {
+  /**
+   * Shares weighers among the scans of one event loop, since creating one costs as much as a small
+   * scan.
+   */
+  static final class Cache {
+    private static final int MAX_COUNT = 1_024;
+
+    private record Key(Condition condition, List<ViewType> path) {}
+
+    private final Map<Key, SourceWeigher> weighers = new HashMap<>();
+
+    SourceWeigher getWeigher(Condition condition, List<ViewType> path) {
+      if (weighers.size() >= MAX_COUNT) {
+        weighers.clear();
+      }
+      return weighers.computeIfAbsent(
+          new Key(condition.withoutSumThreshold(), path),
+          key -> new SourceWeigher(key.condition, key.path));
+    }
+  }
+
   private final Condition condition;
   private final long[] changedRow = new long[RowLayout.MAX_LENGTH];
 

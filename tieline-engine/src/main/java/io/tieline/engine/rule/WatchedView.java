@@ -61,11 +61,6 @@ final class WatchedView {
             context.getSettings().staleAfterMs());
   }
 
-  /** Reads the present row into {@code destination}. Returns false if there is none. */
-  boolean peekRow(long[] destination) {
-    return table.getState(slot) == RowTable.State.PRESENT && table.readRow(slot, destination) > 0;
-  }
-
   boolean isStale() {
     return freshness.status() == ViewStatus.STALE;
   }
