@@ -350,6 +350,7 @@ test("a command shows as undelivered while its webhook fails or hangs, also on t
     restore_below: 2_000_000,
     hold_ms: 0,
     max_held_percent: 100,
+    shed_effect_ms: 0,
     mode: "armed",
     expiry_ms: 1_000,
     webhook: `http://127.0.0.1:${receiver.address().port}`,

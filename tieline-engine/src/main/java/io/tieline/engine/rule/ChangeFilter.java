@@ -4,6 +4,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a watch only of the versions of its view that need an evaluation, and keeps the lowest and
  * highest value of the others. It runs for every published row, so each watch has one record of 64
- * bytes in an array, and the watch itself is not read.
+ * bytes in an array, and the watch itself is not read. Only a hold needs every version. Any other
+ * slot is only marked, until {@link #checkDeferredSlots}.
  */
 final class ChangeFilter {
   /**
@@ -46,6 +48,15 @@ final class ChangeFilter {
   private final long[] row = new long[RowLayout.MAX_LENGTH];
   private final List<@Nullable RuleWatch> watches = new ArrayList<>();
   private final IntArrayList freeOffsets = new IntArrayList();
+
+  /** The slots that may have a hold, and those of the others that have changed. */
+  private final BitSet holdingSlots = new BitSet();
+
+  private final BitSet deferredSlots = new BitSet();
+
+  /** The union of all trigger masks. */
+  private long anyTriggerMask;
+
   private int[] offsetsBySlot = {};
   private long[] records = {};
 
@@ -97,6 +108,7 @@ final class ChangeFilter {
   void setRange(RuleWatch watch, @Nullable Range range) {
     int offset = watch.filterOffset;
     records[offset + TRIGGER_MASK] = range == null ? 0 : range.triggerMask;
+    anyTriggerMask |= records[offset + TRIGGER_MASK];
     records[offset + VALUE_INDEX] = range == null ? 0 : range.valueIndex;
     records[offset + LOW] = range == null ? 1 : range.low;
     records[offset + HIGH] = range == null ? 0 : range.high;
@@ -118,8 +130,37 @@ final class ChangeFilter {
     return records[watch.filterOffset + LAST];
   }
 
+  /** Call this when {@code watch} has started or ended a hold. */
+  void setHolding(RuleWatch watch, boolean holding) {
+    int slot = watch.getSlot();
+    if (holding || records[offsetsBySlot[slot] + NEXT] == NONE) {
+      holdingSlots.set(slot, holding);
+    }
+  }
+
   /** {@code changedMask} is 0 if anything may have changed. */
   void onRowChanged(int slot, long changedMask) {
+    if (changedMask == 0 || (changedMask & anyTriggerMask) != 0 || holdingSlots.get(slot)) {
+      checkRow(slot, changedMask);
+    } else {
+      deferredSlots.set(slot);
+    }
+  }
+
+  boolean hasDeferredSlots() {
+    return !deferredSlots.isEmpty();
+  }
+
+  void checkDeferredSlots() {
+    for (int slot = deferredSlots.nextSetBit(0);
+        slot >= 0;
+        slot = deferredSlots.nextSetBit(slot + 1)) {
+      checkRow(slot, ~anyTriggerMask);
+    }
+    deferredSlots.clear();
+  }
+
+  private void checkRow(int slot, long changedMask) {
     int offset = slot < offsetsBySlot.length ? offsetsBySlot[slot] : NONE;
     if (offset != NONE && changedMask != 0) {
       table.readRow(slot, row);

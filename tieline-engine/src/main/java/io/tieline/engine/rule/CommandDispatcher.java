@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends committed commands until each is confirmed, expired or superseded.
@@ -72,7 +73,10 @@ final class CommandDispatcher {
 
   /** What outlasts the commands of one rule. */
   private static final class Receiver {
-    final RuleKey key;
+
+    /** Null once the rule is gone. */
+    @Nullable RuleState state;
+
     Attempts attempts;
 
     /** Whether it is in one of the queues. */
@@ -83,8 +87,8 @@ final class CommandDispatcher {
 
     String retryAfterUrl = "";
 
-    Receiver(RuleKey key, long inheritedSequence) {
-      this.key = key;
+    Receiver(long inheritedSequence) {
+
       attempts = new Attempts(inheritedSequence, Delivery.NOT_CONFIRMED);
     }
   }
@@ -134,14 +138,23 @@ final class CommandDispatcher {
    */
   void onRuleChanged(RuleKey key, boolean inherited) {
     RuleState state = book.rules.get(key);
+    receivers.computeIfPresent(
+        key,
+        (_, receiver) -> {
+          receiver.state = state;
+          return state == null ? null : receiver;
+        });
     if (state == null) {
-      receivers.remove(key);
-    } else if (isSending(state)) {
+      return;
+    }
+    if (isSending(state)) {
       context.sender().get().prepareWebhook(state.getCommandRule());
       if (state.pendingSequence != 0) {
-        enqueueReceiver(
+        Receiver receiver =
             receivers.computeIfAbsent(
-                key, _ -> new Receiver(key, inherited ? state.pendingSequence : 0)));
+                key, _ -> new Receiver(inherited ? state.pendingSequence : 0));
+        receiver.state = state;
+        enqueueReceiver(receiver);
       }
     }
   }
@@ -210,12 +223,9 @@ final class CommandDispatcher {
 
   /** Returns false if {@code receiver} stays the first that waits for its webhook. */
   private boolean handleReceiver(Receiver receiver) {
-    RuleState state = book.rules.get(receiver.key);
+    RuleState state = receiver.state;
     Decision command = state == null ? null : book.findPendingCommand(state);
-    if (state != null
-        && command != null
-        && isSending(state)
-        && receivers.get(receiver.key) == receiver) {
+    if (state != null && command != null && isSending(state)) {
       Rule rule = state.getCommandRule();
       if (isAttemptDue(rule, command, receiver)) {
         Webhook webhook = webhooks.computeIfAbsent(rule.webhookUrl(), _ -> new Webhook());

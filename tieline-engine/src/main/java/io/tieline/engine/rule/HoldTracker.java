@@ -171,6 +171,33 @@ final class HoldTracker {
         : view.proof.timeNs() >= confirmedNs;
   }
 
+  /**
+   * Returns whether the scan that is due can wait, because only it would confirm the hold, and it
+   * cannot yet.
+   */
+  boolean isScanRedundant(Condition condition, long nowMs) {
+    if (hold == null
+        || lastScan == null
+        || heldChange != null
+        || confirmedNs != NEVER
+        || condition.kind() != Condition.Kind.HELD_SUMS) {
+      return false;
+    }
+    ProvenValue proven = lastScan.reply().proven();
+    long overdueMs = hold.getElapsedMs() - getHoldMs(hold);
+    return !proven.hasOldValues
+        && !proven.hasCarriedValues
+        && proven.unverifiedCount == 0
+        && getHoldMs(hold) > 0
+        // Some sources report only changes, or have stopped.
+        && overdueMs < settings.silentAfterMs() / 3
+        && ScanPrecheck.isScanRedundant(
+            context.owner().getGraph(),
+            rule,
+            view.row[RowLayout.SOURCE_COUNT] - view.row[RowLayout.HELD_COUNT],
+            overdueMs < 0 ? Long.MAX_VALUE : nowMs - view.freshness.ageMs() - overdueMs);
+  }
+
   /** Returns the changes of the held sources that a scan which starts now covers. */
   @Nullable HeldChange takeHeldChange() {
     HeldChange change = heldChange;

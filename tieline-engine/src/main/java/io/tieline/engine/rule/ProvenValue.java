@@ -33,6 +33,9 @@ final class ProvenValue {
   /** Whether any live source has an old value, whatever its weight. */
   boolean hasOldValues;
 
+  /** Whether the condition depends on a carried value. Only the scanning partition states it. */
+  boolean hasCarriedValues;
+
   /** The known zeros whose sources may be about to report again. {@link #value} includes them. */
   long unverifiedCount;
 

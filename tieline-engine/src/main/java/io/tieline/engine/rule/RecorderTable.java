@@ -13,8 +13,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  * view, so its cost does not depend on the number of holds.
  */
 final class RecorderTable implements RowTable.Listener, SourceTable.HeldListener {
-  /** Beyond this, the holds of single local views get no recorder. */
-  private static final int FULL_COUNT = 64;
 
   private final PartitionOwner owner;
   private final Int2ObjectHashMap<List<WeightRecorder>> recordersBySlot = new Int2ObjectHashMap<>();
@@ -28,8 +26,8 @@ final class RecorderTable implements RowTable.Listener, SourceTable.HeldListener
     owner.getGraph().getSources().addHeldListener(this);
   }
 
-  boolean isFull() {
-    return recorderCount >= FULL_COUNT;
+  int getRecorderCount() {
+    return recorderCount;
   }
 
   void addRecorder(WeightRecorder recorder) {

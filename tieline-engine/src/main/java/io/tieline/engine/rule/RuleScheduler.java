@@ -2,6 +2,7 @@ package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.protocol.link.RowTable;
+import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,25 +27,39 @@ final class RuleScheduler implements RowTable.Listener {
 
   private static final long MAX_PASS_INTERVAL_NS = 250_000_000;
 
+  /** Each watch beyond a few adds this to the time between the checks of views without a hold. */
+  private static final long CHECK_SPACING_NS = 60_000;
+
   /** This many holds add a millisecond to the time between the urgent scans of each. */
-  private static final int HOLDS_PER_MS = 3;
+  private static final int HOLDS_PER_MS = 5;
 
   /** The work of one task, in units of one evaluation, which takes a few microseconds. */
-  private static final int TASK_WORK = 512;
+  private static final int MIN_TASK_WORK = 256;
+
+  private static final int MAX_TASK_WORK = 2_048;
+
+  /**
+   * A backlog gets a unit per this time since the last task, so that long turns of the loop do not
+   * starve it.
+   */
+  private static final long WORK_INTERVAL_NS = 16_000;
 
   /** A scan costs this, and a unit for each four sources of its first slice. */
   private static final int SCAN_WORK = 8;
 
   private static final int MAX_SCAN_WORK = 2_048;
 
-  /** The watches that the sweep visits per tick. One that has nothing to decide counts thrice. */
-  private static final int SWEEP_COUNT = 96;
+  /**
+   * The watches that the sweep visits per tick. One that has nothing to decide counts four times.
+   */
+  private static final int SWEEP_COUNT = 32;
 
   final ChangeFilter filter;
 
   private final RuleContext context;
   private final HoldLogger holdLogger;
   private final Timer timer;
+  private final int manyHoldCount;
 
   private final Set<RuleWatch> polledWatches = new LinkedHashSet<>();
   private final Set<RuleWatch> holdingWatches = new LinkedHashSet<>();
@@ -56,11 +71,14 @@ final class RuleScheduler implements RowTable.Listener {
 
   private long nextTickNs = Long.MIN_VALUE;
   private long earliestPassNs = Long.MIN_VALUE;
+  private long earliestCheckNs = Long.MIN_VALUE;
+  private long lastTaskNs;
   private boolean passRequested;
 
   RuleScheduler(RuleContext context) {
     this.context = context;
     filter = new ChangeFilter(context.owner().getTable(), this::onWatchTriggered);
+    manyHoldCount = getManyHoldCount(context.loop());
     holdLogger = new HoldLogger(context, holdingWatches);
     timer = context.loop().createTimer(this::runTask);
     context.owner().getTable().addListener(this);
@@ -82,6 +100,7 @@ final class RuleScheduler implements RowTable.Listener {
   }
 
   void removeWatch(RuleWatch watch) {
+    filter.setHolding(watch, false);
     filter.removeWatch(watch);
     sweepOrder.remove(watch);
     polledWatches.remove(watch);
@@ -98,6 +117,7 @@ final class RuleScheduler implements RowTable.Listener {
     if (watch.holding != (watch.getHold() != null)) {
       watch.holding = !watch.holding;
       updateMembership(holdingWatches, watch, watch.holding);
+      filter.setHolding(watch, watch.holding);
     }
     if (holdLogger.checkLoggedHold(watch)) {
       timer.scheduleBy(context.loop().getNowNs());
@@ -134,6 +154,18 @@ final class RuleScheduler implements RowTable.Listener {
     }
   }
 
+  /**
+   * From this many holds of one owner on, those of small views save work at a small cost in
+   * precision.
+   */
+  static int getManyHoldCount(EventLoop loop) {
+    return loop.varyConstant(64, 0, 1);
+  }
+
+  boolean hasManyHolds() {
+    return holdingWatches.size() >= manyHoldCount;
+  }
+
   /** Returns the shortest time between the scans of a hold, which bounds their total rate. */
   long getUrgentIntervalMs() {
     return holdingWatches.size() / HOLDS_PER_MS;
@@ -157,6 +189,9 @@ final class RuleScheduler implements RowTable.Listener {
     } else if (passRequested) {
       timer.scheduleBy(Math.max(context.loop().getNowNs(), earliestPassNs));
     }
+    if (!sweepOrder.isEmpty() && filter.hasDeferredSlots()) {
+      timer.scheduleBy(Math.max(context.loop().getNowNs(), earliestCheckNs));
+    }
   }
 
   private void runTask() {
@@ -172,7 +207,13 @@ final class RuleScheduler implements RowTable.Listener {
           nowNs + Math.min(MAX_PASS_INTERVAL_NS, polledWatches.size() / 16 * 16 * PASS_SPACING_NS);
       polledWatches.forEach(this::enqueueWatch);
     }
-    for (int work = 0; work < TASK_WORK && !dueWatches.isEmpty(); work++) {
+    if (nowNs >= earliestCheckNs) {
+      earliestCheckNs = nowNs + Math.min(TICK_NS, sweepOrder.size() / 16 * 16 * CHECK_SPACING_NS);
+      filter.checkDeferredSlots();
+    }
+    int maxWork = Math.clamp((nowNs - lastTaskNs) / WORK_INTERVAL_NS, MIN_TASK_WORK, MAX_TASK_WORK);
+    lastTaskNs = nowNs;
+    for (int work = 0; work < maxWork && !dueWatches.isEmpty(); work++) {
       work += evaluateWatch(dueWatches.remove());
     }
     holdLogger.proposeHolds();
@@ -191,7 +232,7 @@ final class RuleScheduler implements RowTable.Listener {
       sweepOrder.addLast(watch);
       watch.sweepDue = true;
       enqueueWatch(watch);
-      remaining -= watch.isIdle() ? 3 : 1;
+      remaining -= watch.isIdle() ? 4 : 1;
     }
   }
 

@@ -394,6 +394,9 @@ final class RuleWatch {
       scanner.renewRecording(action, getCondition(action), nowMs);
       return;
     }
+    if (scheduler.hasManyHolds() && tracker.isScanRedundant(getCondition(action), nowMs)) {
+      return;
+    }
     HeldChange change = tracker.takeHeldChange();
     scanner.startScan(
         createRequest(Scope.HOLD, action),

@@ -116,8 +116,8 @@ public final class ScanService {
     boolean omitted =
         key.path().isEmpty()
             && scan.leafViews.size() == 1
-            && table != null
-            && table.isFull()
+            && (table == null ? 0 : table.getRecorderCount())
+                >= RuleScheduler.getManyHoldCount(loop)
             && !recorders.containsKey(key);
     if (!scan.recordable || omitted) {
       scan.reply.frozen().histories.add(new WeightHistory(0));

@@ -43,9 +43,6 @@ final class SourceScan implements GraphWalk.Visitor {
   /** Only for a condition on a sum. */
   final List<UnconfirmedSource> unconfirmedSources = new ArrayList<>();
 
-  /** Whether the condition depends on a {@link CarriedField} that some event has omitted. */
-  boolean hasCarriedValues;
-
   final ScanReply reply = new ScanReply();
   final List<LeafView> leafViews = new ArrayList<>();
 
@@ -203,7 +200,7 @@ final class SourceScan implements GraphWalk.Visitor {
   }
 
   private FrozenValues.Interval addInterval(long eventAgeMs, int heldAgeMs) {
-    hasCarriedValues |= assessor.hasCarriedValue;
+    reply.proven().hasCarriedValues |= assessor.hasCarriedValue;
     int frozenAgeMs = roundAge(Math.max(eventAgeMs + assessor.carriedAgeMs, cachedFeedAgeMs));
     return frozen.addSources(frozenAgeMs, heldAgeMs, assessor.weight, 1);
   }

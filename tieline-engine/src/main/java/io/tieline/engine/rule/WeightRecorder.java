@@ -144,7 +144,8 @@ abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
   /** Returns, for each step, the weight that may still turn out to have been frozen. */
   private long[] sumUnconfirmedWeights(SourceScan scan) {
     long[] weights = new long[steps.size() + 1];
-    weights[0] = scan.visitsSources && !scan.hasCarriedValues ? 0 : FrozenValues.MAX_WEIGHT;
+    weights[0] =
+        scan.visitsSources && !scan.reply.proven().hasCarriedValues ? 0 : FrozenValues.MAX_WEIGHT;
     for (SourceScan.UnconfirmedSource source : scan.unconfirmedSources) {
       int index = findFirstStep(source.activityMs(), source.version());
       weights[index] = FrozenValues.addWeights(weights[index], source.weight());
