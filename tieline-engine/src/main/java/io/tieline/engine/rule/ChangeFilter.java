@@ -98,6 +98,12 @@ final class ChangeFilter {
       }
       records[previous + NEXT] = records[offset + NEXT];
     }
+    int first = offsetsBySlot[watch.getSlot()];
+    if (first == NONE || records[first + NEXT] == NONE) {
+      holdingSlots.set(
+          watch.getSlot(),
+          first != NONE && Objects.requireNonNull(watches.get(first / STRIDE)).holding);
+    }
     watches.set(offset / STRIDE, null);
     freeOffsets.addInt(offset);
   }

@@ -85,6 +85,8 @@ final class RuleScheduler implements RowTable.Listener {
   }
 
   void close() {
+    // A successor may continue the holds.
+    holdingWatches.forEach(RuleWatch::recordSkippedVersions);
     timer.cancel();
     context.owner().getTable().removeListener(this);
   }
@@ -100,7 +102,7 @@ final class RuleScheduler implements RowTable.Listener {
   }
 
   void removeWatch(RuleWatch watch) {
-    filter.setHolding(watch, false);
+
     filter.removeWatch(watch);
     sweepOrder.remove(watch);
     polledWatches.remove(watch);

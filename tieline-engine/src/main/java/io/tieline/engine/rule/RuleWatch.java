@@ -210,14 +210,9 @@ final class RuleWatch {
    */
   void observeRow() {
     long nowMs = context.owner().getTimeMs();
-    ChangeFilter filter = scheduler.filter;
-    if (tracker.hold != null && filter.hasSkippedVersions(this)) {
-      Condition condition = getCondition(tracker.hold.action);
-      tracker.recordSkippedVersions(
-          condition, filter.getExtremeValue(this, condition.above()), filter.getLastValue(this));
-    }
+    recordSkippedVersions();
     tracker.readView(shedCondition, restoreCondition, nowMs);
-    filter.setRange(this, findUnchangedRange());
+    scheduler.filter.setRange(this, findUnchangedRange());
     selectAction(nowMs);
     // A row of mixed topology may count a source twice or not at all, so it ends no hold.
     if (tracker.hold != null
@@ -234,6 +229,15 @@ final class RuleWatch {
       tracker.continueHold(action, getCondition(action), nowMs);
     } else if (rowReason != Reason.VIEW_STALE) {
       tracker.hold = null;
+    }
+  }
+
+  void recordSkippedVersions() {
+    ChangeFilter filter = scheduler.filter;
+    if (tracker.hold != null && filter.hasSkippedVersions(this)) {
+      Condition condition = getCondition(tracker.hold.action);
+      tracker.recordSkippedVersions(
+          condition, filter.getExtremeValue(this, condition.above()), filter.getLastValue(this));
     }
   }
 

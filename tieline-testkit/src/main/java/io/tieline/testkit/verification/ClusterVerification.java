@@ -17,6 +17,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.rule.RuleFile;
 import io.tieline.testkit.verification.client.Clients;
+import io.tieline.testkit.verification.client.InhibitScenario;
 import io.tieline.testkit.verification.fault.FaultInjector;
 import io.tieline.testkit.verification.fault.FaultKind;
 import io.tieline.testkit.verification.fault.TopologyFaults;
@@ -116,9 +117,10 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
             "watching "
                 + recorder.getWorkload().getViews().stream().map(WatchedView::address).toList());
         log.accept("all copies are fresh at " + readyMs + " ms");
-        clients.startScenarios();
+        clients.startScenarios(new SplittableRandom(seed));
         faults.run(recorder, clients, random.split());
         clients.stopScenarios();
+        log.accept(clients.getInhibitScenario().formatCounts());
         loadEndMs = recorder.readClockMs();
         clients.stopProducing();
         Thread.sleep(5L * Workload.TICK_MS);
@@ -201,6 +203,7 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
     for (int index = 0; index < rules.size(); index++) {
       rules.get(index).put("name", "verify-" + index);
     }
+    rules.add(InhibitScenario.createRule(workload, webhook));
     Path file = Files.createTempFile("tieline-rules-", ".yaml");
     try {
       JsonFiles.write(file, Map.of("rules", rules));

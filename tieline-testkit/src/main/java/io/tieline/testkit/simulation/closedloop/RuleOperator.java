@@ -49,6 +49,10 @@ final class RuleOperator {
   private final int maxHeldPercent;
   private final ClusterMap map;
   private int nameIndex;
+
+  /** An inhibit can refuse a renaming. To disarm under the new name would then be a removal. */
+  private int appliedNameIndex;
+
   private boolean armed = true;
   private boolean stopped;
   private CompletableFuture<?> running = CompletableFuture.completedFuture(true);
@@ -104,7 +108,9 @@ final class RuleOperator {
             Restoration.createDefault(holdMs),
             "",
             wildcard && scoped ? ActorAddress.parse("region/R1") : null);
-    return createAdministration().replaceRules(List.of(rule));
+    return createAdministration()
+        .replaceRules(List.of(rule))
+        .thenRun(() -> appliedNameIndex = nameIndex);
   }
 
   void scheduleOperation() {
@@ -140,7 +146,7 @@ final class RuleOperator {
   private CompletableFuture<?> startOperation(Operation operation) {
     return switch (operation) {
       case ARM -> applyRule(true);
-      case DISARM -> applyRule(false);
+      case DISARM -> applyRule(appliedNameIndex != nameIndex);
       case RENAME -> {
         nameIndex++;
         yield applyRule(true);

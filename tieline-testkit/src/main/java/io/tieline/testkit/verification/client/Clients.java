@@ -57,6 +57,7 @@ public final class Clients implements AutoCloseable {
   private final List<ScenarioRunner> scenarioRunners = new ArrayList<>();
   private volatile boolean producing = true;
   private int deliveryCount;
+  private final InhibitScenario inhibits;
 
   /** Creates the clients' shared parts. The webhook listens on {@code webhookAddress}. */
   public Clients(
@@ -71,6 +72,12 @@ public final class Clients implements AutoCloseable {
     webhook.start();
     nodes =
         new NodeAccess(nodeInfos, access.credentials(), access.credentials().createHttpClient());
+    inhibits = new InhibitScenario(recorder, nodes);
+    webhook.createContext("/" + InhibitScenario.RULE_NAME, inhibits::receiveCommand);
+  }
+
+  public InhibitScenario getInhibitScenario() {
+    return inhibits;
   }
 
   public int getWebhookPort() {
@@ -142,7 +149,8 @@ public final class Clients implements AutoCloseable {
     repeatTask(Workload.TICK_MS, () -> gateway.runTick(producing ? source.get() : List.of()));
   }
 
-  public void startScenarios() {
+  public void startScenarios(SplittableRandom random) {
+    repeatTask(scenarioThreads, 0, () -> inhibits.runRound(random));
     scenarioRunners.forEach(runner -> repeatTask(scenarioThreads, 0, runner::runScenario));
   }
 

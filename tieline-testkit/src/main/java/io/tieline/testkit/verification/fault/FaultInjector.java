@@ -179,10 +179,16 @@ public final class FaultInjector implements AutoCloseable {
               () -> nodes.flipBit(node, random),
               () -> nodes.replaceDiskIfRefused(node));
       case OLD_DISK_WITH_LAGGING_PEER -> injectOldDiskWithLaggingPeer(siteNodes);
-      case SITE_ROLLBACK -> injectRollback(site, siteNodes, wait);
+      case SITE_ROLLBACK -> {
+        clients.getInhibitScenario().toggleLossOfHistory();
+        injectRollback(site, siteNodes, wait);
+        clients.getInhibitScenario().toggleLossOfHistory();
+      }
       case SITE_TAKEOVER -> {
         if (sites.size() > 1) {
+          clients.getInhibitScenario().toggleLossOfHistory();
           new SiteFaults(nodes, topology, clients).runTakeover(site, siteNodes, random, wait);
+          clients.getInhibitScenario().toggleLossOfHistory();
         }
       }
       case SITE_MOVE -> {

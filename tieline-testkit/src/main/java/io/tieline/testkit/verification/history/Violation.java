@@ -20,6 +20,7 @@ public record Violation(Check check, long timeMs, String message) {
     STALE_COMMAND(false),
     UNJUSTIFIED_COMMAND(false),
     DUPLICATE_COMMAND(false),
+    INHIBITED_COMMAND(false),
     NO_RECOVERY(false),
     SLOW_REPLY(true),
     SLOW_WRITE(true),
