@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares hold policies for one shed_above rule, without network delay or failover.
+"""Compares hold policies for one shed_above rule.
 
 Usage: model/hold.py [SEED_COUNT]. See journal/rule-confirmation.md.
 
@@ -7,7 +7,11 @@ Each source reports a constant value every 2 s from a random start until a rando
 false unless, for hold_ms before some time up to the command, the total exceeded the threshold
 without the positive values of the sources that were already cut. A command is missing if there is
 none although the total exceeds the threshold without any positive value.
+
+StoreScenario compares the present policy with ones that read the stored readings instead. Its loads
+change, its clocks can be wrong, and failovers delay the saving of its readings.
 """
+import bisect
 import random
 import sys
 from dataclasses import dataclass
@@ -18,6 +22,8 @@ PERIOD_MS = 2_000
 FEED_TIMEOUT_MS = 1_000
 SILENCE_TIMEOUT_MS = 6_200
 THRESHOLD_W = 100
+MAX_CLOCK_LAG_MS = 6_000
+MAX_PAUSED_MS = 2_000
 TIMES_MS = range(0, END_MS, STEP_MS)
 
 
@@ -117,6 +123,80 @@ class Scenario:
         return END_MS
 
 
+@dataclass
+class Reading:
+    true_ms: int
+    saved_ms: int
+    timestamp_ms: int
+    power_w: int
+
+
+class StoreScenario:
+    """Every reading is saved, and is proven: its timestamp is within MAX_CLOCK_LAG_MS of its saved time."""
+
+    def __init__(self, seed, failover_count, clock_error_ms):
+        generator = random.Random(seed)
+        self.hold_ms = generator.choice([2_000, 5_000, 10_000])
+        starts_ms = generator.sample(range(0, END_MS - 9_000, 3_000), failover_count)
+        self.failovers = [range(start_ms, start_ms + generator.randrange(1_100, 2_000, STEP_MS)) for start_ms in starts_ms]
+        self.sources = []
+        for _ in range(4):
+            error_ms = generator.randint(-clock_error_ms // STEP_MS, clock_error_ms // STEP_MS) * STEP_MS
+            power_w, readings = 0, []
+            for time_ms in range(generator.randrange(0, PERIOD_MS, STEP_MS), END_MS, PERIOD_MS):
+                power_w = generator.randint(0, 55) if generator.random() < 0.3 else power_w
+                saved_ms = next((failover.stop for failover in self.failovers if time_ms in failover), time_ms)
+                readings.append(Reading(time_ms, saved_ms, time_ms + error_ms, power_w))
+            self.sources.append(readings)
+
+    def list_conditions(self, get_time_ms, uncertainty_ms=0):
+        """Lists for each time whether the condition is met, and when the readings that confirm that are saved."""
+        timelines = [[get_time_ms(reading) for reading in readings] for readings in self.sources]
+        conditions = []
+        for time_ms in TIMES_MS:
+            total_w = confirmed_ms = 0
+            for readings, times_ms in zip(self.sources, timelines):
+                first = bisect.bisect_right(times_ms, time_ms) - 1
+                end = bisect.bisect_right(times_ms, time_ms + uncertainty_ms)
+                total_w += min(reading.power_w for reading in readings[first:end]) if first >= 0 else 0
+                confirmed_ms = max(confirmed_ms, readings[end].saved_ms if end < len(readings) else END_MS)
+            conditions.append((total_w > THRESHOLD_W, confirmed_ms))
+        return conditions
+
+    def find_command_ms(self, policy):
+        """The policy truth gives the end of the first true hold. Like P7, it allows MAX_PAUSED_MS of failovers in that."""
+        conditions = {
+            "truth": lambda: self.list_conditions(lambda reading: reading.true_ms),
+            "present": lambda: self.list_conditions(lambda reading: reading.saved_ms),
+            "saved_time": lambda: self.list_conditions(lambda reading: reading.saved_ms),
+            "timestamp": lambda: self.list_conditions(lambda reading: reading.timestamp_ms),
+            # A proven reading was measured at most MAX_CLOCK_LAG_MS before it was saved.
+            "bounded": lambda: self.list_conditions(lambda reading: reading.saved_ms, MAX_CLOCK_LAG_MS),
+        }[policy]()
+        steps = []
+        for time_ms, (is_met, confirmed_ms) in zip(TIMES_MS, conditions):
+            in_failover = any(time_ms in failover for failover in self.failovers)
+            is_paused = in_failover and (policy == "present" or (policy == "truth" and not is_met))
+            steps = steps + [is_paused] if is_met or is_paused else []
+            if sum(steps) * STEP_MS > MAX_PAUSED_MS:
+                steps = steps[steps.index(True) + 1:] if policy == "truth" else []
+            if steps.count(False) * STEP_MS > self.hold_ms:
+                return time_ms if policy == "truth" else confirmed_ms
+        return END_MS
+
+
+def print_store_policies(seed_count, failover_count, clock_error_ms):
+    print(f"failover_count={failover_count} clock_error_ms={clock_error_ms}")
+    scenarios = [StoreScenario(seed, failover_count, clock_error_ms) for seed in range(seed_count)]
+    justified_times_ms = [scenario.find_command_ms("truth") for scenario in scenarios]
+    for policy in ["present", "saved_time", "timestamp", "bounded"]:
+        commands = [(scenario.find_command_ms(policy), justified_ms) for scenario, justified_ms in zip(scenarios, justified_times_ms)]
+        delays_ms = [command_ms - justified_ms for command_ms, justified_ms in commands if command_ms < END_MS]
+        justified = [delay_ms for delay_ms in delays_ms if delay_ms >= 0]
+        print(f"  policy={policy:10} false={len(delays_ms) - len(justified):<5} justified={len(justified):<6}"
+              f" mean_delay_ms={sum(justified) // len(justified)}")
+
+
 def print_policy(scenarios, confirmation, restart):
     false_count = missing_count = 0
     delays_ms = []
@@ -143,6 +223,8 @@ def main():
                        ("history", "always"), ("history", "now"), ("history", "failure"),
                        ("sliding", "failure"), ("end", "failure")]:
             print_policy(scenarios, *policy)
+    for failover_count, clock_error_ms in [(0, 0), (6, 0), (0, 4_000), (6, 4_000)]:
+        print_store_policies(seed_count // 4, failover_count, clock_error_ms)
 
 
 if __name__ == "__main__":
