@@ -15,6 +15,17 @@
       <source>${project.basedir}/../tieline-server/src/main/resources/io/tieline/server/jvm.options</source>
       <outputDirectory>conf</outputDirectory>
     </file>
+    <file>
+      <source>${project.build.directory}/THIRD-PARTY.txt</source>
+    </file>
+    <file>
+      <source>${project.basedir}/../tieline-grid/src/main/resources/console/tieline.js</source>
+      <outputDirectory>clients/typescript/dist</outputDirectory>
+    </file>
+    <file>
+      <source>${project.basedir}/../clients/typescript/tieline.d.ts</source>
+      <outputDirectory>clients/typescript/dist</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -24,7 +35,10 @@
         <include>*.md</include>
         <include>docs/**</include>
         <include>deploy/**</include>
-        <include>journal/**</include>
+        <include>clients/typescript/package.json</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/tieline/*.py</include>
+        <include>clients/python/tieline/py.typed</include>
         <include>examples/*/*.csv</include>
         <include>examples/*/src/main/**</include>
       </includes>
