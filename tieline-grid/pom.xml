@@ -19,5 +19,10 @@
       <artifactId>tieline-csv</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -40,6 +40,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         topology = directory / "topology.csv"
         rows = ["meter_id,transformer_id,substation_id,region_id,site", "M1,T1,S1,R1,a", "M2,T2,S2,R2,b"]
+        rows += ["M3,T3,S3,R3,b"]
         rows += [f"F{index},TF{index},SF,RF,b" for index in range(FEED_METER_COUNT)]
         topology.write_text("\n".join(rows) + "\n")
         start = [LAUNCHER, "local", "start", "--directory", directory, "--topology", topology, "--nodes-per-site", "1"]
@@ -47,6 +48,22 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         stop = [LAUNCHER, "local", "stop", "--directory", directory]
         cls.addClassCleanup(subprocess.run, stop, check=True, stdout=subprocess.DEVNULL)
         cls.nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+
+    async def test_follower_gets_the_start_and_the_end_of_an_outage(self):
+        async with Client(self.nodes[0]["http_url"]) as client, asyncio.timeout(60):
+            pages = client.follow_events(view="transformer/T3", view_type=["meter"])
+            events = []
+            for voltage_mv in (0, 230_000):
+                reading = {"meter_id": "M3", "timestamp_ms": time.time_ns() // 1_000_000, "power_w": 0}
+                await post_until_decided(client, {**reading, "voltage_mv": voltage_mv})
+                while not (page := await anext(pages)).events:
+                    self.assertFalse(page.gap)
+                events += page.events
+            self.assertEqual([event.type for event in events], ["outage_start", "outage_end"])
+            self.assertEqual(events[1].value["start_unix_ms"], events[0].unix_ms)
+            self.assertEqual((await client.read_events(view="meter/M3", type="outage_end")).events, events[1:])
+            with self.assertRaisesRegex(TielineError, "cursor must be"):
+                await anext(client.follow_events(cursor="invalid"))
 
     async def test_copy_turns_stale_while_the_node_is_frozen(self):
         async with Client(self.nodes[0]["http_url"]) as client:

@@ -1,4 +1,4 @@
-"""Ingest over HTTP, and links over the WebSocket."""
+"""Ingest and events over HTTP, and links over the WebSocket."""
 
 import asyncio
 import itertools
@@ -7,16 +7,19 @@ import logging
 import urllib.parse
 from collections import defaultdict, deque
 from dataclasses import dataclass, fields, replace
-from typing import Any, Iterable, Mapping, Sequence
+from typing import Any, AsyncIterator, Iterable, Mapping, Sequence
 
 from websockets.exceptions import WebSocketException
 
+from tieline.events import EventPage
 from tieline.subscription import Clock, Proof, Row, Subscription
 from tieline.transport import TielineError, Transport
 
 SILENCE_TIMEOUT_S = 1.0
 RECONNECT_DELAY_S = 0.1
 REFUSAL_RETRY_DELAY_MS = 1000
+FOLLOW_WAIT_MS = 4000
+FOLLOW_RETRY_DELAY_S = 1.0
 REQUEST_FRAME_BYTES = 32 << 10
 # Per received frame, so that requests neither delay credit nor cause more errors than a node buffers.
 MAX_REQUEST_FRAME_COUNT = 4
@@ -44,7 +47,7 @@ class Client:
                 self._urls.append(url.rstrip("/"))
         if not self._urls:
             raise ValueError("urls must name at least one node")
-        self._post_url_index = 0
+        self._request_url_index = 0
         self._clock = Clock()
         self._link_ids = itertools.count(1)
         self._subscriptions: dict[int, Subscription] = {}
@@ -89,23 +92,51 @@ class Client:
         Set an event's "measured_ms" only from a clock that is known to be correct; the client never sets it.
         """
         path = f"/v1/{urllib.parse.quote(collection, safe='')}"
-        body = json.dumps(events).encode()
-        first_index = index = self._post_url_index
-        while True:
-            next_index = (index + 1) % len(self._urls)
-            try:
-                reply = await asyncio.to_thread(self._transport.post_events, self._urls[index] + path, body)
-                break
-            except OSError:
-                index = next_index
-                if index == first_index:
-                    raise
+        reply = await self._send_request(path, json.dumps(events).encode(), "saved_count")
         # A node that is cut off from the owners answers "retry" for as long as it is used.
-        needs_retry = any(error["result"] == "retry" for error in reply["errors"])
-        self._post_url_index = next_index if needs_retry else index
+        if any(error["result"] == "retry" for error in reply["errors"]):
+            self._request_url_index = (self._request_url_index + 1) % len(self._urls)
         return IngestResult(
             reply["saved_count"], reply["duplicate_count"], reply["errors"], reply.get("not_shown_count", 0)
         )
+
+    async def read_events(self, **parameters: str | int | Sequence[str]) -> EventPage:
+        """Reads one page of the event log. parameters are those of GET /v1/events; type may be a list."""
+        values = {
+            name: value if isinstance(value, (str, int)) else ",".join(value) for name, value in parameters.items()
+        }
+        reply = await self._send_request(f"/v1/events?{urllib.parse.urlencode(values)}", None, "events")
+        return EventPage.parse_reply(reply)
+
+    async def follow_events(self, **parameters: str | int | Sequence[str]) -> AsyncIterator[EventPage]:
+        """Yields the pages of the event log as it grows; an empty one at least every few seconds while a node answers.
+
+        It retries without end, and raises only a refusal. Store next_cursor, and pass it as cursor to resume later.
+        """
+        parameters["wait_ms"] = FOLLOW_WAIT_MS
+        while True:
+            try:
+                page = await self.read_events(**parameters)
+            except OSError as error:
+                logging.getLogger(__name__).warning("no node returned events: %r", error)
+                await asyncio.sleep(FOLLOW_RETRY_DELAY_S)
+                continue
+            parameters["cursor"] = page.next_cursor
+            yield page
+
+    async def _send_request(self, path: str, body: bytes | None, reply_member: str) -> Any:
+        """Returns the reply of the first node that answers, and tries each node at most once."""
+        first_index = index = self._request_url_index
+        while True:
+            try:
+                url = self._urls[index] + path
+                reply = await asyncio.to_thread(self._transport.send_request, url, body, reply_member)
+                self._request_url_index = index
+                return reply
+            except OSError:
+                index = (index + 1) % len(self._urls)
+                if index == first_index:
+                    raise
 
     async def _maintain_links(self) -> None:
         for url in itertools.cycle(self._urls):

@@ -63,8 +63,11 @@ class Transport:
         if self._headers and parts.scheme == "http" and not is_loopback(url):
             raise ValueError(f"a token requires https:// unless the host is loopback, got {url!r}")
 
-    def post_events(self, url: str, body: bytes) -> Any:
-        """Returns the node's ingest reply. Raises OSError if another node may succeed, otherwise TielineError."""
+    def send_request(self, url: str, body: bytes | None, reply_member: str) -> Any:
+        """Sends a POST, or a GET without body, and returns the reply if it has reply_member.
+
+        Raises OSError if another node may succeed, otherwise TielineError.
+        """
         # Without further handlers, the opener follows no redirect and returns responses of any status.
         opener = urllib.request.OpenerDirector()
         opener.add_handler(urllib.request.HTTPHandler())
@@ -81,7 +84,7 @@ class Transport:
             reply = dict(json.loads(content))
         except (ValueError, TypeError):
             reply = {}
-        if "saved_count" in reply:
+        if reply_member in reply:
             return reply
         message = reply.get("detail") or f"{url} answered with status {status} and no Tieline reply"
         refused = 400 <= status < 500 and status not in (408, 429)

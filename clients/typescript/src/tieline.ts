@@ -23,6 +23,40 @@ export interface IngestResult {
   errors: { index: number; result: "retry" | "rejected"; reason: string; message?: string }[];
 }
 
+export interface RecordedEvent {
+  id: string;
+  type: string;
+  view: string;
+  /** A source's view. */
+  parent: string | null;
+  site: string;
+  unix_ms: number;
+  recorded_unix_ms: number;
+  value: Readonly<Record<string, number | boolean | string>>;
+}
+
+export interface EventPage {
+  events: RecordedEvent[];
+  next_cursor: string;
+  has_more: boolean;
+  /** Events after the request's cursor may have expired or been rolled back. */
+  gap: boolean;
+  /** Their events are on later pages. */
+  unreachable_sites: string[];
+}
+
+/** The parameters of `GET /v1/events`. */
+export interface EventQuery {
+  view?: string;
+  type?: string | string[];
+  view_type?: string | string[];
+  from_unix_ms?: number;
+  to_unix_ms?: number;
+  order?: "oldest_first" | "newest_first";
+  limit?: number;
+  cursor?: string;
+}
+
 export interface ClientOptions {
   /** Requires each URL to be https:// or loopback. */
   token?: string;
@@ -80,6 +114,8 @@ const UPTIME_RESOLUTION_MS = 10;
 const SILENCE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+const FOLLOW_WAIT_MS = 4000;
+const FOLLOW_RETRY_DELAY_MS = 1000;
 /** At three bytes per character, a frame stays within the 64 KiB that every node accepts. */
 const REQUEST_FRAME_CHARACTERS = 16 << 10;
 const REFUSAL_RETRY_DELAY_MS = 1000;
@@ -92,6 +128,16 @@ interface NodeProcess {
 /** Linux's uptime includes sleep and never steps. A browser has no such clock. */
 const nodeProcess = (globalThis as { process?: NodeProcess }).process;
 const operatingSystem = nodeProcess?.platform === "linux" ? nodeProcess.getBuiltinModule?.("node:os") : undefined;
+
+function isRefusal(error: unknown): boolean {
+  const status = (error as Error).cause;
+  return typeof status === "number" && status >= 400 && status < 500 && ![408, 429].includes(status);
+}
+
+function createEventPath(parameters: object): string {
+  const entries = Object.entries(parameters).filter(([, value]) => value !== undefined);
+  return `/v1/events?${new URLSearchParams(entries.map(([name, value]) => [name, String(value)]))}`;
+}
 
 function checkUrl(text: string, hasToken: boolean): void {
   const { protocol, hostname } = new URL(text);
@@ -210,6 +256,28 @@ export class Client {
     return result;
   }
 
+  /** Reads one page of the event log. */
+  readEvents(query: EventQuery = {}): Promise<EventPage> {
+    return this.request<EventPage>(createEventPath(query));
+  }
+
+  /**
+   * Yields the pages of the event log as it grows; an empty one at least every few seconds while a node answers.
+   * It retries until `signal` is aborted, and throws only a refusal. Store `next_cursor` to resume later.
+   */
+  async *followEvents(query: Omit<EventQuery, "order"> = {}, signal?: AbortSignal): AsyncGenerator<EventPage> {
+    for (let cursor = query.cursor; !signal?.aborted;) {
+      const path = createEventPath({ ...query, cursor, wait_ms: FOLLOW_WAIT_MS });
+      const page = await this.request<EventPage>(path).catch((error) => {
+        if (isRefusal(error)) throw error;
+        return new Promise<null>((resolve) => setTimeout(resolve, FOLLOW_RETRY_DELAY_MS, null));
+      });
+      if (page === null || signal?.aborted) continue;
+      cursor = page.next_cursor;
+      yield page;
+    }
+  }
+
   /**
    * Sends a GET request, or a POST with `body`, and tries each node at most once until one serves or refuses it.
    * Throws on a problem reply, with the HTTP status as the error's cause.
@@ -222,9 +290,7 @@ export class Client {
         this.requestUrlIndex = index;
         return content;
       } catch (error) {
-        const status = (error as Error).cause;
-        const refused = typeof status === "number" && status >= 400 && status < 500 && ![408, 429].includes(status);
-        if (refused || index === lastIndex) throw error;
+        if (isRefusal(error) || index === lastIndex) throw error;
       }
     }
   }

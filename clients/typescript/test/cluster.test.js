@@ -19,7 +19,10 @@ async function postUntilDecided(client, ...readings) {
 }
 
 before(async () => {
-  writeFileSync(topologyFile, `meter_id,transformer_id,substation_id,region_id,site\n${HOSTILE_ID},T1,S1,R1,site-a\n`);
+  writeFileSync(
+    topologyFile,
+    `meter_id,transformer_id,substation_id,region_id,site\n${HOSTILE_ID},T1,S1,R1,site-a\nM2,T2,S2,R1,site-a\n`,
+  );
   nodes = await startCluster();
 });
 
@@ -52,4 +55,26 @@ test("the client saves a reading once, and its copy turns stale while the node i
     process.kill(nodes[0].pid, "SIGCONT");
   }
   await waitUntil(() => subscription.read().status !== "stale");
+});
+
+test("a follower gets the start and the end of an outage, and a refusal ends it", async () => {
+  const client = new Client(nodes[0].http_url);
+  const postVoltage = (voltage_mv) =>
+    postUntilDecided(client, { meter_id: "M2", timestamp_ms: Date.now(), power_w: 0, voltage_mv });
+  await postVoltage(0);
+  const events = [];
+  for await (const page of client.followEvents(
+    { view: "substation/S2", view_type: ["meter"] },
+    AbortSignal.timeout(60_000),
+  )) {
+    events.push(...page.events);
+    if (events.length >= 2) break;
+    if (page.events.length > 0) await postVoltage(230_000);
+  }
+  assert.deepEqual(
+    events.map(({ type, view }) => `${type} ${view}`),
+    ["outage_start meter/M2", "outage_end meter/M2"],
+  );
+  assert.deepEqual((await client.readEvents({ view: "meter/M2", type: "outage_end" })).events, events.slice(1));
+  await assert.rejects(client.followEvents({ cursor: "invalid" }).next(), /cursor must be/);
 });

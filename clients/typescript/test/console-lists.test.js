@@ -7,7 +7,7 @@ import { basename, extname, join } from "node:path";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { WebSocketServer } from "ws";
 import { launchBrowser } from "./browser.js";
-import { directory, root } from "./local-cluster.js";
+import { directory, root, waitUntil } from "./local-cluster.js";
 
 const OUTAGES = '[aria-label="Outages"]';
 const CONTENT_TYPES = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
@@ -18,7 +18,7 @@ let server;
 let node;
 
 function listMatches(name, { searchParams }) {
-  const matches = (node.matchesByQuery[name] ?? []).filter(({ view }) =>
+  const matches = (node.matchesByQuery[name.replace("grouped_", "")] ?? []).filter(({ view }) =>
     view.slice(view.indexOf("/") + 1).includes(searchParams.get("search") ?? ""),
   );
   const start = Number(searchParams.get("cursor"));
@@ -33,7 +33,12 @@ function listMatches(name, { searchParams }) {
 
 function createReply(url) {
   if (url.pathname.startsWith("/v1/queries/")) return listMatches(basename(url.pathname), url);
+  if (url.pathname.startsWith("/v1/history/")) {
+    node.historyUrls.push(url);
+    return { step_ms: 10_000, samples: node.samples, unreachable_sites: node.unreachableSites };
+  }
   const replies = {
+    "/v1/events": { events: node.events, has_more: false, unreachable_sites: node.unreachableSites },
     "/v1/cluster": {
       node: { name: "a-1", site: "a" },
       nodes: [{ site: "a" }, { site: "b" }],
@@ -54,7 +59,17 @@ function createReply(url) {
     },
   };
   const parents = /^\/v1\/views\/meter\/./.test(decodeURIComponent(url.pathname)) ? ["transformer/T1"] : [];
-  return replies[url.pathname] ?? { parents, sites: node.sites, decisions: [], feeds: [], unreachable_sites: [] };
+  return (
+    replies[url.pathname] ?? {
+      parents,
+      inputs: [],
+      readings: [],
+      sites: node.sites,
+      decisions: [],
+      feeds: [],
+      unreachable_sites: [],
+    }
+  );
 }
 
 function handleRequest(request, response) {
@@ -62,7 +77,9 @@ function handleRequest(request, response) {
   if (!url.pathname.startsWith("/v1/")) {
     const name = basename(url.pathname) || "index.html";
     response.setHeader("Content-Type", CONTENT_TYPES[extname(name)]);
-    response.end(readFileSync(join(root, "tieline-grid/src/main/resources/console", name)));
+    const library = url.pathname.startsWith("/webjars/uplot/");
+    const source = library ? "clients/typescript/node_modules/uplot/dist" : "tieline-grid/src/main/resources/console";
+    response.end(readFileSync(join(root, source, name)));
   } else if (!node.paused) {
     response.end(JSON.stringify(createReply(url)));
   }
@@ -109,6 +126,9 @@ before(async () => {
 beforeEach(async () => {
   node = {
     matchesByQuery: {},
+    events: [],
+    samples: [],
+    historyUrls: [],
     valuesByView: { "region_local/R1@a": { meter_count: 10 } },
     unreachableSites: [],
     sites: [],
@@ -131,10 +151,10 @@ after(async () => {
 });
 
 test("a list that has shrunk returns to its first page", async () => {
-  setOutages(1, 2, 3, 4, 5, 6);
-  await browser.waitForText(OUTAGES, /^Outages 6/);
+  setOutages(...Array.from({ length: 51 }, (_, index) => index + 1));
+  await browser.waitForText(OUTAGES, /^Outages 51/);
   await browser.page.click(`${OUTAGES} button:last-child`);
-  await browser.waitForText(`${OUTAGES} tbody a`, /^transformer\/T6$/);
+  await browser.waitForText(`${OUTAGES} tbody a`, /^transformer\/T51$/);
   setOutages(7);
   await browser.waitForText(`${OUTAGES} tbody a`, /^transformer\/T7$/);
 });
@@ -264,4 +284,66 @@ test("the page of a meter with the id '.' links to its transformer", async () =>
   await browser.openPage("view=meter/.");
   await browser.waitForText("article", /1 W/);
   await browser.waitForText("nav a", /^transformer\/T1$/);
+});
+
+/** Returns the colours in the column of the chart at `fraction` of its time axis. */
+function listChartColors(fraction) {
+  return browser.page.evaluate((fraction) => {
+    const [canvas, area] = ["canvas", ".u-over"].map((selector) => document.querySelector(`.chart ${selector}`));
+    const x = Math.round(area.offsetLeft + fraction * area.offsetWidth);
+    const { data } = canvas.getContext("2d").getImageData(x, area.offsetTop, 1, area.offsetHeight);
+    const colors = new Set();
+    for (let offset = 0; offset < data.length; offset += 4) {
+      if (data[offset] > data[offset + 2] + 40) colors.add("red");
+      if (data[offset + 2] > data[offset] + 40) colors.add("blue");
+    }
+    return [...colors].join();
+  }, fraction);
+}
+
+test("a trend shades its stale interval, draws no value in it, and goes back a week", async () => {
+  const startMs = Date.now() - 600_000;
+  node.samples = Array.from({ length: 60 }, (_, index) => ({
+    unix_ms: startMs + 10_000 * index,
+    ...(index >= 20 && index < 40
+      ? { min: null, mean: null, max: null, status: "stale" }
+      : { min: 900 + index, mean: 1000 + index, max: 1100 + index, status: "fresh" }),
+  }));
+  await browser.openPage("view=substation/S1");
+  await browser.waitForText('[aria-label="Trend"] .summary', /^From 900 W to 1.16 kW. ■ Stale, and shaded: .* to /);
+  assert.equal(await browser.page.title(), "substation/S1 · Tieline");
+  await waitUntil(async () => (await listChartColors(0.15)) === "blue");
+  assert.equal(await listChartColors(0.5), "red");
+  assert.equal(await listChartColors(0.85), "blue");
+  await browser.saveScreenshot("trend");
+  await browser.page.select('select[aria-label="Range"]', "1 week");
+  await waitUntil(() => Date.now() - node.historyUrls.at(-1).searchParams.get("from_unix_ms") >= 7 * 86_400_000);
+});
+
+test("the timeline has one row for the ninety transformers of a dark substation", async () => {
+  const unix_ms = Date.now();
+  const createOutage = (index, parent_view) => ({
+    id: `1-0-${index}`,
+    type: "outage_start",
+    view: `transformer/T${index}`,
+    unix_ms: unix_ms + index,
+    value: { parent_view, matching_source_count: 7, meter_count: 50 },
+  });
+  node.events = [
+    ...Array.from({ length: 90 }, (_, index) => createOutage(index, "substation/S1")),
+    createOutage(90, "substation/S2"),
+    {
+      id: "1-0-91",
+      type: "decision",
+      view: "region/R1",
+      unix_ms: unix_ms + 91,
+      value: { rule: "peak", action: "shed" },
+    },
+  ];
+  await browser.waitForText(
+    '[aria-label="Timeline"] tbody tr',
+    /^.* decision region\/R1 peak · shed\n.* ✕ outage transformer\/T90 7 of 50 meters\n.* ✕ outage substation\/S1 90 transformers$/,
+  );
+  node.unreachableSites = ["b"];
+  await browser.waitForText('[aria-label="Timeline"] .notice', /INCOMPLETE: no answer from b/);
 });

@@ -277,23 +277,26 @@ test("outages and lost gateways are listed with their starts, and each of their 
     [0, 1].map((index) => [`lost-${index}`, { timestamp_ms, power_w: 900 }]),
     "?feed=gateway-7",
   );
-  await runInBrowsers((browser) => browser.waitForText(OUTAGES, /T-silent/));
+  await runInBrowsers((browser) => browser.waitForText(OUTAGES, /substation\/S-dark .* 180 of 180/));
   const { matches } = JSON.parse(await runTieline("query", "outages", "substation/S-dark", "--json"));
   assert.equal(matches.length, 3);
   await runInBrowsers(async (browser) => {
     await browser.waitForText('[aria-label="Behind a lost gateway"]', /T-lost .* gateway-7 2 of 2/);
     await browser.waitForText('[aria-label="Feeds"] tbody tr', /^gateway-7 ■ LOST.*\n.*● live/);
+    assert.doesNotMatch((await browser.listTexts(OUTAGES)).join(), /T-(silent|zero|gasp)/);
+    await browser.waitForText('[aria-label="Timeline"]', /✕ outage substation\/S-dark 3 transformers/);
+    await browser.saveScreenshot("timeline");
     for (const { view, since_unix_ms } of matches) {
       await browser.openPage(`view=${view}`);
       await browser.waitForText("article", /✕ OUT .*Meters 60 · Dark meters 60( · Held power.*)?$/);
       await browser.waitForText(OUTAGES, new RegExp(view + createTimePattern(since_unix_ms)));
       const status = view.endsWith("silent") ? "▲ MISSING" : "✕ OUT";
-      await browser.waitForText(`${METERS} tbody .badge`, new RegExp(`^(${status}.*(\n|$)){60}$`));
+      await browser.waitForText(`${METERS} tbody .badge`, new RegExp(`^(${status}.*(\n|$)){50}$`));
     }
     await browser.saveScreenshot("transformer");
     await browser.waitForText(MISSING_METERS, /^Missing meters 60 .*silent-0 /);
     await browser.page.click(`${MISSING_METERS} button:last-child`);
-    await browser.waitForText(`${MISSING_METERS} tbody tr`, /^meter\/silent-5 /);
+    await browser.waitForText(`${MISSING_METERS} tbody tr`, /^meter\/silent-50 /);
     await browser.page.mouse.move(0, 0);
     await browser.openPage("");
   });
@@ -476,6 +479,17 @@ test("a dispatcher inhibits, releases, sheds and restores after a confirmation, 
   assert.deepEqual(statuses, Array(6).fill(403));
 });
 
+test("a region's page has its title, its substations and its recorded trend", () =>
+  runInBrowsers(async (browser) => {
+    await browser.openPage("view=region/R1");
+    assert.equal(await browser.page.title(), "region/R1 · Tieline");
+    await browser.waitForText('[aria-label="Substations"]', /substation\/S-extra.*substation\/S-far|S-far.*S-extra/);
+    await browser.waitForText('[aria-label="Trend"] .summary', /^From [\d.]+ .?W to [\d.]+ .?W. ■ Stale, and shaded/);
+    await browser.saveScreenshot("region");
+    await browser.openPage("view=meter/pair0-0");
+    await browser.waitForText('[aria-label="Trend"] .summary', /^From 500 W to 500 W/);
+  }));
+
 test("every page fits a screen of 390 px", () =>
   runInBrowsers(async (browser) => {
     await browser.page.setViewport({ width: 390, height: 800 });
@@ -489,6 +503,11 @@ test("every page fits a screen of 390 px", () =>
       await browser.openPage(fragment);
       await browser.waitForText(".notice", /^$/);
       assert.ok((await browser.page.evaluate(() => document.documentElement.scrollWidth)) <= 390, fragment);
+      const clippedCount = await browser.page.$$eval(
+        ".table, .card",
+        (elements) => elements.filter((element) => element.scrollWidth > element.clientWidth + 1).length,
+      );
+      assert.equal(clippedCount, 0, fragment);
     }
     await browser.saveScreenshot("narrow");
     await browser.page.setViewport(DESKTOP_VIEWPORT);

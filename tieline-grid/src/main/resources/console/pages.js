@@ -4,30 +4,26 @@ import { cluster, listRegions } from "./cluster.js";
 import { createFeedPanel } from "./feeds.js";
 import { formatCount, formatWords, splitViewName } from "./format.js";
 import { readView } from "./live-view.js";
-import { createQueryPanel, METERS, MISSING_METERS, PROBLEM_QUERIES, TRANSFORMERS } from "./queries.js";
-import { Resource } from "./resource.js";
+import { createQueryPanel, GROUPED_OUTAGES, METERS, MISSING_METERS, PROBLEM_QUERIES, TRANSFORMERS } from "./queries.js";
+import { createPath, Resource } from "./resource.js";
 import { createDecisionPanel, createRuleBanner, createRulePanels } from "./rules.js";
 import { createSiteCards } from "./sites.js";
-import { createPagedTable, createPanel } from "./tables.js";
+import { loadSubstations } from "./substations.js";
+import { createPagedTable, createPanel, PAGE_SIZE } from "./tables.js";
+import { createTimelinePanel } from "./timeline.js";
+import { createTrendPanel } from "./trend.js";
 import { createCard, createFieldList, createLiveColumns } from "./views.js";
 import { addAction, createLink, createList, createText, createWidget } from "./widgets.js";
 
-const PROBLEM_PAGE_SIZE = 5;
-const VIEW_PAGE_SIZE = 25;
-const METER_PAGE_SIZE = 100;
+const SUBSTATION_INTERVAL_MS = 30_000;
 const AREA_SORT_FIELDS = ["overloaded_transformer_count", "dark_meter_count", "unreachable_meter_count"];
-
-/** @param {string} resource @param {string} name */
-function createPath(resource, name) {
-  const { type, id } = splitViewName(name);
-  // The browser removes the path segments "." and "..".
-  const separator = /^\.\.?$/.test(id) ? "%2F" : "/";
-  return `/v1/${resource}/${encodeURIComponent(type)}${separator}${encodeURIComponent(id)}`;
-}
 
 /** @param {{ view?: string }} filter */
 function createProblemPanels(filter) {
-  const panels = PROBLEM_QUERIES.map((query) => createQueryPanel(query, filter, PROBLEM_PAGE_SIZE));
+  const spansSubstations = !/^(substation|transformer)\//.test(filter.view ?? "");
+  const panels = PROBLEM_QUERIES.with(0, spansSubstations ? GROUPED_OUTAGES : PROBLEM_QUERIES[0]).map((query) =>
+    createQueryPanel(query, filter, PAGE_SIZE),
+  );
   return createWidget("div", "columns", ...panels);
 }
 
@@ -48,7 +44,7 @@ function createAreaPanel(title, resource, listNames) {
     title,
     resource,
     count,
-    createPagedTable(columns, listViews, (item) => item.view, VIEW_PAGE_SIZE),
+    createPagedTable(columns, listViews, (item) => item.view, PAGE_SIZE),
   );
 }
 
@@ -62,6 +58,8 @@ function createOverview() {
       (region) => region.globalView,
       (getRegion) => createCard(getRegion().globalView),
     ),
+    createTrendPanel(() => listRegions().map((region) => region.globalView)),
+    createTimelinePanel(""),
     createSiteCards(),
     ...createRulePanels(),
     createWidget("div", "columns", createDecisionPanel(), createFeedPanel()),
@@ -80,16 +78,20 @@ function createParentLinks(name) {
 /** @param {string} view */
 function createContentPanels(view) {
   const { type } = splitViewName(view);
-  if (type === "meter") return [createQueryPanel(MISSING_METERS, { view }, 1)];
-  const panels = [createProblemPanels({ view }), createQueryPanel(TRANSFORMERS, { view }, VIEW_PAGE_SIZE)];
-  if (type === "transformer") panels.push(createQueryPanel(METERS, { view }, METER_PAGE_SIZE));
-  if (type === "region_local") {
-    /** @type {Resource<{ inputs: string[] }>} */
-    const inputs = new Resource(`${createPath("inputs", view)}?limit=10000`);
-    const listSubstations = () =>
-      inputs.reply?.inputs.filter((input) => splitViewName(input).type === "substation") ?? [];
-    panels.splice(1, 0, createAreaPanel("Substations wholly in this site", inputs, listSubstations));
+  if (type === "meter") return [createQueryPanel(MISSING_METERS, { view }, 1), createTimelinePanel(view)];
+  const panels = [createProblemPanels({ view }), createQueryPanel(TRANSFORMERS, { view }, PAGE_SIZE)];
+  if (type === "transformer") panels.push(createQueryPanel(METERS, { view }, PAGE_SIZE));
+  if (type.startsWith("region")) {
+    const listParts = () =>
+      listRegions().find((region) => [region.view, region.globalView].includes(view))?.localViews ?? [view];
+    const resource = new Resource("", SUBSTATION_INTERVAL_MS, () => loadSubstations(listParts()));
+    panels.splice(
+      1,
+      0,
+      createAreaPanel("Substations", resource, () => resource.reply?.substations ?? []),
+    );
   }
+  panels.splice(1, 0, createTimelinePanel(view));
   return panels;
 }
 
@@ -105,6 +107,7 @@ function createDetail(name) {
     createText("h1", "", describeView),
     createParentLinks(name),
     createCard(name),
+    createTrendPanel(() => [name]),
     ...createContentPanels(name),
     ...createRulePanels(name),
     createFieldList(name),
@@ -128,8 +131,9 @@ function createSearch(text) {
   return [
     createWidget("h1", "", `Search: ${text}`),
     createAreaPanel("Regions and substations", cluster, listAreas),
-    createQueryPanel(TRANSFORMERS, { search: getSearch("transformer") }, VIEW_PAGE_SIZE),
-    createQueryPanel(METERS, { search: getSearch("meter") }, VIEW_PAGE_SIZE),
+    createQueryPanel(TRANSFORMERS, { search: getSearch("transformer") }, PAGE_SIZE),
+    createQueryPanel(METERS, { search: getSearch("meter") }, PAGE_SIZE),
+    createTrendPanel(listAreas),
   ];
 }
 
@@ -138,12 +142,16 @@ function createSections(parameters) {
   const [view, search] = [parameters.get("view"), parameters.get("search")];
   if (view) return createDetail(view);
   if (search) return createSearch(search);
+  const listSubstations = () => cluster.reply?.substations ?? [];
   return parameters.has("substations")
-    ? [createAreaPanel("Substations", cluster, () => cluster.reply?.substations ?? [])]
+    ? [createAreaPanel("Substations", cluster, listSubstations), createTrendPanel(listSubstations)]
     : createOverview();
 }
 
 /** @param {string} fragment */
 export function createPage(fragment) {
-  return createWidget("div", "page", createRuleBanner(), ...createSections(new URLSearchParams(fragment)));
+  const parameters = new URLSearchParams(fragment);
+  const search = parameters.get("search") && `Search: ${parameters.get("search")}`;
+  document.title = `${parameters.get("view") || search || (parameters.has("substations") ? "Substations" : "Overview")} · Tieline`;
+  return createWidget("div", "page", createRuleBanner(), ...createSections(parameters));
 }

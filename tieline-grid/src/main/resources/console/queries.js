@@ -6,6 +6,7 @@
 /** `status` colours a count above 0. @typedef {{ name: string, title: string, status: string, columns: Column<Match>[] }} Query */
 
 import { formatCount, formatField, formatLabel, formatTime, NO_VALUE, splitViewName } from "./format.js";
+import { readView } from "./live-view.js";
 import { Resource } from "./resource.js";
 import { createPager, createPanel, createTable, createTextColumn } from "./tables.js";
 import { createLiveColumns, createValue, NAME_COLUMN } from "./views.js";
@@ -41,6 +42,11 @@ function createOverloadColumn(field) {
         ),
       ),
   };
+}
+
+/** @param {ViewValue | null} value */
+function formatDarkMeters(value) {
+  return `${formatCount(value?.dark_meter_count)} of ${formatCount(value?.meter_count)}`;
 }
 
 /** @param {Match} meter */
@@ -81,11 +87,7 @@ export const PROBLEM_QUERIES = [
       SINCE_COLUMN,
       createTextColumn("Site", (match) => match.site),
       createTextColumn("Evidence", ({ value }) => (value.is_confirmed ? "✕ last gasp" : "▲ unconfirmed")),
-      createTextColumn(
-        "Dark meters",
-        ({ value }) => `${formatCount(value.dark_meter_count)} of ${formatCount(value.meter_count)}`,
-        true,
-      ),
+      createTextColumn("Dark meters", ({ value }) => formatDarkMeters(value), true),
     ],
   },
   {
@@ -112,6 +114,21 @@ export const PROBLEM_QUERIES = [
   },
   MISSING_METERS,
 ];
+
+/** A match with a parent stands for that substation, all of which is dark. @type {Query} */
+export const GROUPED_OUTAGES = {
+  ...PROBLEM_QUERIES[0],
+  name: "grouped_outages",
+  columns: [
+    { label: NAME_COLUMN.label, createCell: (getMatch) => createLink(() => getMatch().parent ?? getMatch().view) },
+    ...PROBLEM_QUERIES[0].columns.slice(1, -1),
+    createTextColumn(
+      "Dark meters",
+      ({ parent, value }) => formatDarkMeters(parent ? readView(parent).value : value),
+      true,
+    ),
+  ],
+};
 
 /** @type {Query} */
 export const TRANSFORMERS = {

@@ -1,4 +1,4 @@
-import { formatDuration } from "./format.js";
+import { formatDuration, splitViewName } from "./format.js";
 import { client, requestJson } from "./session.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -8,6 +8,14 @@ const DISCONNECTED_MAX_AGE_MS = 800;
 
 /** During a split, a query can take two timeouts of 1.2 s. */
 const MAX_REQUEST_DURATION_MS = 2500;
+
+/** @param {string} resource @param {string} name */
+export function createPath(resource, name) {
+  const { type, id } = splitViewName(name);
+  // The browser removes the path segments "." and "..".
+  const separator = /^\.\.?$/.test(id) ? "%2F" : "/";
+  return `/v1/${resource}/${encodeURIComponent(type)}${separator}${encodeURIComponent(id)}`;
+}
 
 /**
  * A reply that is requested periodically for as long as `refresh` is called. A failure keeps the last reply.

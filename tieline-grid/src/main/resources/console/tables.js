@@ -4,6 +4,8 @@
 
 import { addAction, addStatus, createList, createText, createWidget } from "./widgets.js";
 
+export const PAGE_SIZE = 50;
+
 /**
  * @template T
  * @typedef {{ label: string, numeric?: boolean, createCell: (getItem: () => T) => Widget }} Column
@@ -28,7 +30,12 @@ export function createTable(columns, listItems, getKey) {
     createWidget(
       "tr",
       "",
-      ...columns.map(({ numeric, createCell }) => createWidget("td", numeric ? "number" : "", createCell(getItem))),
+      ...columns.map(({ label, numeric, createCell }) => {
+        const cell = createWidget("td", numeric ? "number" : "", createCell(getItem));
+        // A narrow screen has no header row.
+        cell.element.setAttribute("data-label", label);
+        return cell;
+      }),
     ),
   );
   const head = createWidget("thead", "", createWidget("tr", "", ...headers));

@@ -5,12 +5,22 @@ const UPTIME_RESOLUTION_MS = 10;
 const SILENCE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+const FOLLOW_WAIT_MS = 4000;
+const FOLLOW_RETRY_DELAY_MS = 1000;
 /** At three bytes per character, a frame stays within the 64 KiB that every node accepts. */
 const REQUEST_FRAME_CHARACTERS = 16 << 10;
 const REFUSAL_RETRY_DELAY_MS = 1000;
 /** Linux's uptime includes sleep and never steps. A browser has no such clock. */
 const nodeProcess = globalThis.process;
 const operatingSystem = nodeProcess?.platform === "linux" ? nodeProcess.getBuiltinModule?.("node:os") : undefined;
+function isRefusal(error) {
+    const status = error.cause;
+    return typeof status === "number" && status >= 400 && status < 500 && ![408, 429].includes(status);
+}
+function createEventPath(parameters) {
+    const entries = Object.entries(parameters).filter(([, value]) => value !== undefined);
+    return `/v1/events?${new URLSearchParams(entries.map(([name, value]) => [name, String(value)]))}`;
+}
 function checkUrl(text, hasToken) {
     const { protocol, hostname } = new URL(text);
     if (protocol !== "http:" && protocol !== "https:")
@@ -123,6 +133,28 @@ export class Client {
             this.requestUrlIndex++;
         return result;
     }
+    /** Reads one page of the event log. */
+    readEvents(query = {}) {
+        return this.request(createEventPath(query));
+    }
+    /**
+     * Yields the pages of the event log as it grows; an empty one at least every few seconds while a node answers.
+     * It retries until `signal` is aborted, and throws only a refusal. Store `next_cursor` to resume later.
+     */
+    async *followEvents(query = {}, signal) {
+        for (let cursor = query.cursor; !signal?.aborted;) {
+            const path = createEventPath({ ...query, cursor, wait_ms: FOLLOW_WAIT_MS });
+            const page = await this.request(path).catch((error) => {
+                if (isRefusal(error))
+                    throw error;
+                return new Promise((resolve) => setTimeout(resolve, FOLLOW_RETRY_DELAY_MS, null));
+            });
+            if (page === null || signal?.aborted)
+                continue;
+            cursor = page.next_cursor;
+            yield page;
+        }
+    }
     /**
      * Sends a GET request, or a POST with `body`, and tries each node at most once until one serves or refuses it.
      * Throws on a problem reply, with the HTTP status as the error's cause.
@@ -136,9 +168,7 @@ export class Client {
                 return content;
             }
             catch (error) {
-                const status = error.cause;
-                const refused = typeof status === "number" && status >= 400 && status < 500 && ![408, 429].includes(status);
-                if (refused || index === lastIndex)
+                if (isRefusal(error) || index === lastIndex)
                     throw error;
             }
         }

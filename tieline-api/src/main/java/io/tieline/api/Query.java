@@ -1,6 +1,7 @@
 package io.tieline.api;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param severity orders the matches, highest first. It is part of a page's cursor, so it must not
  *     depend on the times of a {@link QueryRow}, which vary slightly between requests
  * @param sinceUnixMs when the actor began to match, or {@link ActorSchema#NULL} if that is unknown
+ * @param groupFilter gets the type and row of each parent in a view's partition. If it accepts one,
+ *     that parent's first input stands for all of them: it is listed before any other match, with
+ *     the parent. Null lists every view
  */
 public record Query(
     String name,
@@ -22,7 +26,8 @@ public record Query(
     @Nullable Predicate<Input> sourceFilter,
     ToLongFunction<QueryRow> severity,
     ToLongFunction<QueryRow> sinceUnixMs,
-    List<Column> columns) {
+    List<Column> columns,
+    @Nullable BiPredicate<String, Row> groupFilter) {
   /** One member of a match's {@code value}: an integer, or else a boolean that is false for 0. */
   public record Column(String name, ToLongFunction<QueryRow> value, boolean isBoolean) {
     public Column(String name, ToLongFunction<QueryRow> value) {
@@ -36,6 +41,16 @@ public record Query(
 
   public Query {
     columns = List.copyOf(columns);
+  }
+
+  public Query(
+      String name,
+      Predicate<Row> viewFilter,
+      @Nullable Predicate<Input> sourceFilter,
+      ToLongFunction<QueryRow> severity,
+      ToLongFunction<QueryRow> sinceUnixMs,
+      List<Column> columns) {
+    this(name, viewFilter, sourceFilter, severity, sinceUnixMs, columns, null);
   }
 
   public List<String> listColumnNames() {

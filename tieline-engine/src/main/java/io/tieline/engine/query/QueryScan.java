@@ -12,12 +12,15 @@ import io.tieline.engine.partition.owner.GraphWalk;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.query.Match.Rank;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.link.RowLayout;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a query on the actors that a walk visits in one partition. Only an actor that enters
@@ -37,12 +40,16 @@ final class QueryScan implements GraphWalk.Visitor {
   private final QueryPage page;
   private final long[] viewRow = new long[RowLayout.MAX_LENGTH];
   private final Row viewFields = field -> viewRow[RowLayout.FIRST_FIELD + field];
+  private final long[] parentRow = new long[RowLayout.MAX_LENGTH];
   private final Candidate candidate = new Candidate();
   private final StringBuilder id = new StringBuilder();
   private final boolean isWholePartition;
   private long wallClockOffsetMs;
   private int countedView = -1;
   private int viewMatchCount;
+
+  /** The parent that the entered view stands for. */
+  private @Nullable ViewNode group;
 
   QueryScan(
       int partitionId,
@@ -93,7 +100,25 @@ final class QueryScan implements GraphWalk.Visitor {
     }
     views.readPublishedRow(view, viewRow);
     candidate.selectActor(view, viewFields);
-    return query.viewFilter().test(viewFields);
+    if (!query.viewFilter().test(viewFields)) {
+      return false;
+    }
+    group = findGroup(view);
+    return group == null || group.localInputs().getInt(0) == view;
+  }
+
+  private @Nullable ViewNode findGroup(int view) {
+    BiPredicate<String, Row> filter = query.groupFilter();
+    for (int index = 0; filter != null && index < views.getNode(view).parents().size(); index++) {
+      int parent = views.getNode(view).parents().getInt(index);
+      views.readPublishedRow(parent, parentRow);
+      if (filter.test(
+          views.getNode(parent).address().type(),
+          field -> parentRow[RowLayout.FIRST_FIELD + field])) {
+        return views.getNode(parent);
+      }
+    }
+    return null;
   }
 
   @Override
@@ -124,7 +149,7 @@ final class QueryScan implements GraphWalk.Visitor {
     if (query.sourceFilter() == null) {
       countMatch(view);
       ActorAddress address = views.getNode(view).address();
-      long severity = query.severity().applyAsLong(candidate);
+      long severity = group == null ? query.severity().applyAsLong(candidate) : Long.MAX_VALUE - 1;
       if (isOnPage(severity, address.id())) {
         addCandidate(address, severity);
       }
@@ -171,13 +196,14 @@ final class QueryScan implements GraphWalk.Visitor {
   }
 
   private void addCandidate(ActorAddress address, long severity) {
+    ViewNode parent = query.sourceFilter() == null ? group : views.getNode(candidate.view);
     page.addMatch(
         new Match(
             new Rank(severity, address.id()),
             address.type(),
             partitionId,
             query.sinceUnixMs().applyAsLong(candidate),
-            query.sourceFilter() == null ? "" : views.getNode(candidate.view).address().toString(),
+            parent == null ? "" : parent.address().toString(),
             candidate.lostFeedName,
             query.columns().stream()
                 .map(column -> column.value().applyAsLong(candidate))

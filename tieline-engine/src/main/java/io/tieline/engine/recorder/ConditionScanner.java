@@ -20,6 +20,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.EventLog;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -249,7 +250,8 @@ final class ConditionScanner {
               : graph.getWallClockMs();
       String name = newestFeed == null ? "" : newestFeed.getWriterName();
       transitions.add(
-          new Transition(Kind.UNREACHABLE_COUNT, name, node.address(), count, unixMs, Map.of()));
+          new Transition(
+              Kind.UNREACHABLE_COUNT, name, node.address(), count, unixMs, createValue(node)));
       return Math.max(unixMs, periods.getCountChangeMs());
     }
 
@@ -327,8 +329,18 @@ final class ConditionScanner {
       return graph.getWallClockMs() - (timeMs == 0 ? 0 : Math.max(0, graph.getTimeMs() - timeMs));
     }
 
-    private void addViewTransition(ViewNode node, Condition condition, Kind kind) {
+    /** Names the view's nearest parent in this partition, by which a reader can group events. */
+    private Map<String, Object> createValue(ViewNode node) {
       Map<String, Object> value = new LinkedHashMap<>();
+      node.parents().stream()
+          .map(views::getNode)
+          .min(Comparator.comparingInt(ViewNode::typeIndex))
+          .ifPresent(parent -> value.put("parent_view", parent.address().toString()));
+      return value;
+    }
+
+    private void addViewTransition(ViewNode node, Condition condition, Kind kind) {
+      Map<String, Object> value = createValue(node);
       if (condition.sourceTest() != null) {
         value.put("matching_source_count", (long) matchingCount);
       }

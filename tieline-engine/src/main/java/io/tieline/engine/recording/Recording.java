@@ -211,7 +211,7 @@ public final class Recording {
       return;
     }
     long unixMs = Math.max(transition.unixMs(), Math.max(periods.countChangeMs, lastGapEndMs));
-    Map<String, Object> value = new LinkedHashMap<>();
+    Map<String, Object> value = new LinkedHashMap<>(transition.value());
     value.put("unreachable_source_count", (long) count);
     if (!transition.name().isEmpty()) {
       value.put("feed", transition.name());

@@ -59,6 +59,15 @@ final class GridQueries {
             GridQueries::computeOutageStartMs,
             OUTAGE_COLUMNS),
         new Query(
+            "grouped_outages",
+            outageFilter,
+            null,
+            transformer -> transformer.get(GridViewType.DARK_METER_COUNT),
+            GridQueries::computeOutageStartMs,
+            OUTAGE_COLUMNS,
+            (type, area) ->
+                type.equals(GridTypes.SUBSTATION) && TransformerType.isTotalOutage(area)),
+        new Query(
             "overloads",
             transformer ->
                 transformer.get(OVERLOADED_TRANSFORMER_COUNT) > 0

@@ -18,15 +18,23 @@ import java.util.Objects;
  */
 final class ResourceHandler {
   /**
-   * A file with an extension, below directories that have none; so no {@code ..} and no directory
-   * listing.
+   * A file with an extension, below directories that have none or are a version; so no {@code ..}
+   * and no directory listing.
    */
-  static final String FILE_PATTERN = "(?!v1/)(?:[\\w-]+/){0,4}[\\w-][\\w.-]*\\.[a-z0-9]+";
+  static final String FILE_PATTERN =
+      "(?!v1/)(?:[\\w-]+/|[0-9][0-9.]*/){0,4}[\\w-][\\w.-]*\\.[a-z][a-z0-9]*";
 
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src 'self' data:; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'";
 
   private final Map<String, Buffer> resources = new HashMap<>();
+
+  /** Sends one of the application's console files, or one of a library that it has as a WebJar. */
+  Future<?> sendConsoleFile(RoutingContext request) {
+    String path = request.request().path();
+    return sendResource(
+        request, (path.startsWith("/webjars/") ? "META-INF/resources" : "console") + path);
+  }
 
   /** Sends the resource {@code name}, or throws a 404 problem. */
   Future<?> sendResource(RoutingContext request, String name) {

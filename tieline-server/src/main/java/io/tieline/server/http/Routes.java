@@ -130,10 +130,7 @@ final class Routes {
         createGet("/metrics", Access.VIEWER, this::getMetrics),
         createGet(
             "/", Access.PUBLIC, request -> resources.sendResource(request, "console/index.html")),
-        createGet(
-            "/{file}",
-            Access.PUBLIC,
-            request -> resources.sendResource(request, "console" + request.request().path())));
+        createGet("/{file}", Access.PUBLIC, resources::sendConsoleFile));
   }
 
   private Future<?> getCluster(RoutingContext request) {

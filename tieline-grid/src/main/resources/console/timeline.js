@@ -1,0 +1,148 @@
+// The newest events of the views. Those of one substation's transformers share a row.
+/** @import { EventPage, RecordedEvent } from "tieline" */
+/** @typedef {{ first: RecordedEvent, views: Set<string> }} Row */
+
+import { cluster } from "./cluster.js";
+import { formatCount, formatDuration, formatPower, formatTime, formatWords, splitViewName } from "./format.js";
+import { Resource } from "./resource.js";
+import { requestJson } from "./session.js";
+import { createPagedTable, createPanel, createTextColumn, PAGE_SIZE } from "./tables.js";
+import { createBadge, createLink, createText } from "./widgets.js";
+
+const MAX_EVENT_COUNT = 2000;
+const MAX_REQUEST_COUNT = 8;
+
+/** Each poll repeats this period, because an event can be logged after it happened. */
+const OVERLAP_MS = 30_000;
+const GROUP_SPAN_MS = 15_000;
+
+/** The label and the colour of each type that is not shown under its name. @type {Record<string, [string, string]>} */
+const TYPES = {
+  outage_start: ["✕ outage", "stale"],
+  outage_end: ["● supply restored", "fresh"],
+  overload_start: ["▲ overload", "stale"],
+  overload_end: ["● overload ended", "fresh"],
+  feed_lost: ["■ feed lost", "degraded"],
+  feed_restored: ["● feed restored", "fresh"],
+  recording_gap: ["■ not recorded", "degraded"],
+};
+
+/** Returns a loader that adds the new events to those that it has. @param {string} view */
+function createLoader(view) {
+  /** @type {RecordedEvent[]} */
+  let events = [];
+  let fromUnixMs = 0;
+  const viewTypes =
+    splitViewName(view).type === "meter"
+      ? ["meter"]
+      : ["site", ...(cluster.reply?.types ?? []).map(({ name }) => name).filter((name) => name !== "meter")];
+  const filter = { view, view_type: viewTypes.join(), order: "newest_first", limit: String(MAX_EVENT_COUNT) };
+  return async (/** @type {string} */ path) => {
+    const eventsById = new Map(events.map((event) => [event.id, event]));
+    const unreachableSites = new Set();
+    for (let cursor = "", requestCount = 0, eventCount = 0; requestCount < MAX_REQUEST_COUNT; requestCount++) {
+      /** @type {EventPage} */
+      const page = await requestJson(
+        `${path}?${new URLSearchParams({ ...filter, from_unix_ms: String(fromUnixMs), cursor })}`,
+      );
+      for (const event of page.events) eventsById.set(event.id, event);
+      for (const site of page.unreachable_sites) unreachableSites.add(site);
+      eventCount += page.events.length;
+      if (!page.has_more || eventCount >= MAX_EVENT_COUNT) break;
+      cursor = page.next_cursor;
+    }
+    events = [...eventsById.values()].sort((first, second) => second.unix_ms - first.unix_ms).slice(0, MAX_EVENT_COUNT);
+    if (unreachableSites.size === 0 && events.length > 0) fromUnixMs = Math.max(0, events[0].unix_ms - OVERLAP_MS);
+    return { rows: groupEvents(events, view), eventCount: events.length, unreachable_sites: [...unreachableSites] };
+  };
+}
+
+/** A substation's page lists its transformers one by one. @param {RecordedEvent[]} events newest first @param {string} view */
+function groupEvents(events, view) {
+  /** @type {Row[]} */
+  const rows = [];
+  /** @type {Map<string, Row>} */
+  const rowsByKey = new Map();
+  for (const event of events.toReversed()) {
+    const { parent_view, topology_version } = event.value;
+    const key = `${event.type} ${topology_version ?? (parent_view && parent_view !== view ? parent_view : event.id)}`;
+    const row = rowsByKey.get(key);
+    if (row && event.unix_ms - row.first.unix_ms <= GROUP_SPAN_MS && (topology_version || !row.views.has(event.view))) {
+      row.views.add(event.view);
+    } else {
+      rows.push({ first: event, views: new Set([event.view]) });
+      rowsByKey.set(key, rows[rows.length - 1]);
+    }
+  }
+  return rows.reverse();
+}
+
+/** @param {Row} row */
+function describeRow({ first: { type, value }, views }) {
+  if (type === "topology_change") return `version ${value.topology_version}`;
+  const extent = views.size > 1 ? `${formatCount(views.size)} transformers` : describeExtent(type, value);
+  const duration =
+    value.duration_ms === undefined || type === "feed_lost" ? "" : `after ${formatDuration(Number(value.duration_ms))}`;
+  const rule = [
+    value.rule,
+    value.action,
+    value.armed === false && "dry run",
+    value.token && `by ${value.token}`,
+    value.reason,
+  ];
+  return [extent, duration, value.feed, ...rule].filter(Boolean).join(" · ");
+}
+
+/** @param {string} type @param {RecordedEvent["value"]} value */
+function describeExtent(type, value) {
+  if (type === "overload_start") return formatPower(Number(value.power_w));
+  if (type === "feed_lost") return `${value.unreachable_source_count} meters`;
+  return type === "outage_start" && value.meter_count
+    ? `${value.matching_source_count} of ${value.meter_count} meters`
+    : "";
+}
+
+/** @param {() => Row} getRow */
+function createViewCell(getRow) {
+  if (splitViewName(getRow().first.view).type === "site")
+    return createText("span", "", () => [...getRow().views].join(", "));
+  return createLink(() => (getRow().views.size > 1 ? String(getRow().first.value.parent_view) : getRow().first.view));
+}
+
+/** @param {string} view empty for the whole grid */
+export function createTimelinePanel(view) {
+  const resource = new Resource("/v1/events", undefined, createLoader(view));
+  /** @type {import("./tables.js").Column<Row>[]} */
+  const columns = [
+    createTextColumn("Time", (row) => formatTime(row.first.unix_ms)),
+    {
+      label: "Event",
+      createCell: (getRow) => {
+        const { type } = getRow().first;
+        const [label, status] = TYPES[type] ?? [formatWords(type), "unknown"];
+        return createBadge(
+          () => status,
+          () => label,
+        );
+      },
+    },
+    { label: "View", createCell: createViewCell },
+    createTextColumn("Details", describeRow),
+  ];
+  const summary = createText("span", "muted", () =>
+    resource.reply?.eventCount === MAX_EVENT_COUNT
+      ? `the newest ${formatCount(MAX_EVENT_COUNT)} events`
+      : formatCount(resource.reply?.rows.length),
+  );
+  return createPanel(
+    "Timeline",
+    resource,
+    summary,
+    createPagedTable(
+      columns,
+      () => resource.reply?.rows ?? [],
+      (row) => row.first.id,
+      PAGE_SIZE,
+    ),
+  );
+}

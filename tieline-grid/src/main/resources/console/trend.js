@@ -1,0 +1,248 @@
+// The chart of a field's history. A stale step has no value, and is shaded.
+/** @typedef {{ unix_ms: number, min: number | null, mean: number | null, max: number | null, status: string }} Sample */
+/** @typedef {{ path: string, step_ms: number, samples: Sample[], unreachable_sites: string[] }} Series */
+
+import { formatField, formatLabel, formatTime, splitViewName } from "./format.js";
+import { readView } from "./live-view.js";
+import { createPath, Resource } from "./resource.js";
+import { requestJson } from "./session.js";
+import { createPanel } from "./tables.js";
+import { addAction, createList, createText, createWidget } from "./widgets.js";
+
+// The path is not a literal, so the type checker uses the package's declarations.
+/** @type {{ default: typeof import("uplot") }} */
+const { default: Plot } = await import(new URL("webjars/uplot/1.6.30/dist/uPlot.esm.js", import.meta.url).href);
+
+const MINUTE_MS = 60_000;
+const RANGES_MS = new Map([
+  ["10 min", 10 * MINUTE_MS],
+  ["1 h", 60 * MINUTE_MS],
+  ["6 h", 360 * MINUTE_MS],
+  ["1 day", 1440 * MINUTE_MS],
+  ["1 week", 10_080 * MINUTE_MS],
+]);
+
+/** One request returns a meter's readings for this long. */
+const MAX_METER_RANGE_MS = 60 * MINUTE_MS;
+const METER_FIELDS = ["power_w", "voltage_mv", "energy_wh"];
+const MIN_METER_GAP_MS = 6000;
+const POLL_INTERVAL_MS = 10_000;
+const HEIGHT_PX = 200;
+const MAX_LISTED_COUNT = 3;
+
+/** The choice of range lasts across pages. */
+let selectedRange = "10 min";
+
+/** Turns a meter's readings into samples, with a stale one where readings are missing. @param {Record<string, number>[]} readings @param {string} field */
+function convertReadings(readings, field) {
+  const timesMs = readings.map((reading) => reading.saved_unix_ms);
+  const stepsMs = timesMs.slice(1).map((timeMs, index) => timeMs - timesMs[index]);
+  const usualStepMs = stepsMs.toSorted((first, second) => first - second)[stepsMs.length >> 1] ?? 0;
+  const samples = readings.flatMap((reading, index) => {
+    const value = reading[field] ?? null;
+    const sample = { unix_ms: timesMs[index], min: value, mean: value, max: value, status: "fresh" };
+    const gap = { unix_ms: timesMs[index] + usualStepMs, min: null, mean: null, max: null, status: "stale" };
+    return stepsMs[index] > Math.max(MIN_METER_GAP_MS, 3 * usualStepMs) ? [sample, gap] : [sample];
+  });
+  return { step_ms: usualStepMs, samples, unreachable_sites: [] };
+}
+
+/** @param {string} path the view, the field and the length of the range, as query parameters @returns {Promise<Series>} */
+async function loadSeries(path) {
+  const { view, field, range_ms } = Object.fromEntries(new URLSearchParams(path));
+  const from = `from_unix_ms=${Date.now() - Number(range_ms)}`;
+  if (splitViewName(view).type !== "meter")
+    return { ...(await requestJson(`${createPath("history", view)}?field=${field}&${from}`)), path };
+  return {
+    ...convertReadings((await requestJson(`${createPath("readings", view)}?limit=10000&${from}`)).readings, field),
+    path,
+  };
+}
+
+/** Returns each run of stale samples as its start and end. @param {Series} series */
+function listStaleIntervals({ samples, step_ms }) {
+  /** @type {[number, number][]} */
+  const intervals = [];
+  for (const [index, { unix_ms, status }] of samples.entries()) {
+    if (status !== "stale") continue;
+    const endMs = samples[index + 1]?.unix_ms ?? unix_ms + step_ms;
+    if (samples[index - 1]?.status === "stale") intervals[intervals.length - 1][1] = endMs;
+    else intervals.push([unix_ms, endMs]);
+  }
+  return intervals;
+}
+
+/** Says in words what the chart shows. @param {Series | null} series @param {string} field */
+function describeSeries(series, field) {
+  if (series === null) return "";
+  if (series.samples.length === 0) return "Nothing is recorded in this range yet.";
+  const known = series.samples.filter(({ mean }) => mean !== null);
+  const lowest = Math.min(...known.map(({ min }) => min ?? 0));
+  const highest = Math.max(...known.map(({ max }) => max ?? 0));
+  const stale = listStaleIntervals(series);
+  const listed = stale
+    .slice(-MAX_LISTED_COUNT)
+    .map(([startMs, endMs]) => `${formatTime(startMs)} to ${formatTime(endMs)}`);
+  return [
+    known.length ? `From ${formatField(field, lowest)} to ${formatField(field, highest)}.` : "No known value.",
+    stale.length ? `■ Stale, and shaded: ${stale.length > listed.length ? "…, " : ""}${listed.join(", ")}.` : "",
+  ].join(" ");
+}
+
+/** @param {Element} element @param {() => Series | null} getSeries @param {() => string} getField */
+function createPlot(element, getSeries, getField) {
+  /** A canvas needs the resolved colour. @param {string} property */
+  const getColor = (property) => getComputedStyle(element).getPropertyValue(property);
+  const axis = { stroke: () => getColor("color"), grid: { stroke: "#8883" }, ticks: { show: false } };
+  /** @param {string} label @param {number} width @returns {import("uplot").Series} */
+  const createLine = (label, width) => ({
+    label,
+    width,
+    stroke: () => getColor("accent-color"),
+    paths: Plot.paths.stepped?.({ align: 1 }),
+    points: { show: false },
+    value: (_, value) => formatField(getField(), value),
+  });
+  /** @param {import("uplot")} plot */
+  const shadeStaleIntervals = ({ ctx, bbox, valToPos }) => {
+    const series = getSeries();
+    ctx.fillStyle = "#e5484d40";
+    for (const interval of series ? listStaleIntervals(series) : []) {
+      const [left, right] = interval.map((unixMs) =>
+        Math.min(Math.max(valToPos(unixMs, "x", true), bbox.left), bbox.left + bbox.width),
+      );
+      ctx.fillRect(left, bbox.top, Math.max(1, right - left), bbox.height);
+    }
+  };
+  return new Plot(
+    {
+      width: element.clientWidth,
+      height: HEIGHT_PX,
+      ms: 1,
+      cursor: { drag: { x: false } },
+      series: [
+        { value: (_, unixMs) => formatTime(unixMs) },
+        createLine("Max", 0.3),
+        createLine("Mean", 1.5),
+        createLine("Min", 0.3),
+      ],
+      bands: [{ series: [1, 3], fill: "#4c8dff33" }],
+      axes: [
+        {
+          ...axis,
+          space: 80,
+          size: 30,
+          values: (_, ticks, _index, _space, stepMs) => ticks.map((unixMs) => formatTick(unixMs, stepMs)),
+        },
+        { ...axis, size: 80, values: (_, ticks) => ticks.map((value) => formatField(getField(), value)) },
+      ],
+      hooks: { drawAxes: [shadeStaleIntervals] },
+    },
+    [[], [], [], []],
+    /** @type {HTMLElement} */ (element),
+  );
+}
+
+/** @param {number} unixMs @param {number} stepMs */
+function formatTick(unixMs, stepMs) {
+  const time = new Date(unixMs);
+  return stepMs >= 1440 * MINUTE_MS
+    ? time.toLocaleDateString([], { month: "short", day: "numeric" })
+    : time.toLocaleTimeString([], { hourCycle: "h23", timeStyle: stepMs < MINUTE_MS ? "medium" : "short" });
+}
+
+/** Draws each sample until the start of the next. @param {import("uplot")} plot @param {Series | null} series @param {number} rangeMs */
+function drawSeries(plot, series, rangeMs) {
+  const last = series?.samples.at(-1);
+  const samples = series && last ? [...series.samples, { ...last, unix_ms: last.unix_ms + series.step_ms }] : [];
+  const column = (/** @type {"min" | "mean" | "max"} */ name) => samples.map((sample) => sample[name]);
+  plot.batch(() => {
+    plot.setData([samples.map(({ unix_ms }) => unix_ms), column("max"), column("mean"), column("min")]);
+    plot.setScale("x", { min: Date.now() - rangeMs, max: Date.now() });
+  });
+}
+
+/** A list whose selection is `getValue`. @param {string} label @param {() => string[]} listValues @param {() => string} getValue @param {(value: string) => void} setValue */
+function createSelect(label, listValues, getValue, setValue, format = (/** @type {string} */ value) => value) {
+  const list = createList("select", "", listValues, String, (getOption) => {
+    const option = createWidget("option", "", format(getOption()));
+    option.element.setAttribute("value", getOption());
+    return option;
+  });
+  const element = /** @type {HTMLSelectElement} */ (list.element);
+  element.ariaLabel = label;
+  element.addEventListener("change", () => setValue(element.value));
+  const refresh = () => {
+    list.refresh();
+    element.hidden = element.length < 2;
+    if (element.value !== getValue()) element.value = getValue();
+  };
+  return { element, refresh };
+}
+
+/** The trend of one of `listViews`, which the user selects. It is hidden without any. @param {() => string[]} listViews */
+export function createTrendPanel(listViews) {
+  let selectedView = "";
+  let field = "power_w";
+  const getView = () => (listViews().includes(selectedView) ? selectedView : (listViews()[0] ?? ""));
+  const isMeter = () => splitViewName(getView()).type === "meter";
+  const listRanges = () =>
+    [...RANGES_MS].filter(([, rangeMs]) => !isMeter() || rangeMs <= MAX_METER_RANGE_MS).map(([name]) => name);
+  const getRange = () => (listRanges().includes(selectedRange) ? selectedRange : listRanges()[0]);
+  const getRangeMs = () => RANGES_MS.get(getRange()) ?? 0;
+  const listFields = () =>
+    isMeter()
+      ? METER_FIELDS
+      : Object.keys(readView(getView()).value ?? { [field]: 0 }).filter((name) => !name.endsWith("_ms"));
+
+  let path = "";
+  /** @type {Resource<Series>} */
+  const resource = new Resource(path, POLL_INTERVAL_MS, loadSeries);
+  // The reply for a former selection must not appear under the new labels.
+  const getSeries = () => (resource.reply?.path === path ? resource.reply : null);
+  /** @type {import("uplot") | undefined} */
+  let plot;
+  /** @type {Series | null | undefined} */
+  let drawnSeries;
+  const chart = addAction(
+    (element) => {
+      if (element.clientWidth === 0) return;
+      plot ??= createPlot(element, getSeries, () => field);
+      if (plot.width !== element.clientWidth) plot.setSize({ width: element.clientWidth, height: HEIGHT_PX });
+      if (drawnSeries !== getSeries()) drawSeries(plot, getSeries(), getRangeMs());
+      drawnSeries = getSeries();
+    },
+    createWidget("div", "chart"),
+  );
+  const controls = createWidget(
+    "span",
+    "controls",
+    createSelect("View", listViews, getView, (view) => (selectedView = view)),
+    createSelect(
+      "Field",
+      listFields,
+      () => field,
+      (name) => (field = name),
+      formatLabel,
+    ),
+    createSelect("Range", listRanges, getRange, (name) => (selectedRange = name)),
+  );
+  const panel = createPanel("Trend", resource, createText("span", "muted", getView), {
+    table: createWidget(
+      "div",
+      "",
+      chart,
+      createText("p", "muted summary", () => describeSeries(getSeries(), field)),
+    ),
+    pager: controls,
+  });
+  const refresh = () => {
+    panel.element.toggleAttribute("hidden", !getView());
+    if (!getView()) return;
+    const selectedPath = String(new URLSearchParams({ view: getView(), field, range_ms: String(getRangeMs()) }));
+    if (path !== selectedPath) resource.setPath(selectedPath);
+    path = selectedPath;
+    panel.refresh();
+  };
+  return { element: panel.element, refresh };
+}
