@@ -99,7 +99,6 @@ function createPlot(element, getSeries, getField) {
     label,
     width,
     stroke: () => getColor("accent-color"),
-    paths: Plot.paths.stepped?.({ align: 1 }),
     points: { show: false },
     value: (_, value) => formatField(getField(), value),
   });
@@ -153,8 +152,10 @@ function formatTick(unixMs, stepMs) {
 
 /** Draws each sample until the start of the next. @param {import("uplot")} plot @param {Series | null} series @param {number} rangeMs */
 function drawSeries(plot, series, rangeMs) {
-  const last = series?.samples.at(-1);
-  const samples = series && last ? [...series.samples, { ...last, unix_ms: last.unix_ms + series.step_ms }] : [];
+  const samples = (series?.samples ?? []).flatMap((sample, index, all) => {
+    const endMs = all[index + 1]?.unix_ms ?? sample.unix_ms + (series?.step_ms ?? 0);
+    return [sample, { ...sample, unix_ms: Math.max(sample.unix_ms, endMs - 1) }];
+  });
   const column = (/** @type {"min" | "mean" | "max"} */ name) => samples.map((sample) => sample[name]);
   plot.batch(() => {
     plot.setData([samples.map(({ unix_ms }) => unix_ms), column("max"), column("mean"), column("min")]);

@@ -81,6 +81,23 @@ class QueryTest {
   }
 
   @Test
+  void aDarkSubstationIsOneGroupedOutage() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+    fixture.sites[2] = "c";
+    fixture.applyTopology();
+    fixture.startGateways().deenergizedMeters.set(10, 59);
+    fixture.deenergizedMeters.clear(10);
+    fixture.runForMs(1_000);
+    assertThat(fixture.listMatches("grouped_outages")).isEqualTo(fixture.listMatches("outages"));
+
+    fixture.deenergizedMeters.set(59);
+    fixture.runForMs(1_000);
+    assertThat(fixture.runQuery("grouped_outages", "region/R").listMatches())
+        .map(Match::parent)
+        .containsExactly("substation/S2", "");
+  }
+
+  @Test
   void zeroVoltsWithPowerAreAnOutageOnlyOnceTheMeterStops() {
     QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
     fixture.zeroVoltageMeters.set(0, 20);
