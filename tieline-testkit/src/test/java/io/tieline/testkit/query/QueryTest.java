@@ -82,19 +82,15 @@ class QueryTest {
 
   @Test
   void aDarkSubstationIsOneGroupedOutage() {
-    QueryFixture fixture = new QueryFixture(Map.of());
-    fixture.sites[2] = "c";
-    fixture.applyTopology();
-    fixture.startGateways().deenergizedMeters.set(10, 59);
-    fixture.deenergizedMeters.clear(10);
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    fixture.deenergizedMeters.set(1, 10);
+    fixture.deenergizedMeters.set(10, 20);
+    fixture.deenergizedMeters.set(30, 40);
     fixture.runForMs(1_000);
-    assertThat(fixture.listMatches("grouped_outages")).isEqualTo(fixture.listMatches("outages"));
 
-    fixture.deenergizedMeters.set(59);
-    fixture.runForMs(1_000);
     assertThat(fixture.runQuery("grouped_outages", "region/R").listMatches())
-        .map(Match::parent)
-        .containsExactly("substation/S2", "");
+        .map(match -> match.rank().id() + " " + match.parent())
+        .containsExactly("T1 substation/S1", "T3 ", "T0 ");
   }
 
   @Test
