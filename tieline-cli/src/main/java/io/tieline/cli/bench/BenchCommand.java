@@ -95,7 +95,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--variant",
       paramLabel = "NAME",
-      description = "For storm: standard, blackout or lost_gateways (default: standard).")
+      description = "For storm: standard, blackout, lost_gateways or recorded (default: standard).")
   private StormOptions.Variant variant = StormOptions.Variant.STANDARD;
 
   @Option(

@@ -7,6 +7,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.Graph;
 import io.tieline.api.Query;
 import io.tieline.api.ViewType;
+import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.node.Node;
 import io.tieline.engine.query.Match;
 import io.tieline.engine.query.Match.Rank;
@@ -68,24 +69,37 @@ final class QueryFixture {
   }
 
   QueryFixture(Map<String, String> settings, UnaryOperator<Graph> initialGraphEdit) {
-    this(new SimulatedWorld(1), settings, initialGraphEdit);
+    this(new SimulatedWorld(1), settings, initialGraphEdit, SimulatedCluster.SMALL_PARTITIONS);
+  }
+
+  /** Returns a fixture with one partition in each site. */
+  static QueryFixture createWithLargePartitions() {
+    return new QueryFixture(
+        new SimulatedWorld(1), Map.of(), UnaryOperator.identity(), PlacementLimits.DEFAULT);
   }
 
   /** Returns a fixture whose batch limits and intervals vary, so that it seals and merges often. */
   static QueryFixture createVaried(long seed) {
     SimulatedWorld world = new SimulatedWorld(seed);
     world.setConstantSeed(seed + 1);
-    return new QueryFixture(world, Map.of(), UnaryOperator.identity());
+    return new QueryFixture(
+        world, Map.of(), UnaryOperator.identity(), SimulatedCluster.SMALL_PARTITIONS);
   }
 
   private QueryFixture(
-      SimulatedWorld world, Map<String, String> settings, UnaryOperator<Graph> initialGraphEdit) {
+      SimulatedWorld world,
+      Map<String, String> settings,
+      UnaryOperator<Graph> initialGraphEdit,
+      PlacementLimits limits) {
     this.settings = settings;
     Arrays.fill(powersW, 100);
     cluster =
         new SimulatedCluster(world, new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
     List.of("a", "b", "c").forEach(site -> cluster.addNodes(site, 3));
-    cluster.initialize(initialGraphEdit.apply(buildGraph()), settings, definition -> definition);
+    cluster.initialize(
+        initialGraphEdit.apply(buildGraph()),
+        settings,
+        definition -> definition.withLimits(limits));
   }
 
   private Graph buildGraph() {

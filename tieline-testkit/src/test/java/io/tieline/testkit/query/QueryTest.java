@@ -82,15 +82,18 @@ class QueryTest {
 
   @Test
   void aDarkSubstationIsOneGroupedOutage() {
-    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    QueryFixture fixture = QueryFixture.createWithLargePartitions().startGateways();
     fixture.deenergizedMeters.set(1, 10);
-    fixture.deenergizedMeters.set(10, 20);
-    fixture.deenergizedMeters.set(30, 40);
+    fixture.deenergizedMeters.set(20, 59);
     fixture.runForMs(1_000);
+    assertThat(listIds(fixture.runQuery("grouped_outages", "")))
+        .containsExactly("T2", "T3", "T4", "T0", "T5");
 
+    fixture.deenergizedMeters.set(59);
+    fixture.runForMs(1_000);
     assertThat(fixture.runQuery("grouped_outages", "region/R").listMatches())
         .map(match -> match.rank().id() + " " + match.parent())
-        .containsExactly("T1 substation/S1", "T3 ", "T0 ");
+        .containsExactly("T3 substation/S2", "T2 ", "T0 ");
   }
 
   @Test

@@ -39,6 +39,16 @@ record ReadScenario(int clientCount, List<String> paths) implements Scenario {
               "/v1/queries/missing_meters?view=region/R1",
               "/v1/queries/meters?search=m12345"));
 
+  static final ReadScenario HISTORY =
+      new ReadScenario(
+          4,
+          List.of(
+              "/v1/events?limit=1000&order=newest_first",
+              "/v1/events?view=region/R1",
+              "/v1/history/region/R1?field=power_w",
+              "/v1/history/transformer/T1?field=power_w",
+              "/v1/reports/reliability?view=region/R1"));
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Pattern CURSOR = Pattern.compile("\"next_cursor\":\"([^\"]+)");

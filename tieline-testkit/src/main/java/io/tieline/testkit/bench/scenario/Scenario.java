@@ -42,6 +42,7 @@ public interface Scenario {
     scenarios.put("replay", new ReplayScenario());
     scenarios.put("paging", ReadScenario.PAGING);
     scenarios.put("queries", ReadScenario.QUERIES);
+    scenarios.put("history", ReadScenario.HISTORY);
     scenarios.put("overload", new OverloadScenario());
     scenarios.put("catch-up", new CatchUpScenario());
     scenarios.put("storm", new StormScenario(StormOptions.DEFAULT));

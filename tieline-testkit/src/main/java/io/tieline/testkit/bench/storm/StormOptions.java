@@ -15,7 +15,11 @@ public record StormOptions(Variant variant, Set<Part> omittedParts) {
     /**
      * Like {@link #STANDARD}, and a fifth of the gateways send nothing until the backlog starts.
      */
-    LOST_GATEWAYS
+    LOST_GATEWAYS,
+    /**
+     * Like {@link #STANDARD}, and the event log and the reliability report are checked and timed.
+     */
+    RECORDED
   }
 
   /** A kind of event or client that a run can omit. */

@@ -112,6 +112,13 @@ public final class StormReport {
     addBacklog();
     addResources();
     ErrorLog errors = new ErrorLog(progress);
+    if (plan.options.variant() == StormOptions.Variant.RECORDED) {
+      RecordCheck.checkRecord(
+          new MeterModel(plan, new StormClock(0, control.windowStartUnixMs(), 0)),
+          cluster,
+          errors,
+          report);
+    }
     int viewCount =
         !plan.options.includes(StormOptions.Part.CHECK)
             ? 0
