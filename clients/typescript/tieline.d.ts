@@ -23,6 +23,37 @@ export interface IngestResult {
         message?: string;
     }[];
 }
+export interface RecordedEvent {
+    id: string;
+    type: string;
+    view: string;
+    /** A source's view. */
+    parent: string | null;
+    site: string;
+    unix_ms: number;
+    recorded_unix_ms: number;
+    value: Readonly<Record<string, number | boolean | string>>;
+}
+export interface EventPage {
+    events: RecordedEvent[];
+    next_cursor: string;
+    has_more: boolean;
+    /** Events after the request's cursor may have expired or been rolled back. */
+    gap: boolean;
+    /** Their events are on later pages. */
+    unreachable_sites: string[];
+}
+/** The parameters of `GET /v1/events`. */
+export interface EventQuery {
+    view?: string;
+    type?: string | string[];
+    view_type?: string | string[];
+    from_unix_ms?: number;
+    to_unix_ms?: number;
+    order?: "oldest_first" | "newest_first";
+    limit?: number;
+    cursor?: string;
+}
 export interface ClientOptions {
     /** Requires each URL to be https:// or loopback. */
     token?: string;
@@ -61,6 +92,13 @@ export declare class Client {
     isConnected(): boolean;
     /** Posts events. Resending those with the result "retry", or all after an exception, is always safe. */
     postEvents(collection: string, events: object[]): Promise<IngestResult>;
+    /** Reads one page of the event log. */
+    readEvents(query?: EventQuery): Promise<EventPage>;
+    /**
+     * Yields the pages of the event log as it grows; an empty one at least every few seconds while a node answers.
+     * It retries until `signal` is aborted, and throws only a refusal. Store `next_cursor` to resume later.
+     */
+    followEvents(query?: Omit<EventQuery, "order">, signal?: AbortSignal): AsyncGenerator<EventPage>;
     /**
      * Sends a GET request, or a POST with `body`, and tries each node at most once until one serves or refuses it.
      * Throws on a problem reply, with the HTTP status as the error's cause.

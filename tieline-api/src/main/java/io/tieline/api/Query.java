@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param severity orders the matches, highest first. It is part of a page's cursor, so it must not
  *     depend on the times of a {@link QueryRow}, which vary slightly between requests
  * @param sinceUnixMs when the actor began to match, or {@link ActorSchema#NULL} if that is unknown
- * @param groupFilter gets the type and row of each parent in a view's partition. If it accepts one,
- *     that parent's first input stands for all of them: it is listed before any other match, with
- *     the parent. Null lists every view
+ * @param groupFilter gets the type and row of each parent with several inputs in a view's
+ *     partition. If it accepts one, that parent's first input stands for all of them: it is listed
+ *     before any other match, with the parent. Null lists every view
  */
 public record Query(
     String name,

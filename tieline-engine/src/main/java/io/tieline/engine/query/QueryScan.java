@@ -112,9 +112,10 @@ final class QueryScan implements GraphWalk.Visitor {
     for (int index = 0; filter != null && index < views.getNode(view).parents().size(); index++) {
       int parent = views.getNode(view).parents().getInt(index);
       views.readPublishedRow(parent, parentRow);
-      if (filter.test(
-          views.getNode(parent).address().type(),
-          field -> parentRow[RowLayout.FIRST_FIELD + field])) {
+      if (views.getNode(parent).localInputs().size() > 1
+          && filter.test(
+              views.getNode(parent).address().type(),
+              field -> parentRow[RowLayout.FIRST_FIELD + field])) {
         return views.getNode(parent);
       }
     }

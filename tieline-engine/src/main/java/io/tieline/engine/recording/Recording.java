@@ -127,12 +127,6 @@ public final class Recording {
     flushEvents(unixMs);
   }
 
-  /** Like {@link #appendEvent}, for an event of the whole partition. */
-  public void appendPartitionEvent(String type, long unixMs, Map<String, Object> value) {
-    drafts.add(new Draft(type, "", "", unixMs, Period.NONE, value));
-    flushEvents(unixMs);
-  }
-
   /** Applies what one of the {@code encode} methods has written. */
   public void applyEntry(WireReader input, Actors actors) {
     Body body = input.readEnum(Body.values());

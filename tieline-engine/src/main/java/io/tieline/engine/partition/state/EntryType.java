@@ -71,7 +71,7 @@ public enum EntryType {
   IMPORT_PROGRESS,
   /** The time, a feed, whether the events are backfill, their verdicts, and a batch of events. */
   EVENTS,
-  /** Transitions of conditions, samples, or an event; see {@code Recording}. */
+  /** Transitions of conditions, or samples; see {@code Recording}. */
   RECORDING;
 
   @SuppressWarnings("MutablePublicArray")

@@ -64,7 +64,7 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     value.put("topology_version", topologyVersion);
     value.put("arrived_count", (long) edit.arrivals().size());
     value.put("departed_count", (long) edit.departures().size());
-    recording.appendPartitionEvent("topology_change", graph.getWallClockMs(), value);
+    recording.appendEvent("topology_change", null, graph.getWallClockMs(), value);
   }
 
   /** Call this on the edited graph. */
