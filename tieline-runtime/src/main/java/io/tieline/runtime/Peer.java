@@ -5,5 +5,10 @@ package io.tieline.runtime;
  *
  * @param name the node's name; empty for a client
  * @param site the peer's site; empty if it states none
+ * @param tokenName the name of a client's token; empty without one
  */
-public record Peer(String name, String site, Role role) {}
+public record Peer(String name, String site, Role role, String tokenName) {
+  public Peer(String name, String site, Role role) {
+    this(name, site, role, "");
+  }
+}

@@ -47,5 +47,10 @@ public record ClientAdmission(
   public interface Authenticator {
     /** Returns the token's role, or null if it is unknown. The empty string is no token. */
     @Nullable Role findRole(String token);
+
+    /** Returns an empty string for a token without a name. */
+    default String findName(String token) {
+      return "";
+    }
   }
 }

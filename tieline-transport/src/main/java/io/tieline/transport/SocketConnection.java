@@ -304,7 +304,11 @@ final class SocketConnection extends AbstractConnection {
       return;
     }
     endHandshake();
-    peer = new Peer(handshake.nodeName(), handshake.site(), role);
+    String tokenName =
+        fromClient
+            ? loop.getClientConnections().getAdmission().authenticator().findName(handshake.token())
+            : "";
+    peer = new Peer(handshake.nodeName(), handshake.site(), role, tokenName);
     peerClusterId = handshake.clusterId();
     loop.getOpenConnections().add(this);
     if (fromClient) {

@@ -1,6 +1,7 @@
 package io.tieline.cli.rule;
 
 import io.tieline.admin.AdminSession;
+import io.tieline.cli.ChangeLogger;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
@@ -96,7 +97,9 @@ public final class RulesCommand {
       List<Rule> rules = RuleFile.read(file);
       RuleList applied;
       try (AdminSession session = new AdminSession(connection.getCredentials(), RETRY_TIMEOUT)) {
-        ClusterMap map = session.fetchMap(connection.getUrls());
+        AdminSession.Contact contact = session.fetchContact(connection.getUrls());
+        ClusterMap map = contact.map();
+        ChangeLogger.logChange(session, contact, "apply_rules", file);
         session.runOperation(admin -> new RuleAdministration(admin, map).replaceRules(rules));
         RuleFilter awaiting = new RuleFilter("", null, Selection.AWAITING_RESTORE, null);
         applied =

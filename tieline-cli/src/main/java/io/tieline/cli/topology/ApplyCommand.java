@@ -4,6 +4,7 @@ import io.tieline.admin.AdminSession;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.api.TopologyChanges;
+import io.tieline.cli.ChangeLogger;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
 import io.tieline.cli.PositiveIntegerConverter;
@@ -92,7 +93,11 @@ final class ApplyCommand implements Callable<Integer> {
           session.runOperation(admin ->
               CompletableFuture.completedFuture(
                   new TopologyEditor(admin, map, contact.node().site())));
-      return applyPlans(session, editor, readFile(session, editor, map));
+      Planner planner = readFile(session, editor, map);
+      if (!dryRun) {
+        ChangeLogger.logChange(session, contact, "apply_topology", file);
+      }
+      return applyPlans(session, editor, planner);
     }
   }
 

@@ -309,6 +309,12 @@ class SecureClusterTest {
         .isEqualTo("alice");
     assertThat(getStatus(token, "/v1/rules")).isEqualTo(200);
     assertThat(runRules.apply("release --all --reason=test", token).exitCode()).isZero();
+    assertThat(runRules.apply("apply " + file, createAcceptedToken("bob", "admin")).exitCode())
+        .isZero();
+    assertThat(nodes.get("/v1/events?type=operator_action").parseJson().get("events").valueStream())
+        .map(event ->
+            event.at("/value/action").asString() + " " + event.at("/value/token").asString())
+        .contains("inhibit alice", "release alice", "apply_rules bob");
   }
 
   @Test

@@ -436,6 +436,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
    * Logs a command of {@link TopologyCommands} in a partition that this node leads. The reply is
    * empty, and comes once the command is applied. A failure may be reported before this returns.
    */
+  @Override
   public void submitCommand(int partitionId, byte[] command, ControlCallback callback) {
     Partition partition = partitions.get(partitionId);
     if (partition == null) {

@@ -5,7 +5,6 @@ import io.tieline.engine.rule.Decision.Outcome;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +21,16 @@ final class AuditLog {
   private static final int BASE_RULE_COUNT = 1_000;
 
   /** A command that arrives with a moved rule can have the sequence of another rule's decision. */
-  private record Key(long sequence, RuleKey rule) {}
+  private record Key(long sequence, RuleKey rule) implements Comparable<Key> {
+    @Override
+    public int compareTo(Key other) {
+      return sequence == other.sequence
+          ? rule.compareTo(other.rule)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
 
-  private final TreeMap<Key, Decision> decisions =
-      new TreeMap<>(Comparator.comparingLong(Key::sequence).thenComparing(Key::rule));
+  private final TreeMap<Key, Decision> decisions = new TreeMap<>();
 
   /** The sequences of each rule's decisions. */
   private final Map<RuleKey, TreeSet<Long>> sequences = new HashMap<>();
@@ -83,8 +88,12 @@ final class AuditLog {
    * next}.
    */
   void removeRepetition(DecisionProposal next) {
+    TreeSet<Long> kept = sequences.get(next.getKey());
+    if (kept == null) {
+      return;
+    }
     List<Decision> series = new ArrayList<>();
-    for (long sequence : sequences.getOrDefault(next.getKey(), new TreeSet<>()).descendingSet()) {
+    for (long sequence : kept.descendingSet()) {
       Decision decision = Objects.requireNonNull(decisions.get(new Key(sequence, next.getKey())));
       if (decision.action() != next.action()
           || decision.justification().cause() == Cause.OPERATOR

@@ -198,6 +198,11 @@ final class HoldTracker {
             overdueMs < 0 ? Long.MAX_VALUE : nowMs - view.freshness.ageMs() - overdueMs);
   }
 
+  /** Returns whether a scan has confirmed the hold, which then waits only for a proof. */
+  boolean isConfirmed() {
+    return hold != null && confirmedNs != NEVER;
+  }
+
   /** Returns the changes of the held sources that a scan which starts now covers. */
   @Nullable HeldChange takeHeldChange() {
     HeldChange change = heldChange;

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -34,7 +33,7 @@ public final class RuleBook {
   /** Ends the refusal of a command that can succeed once a topology change is complete. */
   static final String MOVING_MESSAGE = "is moving to another partition";
 
-  final NavigableMap<RuleKey, RuleState> rules = new TreeMap<>();
+  final RuleTable rules = new RuleTable();
   final Map<RuleKey, RuleArrival> arrivals = new TreeMap<>();
   final AuditLog audit = new AuditLog();
   RulePolicy policy = RulePolicy.EMPTY;
@@ -123,7 +122,7 @@ public final class RuleBook {
   private void requestRestores(long index, String name, Justification justification) {
     markAllChanged();
     boolean moving = false;
-    for (RuleState state : rules.values()) {
+    for (RuleState state : getRules()) {
       if (state.rule.name().equals(name)
           && state.lastAction != Action.RESTORE
           && state.requestedRestore == null) {
@@ -218,16 +217,18 @@ public final class RuleBook {
   /** Returns the actors that rules keep from being removed, each by a description of its rule. */
   public Map<String, ActorAddress> listRuleActors() {
     Map<String, ActorAddress> actors = new TreeMap<>();
-    rules.forEach((key, state) -> {
-      if (state.removed || (state.wildcard && state.isUnrestored())) {
-        actors.put(
-            "%s (%s%s awaits 'tieline rules restore')"
-                .formatted(key.name(), state.removed ? "removed, but " : "", key.view()),
-            key.view());
-      } else if (!state.wildcard) {
-        actors.put(key.name(), key.view());
-      }
-    });
+    getRules()
+        .forEach(state -> {
+          RuleKey key = state.getKey();
+          if (state.removed || (state.wildcard && state.isUnrestored())) {
+            actors.put(
+                "%s (%s%s awaits 'tieline rules restore')"
+                    .formatted(key.name(), state.removed ? "removed, but " : "", key.view()),
+                key.view());
+          } else if (!state.wildcard) {
+            actors.put(key.name(), key.view());
+          }
+        });
     policy.wildcards.stream()
         .filter(rule -> rule.below() != null)
         .forEach(rule -> actors.put(rule.name() + " (below)", rule.below()));
@@ -373,7 +374,7 @@ public final class RuleBook {
    */
   public void forgetActions(long index, long historyId, long wallClockMs) {
     markAllChanged();
-    for (RuleState state : rules.values()) {
+    for (RuleState state : getRules()) {
       if (state.historyId != historyId) {
         state.forgetShed();
         state.baselineLost = true;
@@ -388,7 +389,7 @@ public final class RuleBook {
   public void applyHolds(EntryType type, WireReader input) {
     boolean incremental = type == EntryType.RULE_HOLDS;
     if (!incremental) {
-      rules.values().forEach(state -> state.hold = null);
+      getRules().forEach(state -> state.hold = null);
     }
     long timeMs = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
@@ -411,7 +412,7 @@ public final class RuleBook {
 
   /** Stops the rules of {@code actors} from deciding and changing, so that they can be exported. */
   public void freezeRules(Set<ActorAddress> actors) {
-    rules.values().forEach(state -> state.moving = actors.contains(state.rule.view()));
+    getRules().forEach(state -> state.moving = actors.contains(state.rule.view()));
   }
 
   /**
@@ -420,7 +421,7 @@ public final class RuleBook {
    */
   public List<byte[]> exportRules(Set<ActorAddress> actors, ActorGraph graph) {
     List<byte[]> exports = new ArrayList<>();
-    for (RuleState state : rules.values()) {
+    for (RuleState state : getRules()) {
       if (actors.contains(state.rule.view())) {
         WireWriter output = new WireWriter().writeVarLong(audit.getLastSequence());
         Decision command = audit.findPendingCommand(state);
@@ -470,8 +471,12 @@ public final class RuleBook {
         .removeIf(key ->
             graph.findHandle(graph.getSettings().findTypeIndex(key.view().type()), key.view().id())
                 < 0);
-    rules.values().stream().filter(state -> state.moving).forEach(audit::removePendingCommand);
-    rules.values().removeIf(state -> state.moving);
+    for (RuleState state : List.copyOf(getRules())) {
+      if (state.moving) {
+        audit.removePendingCommand(state);
+        rules.remove(state.getKey());
+      }
+    }
     Set<String> activeNames = Set.copyOf(listActiveNames());
     arrivals.forEach((key, arrival) -> {
       RuleState state = arrival.state();
@@ -480,10 +485,11 @@ public final class RuleBook {
       // A rule of this name is here only if an edit has given it another view since the export.
       state.removed |= !state.wildcard && activeNames.contains(key.name());
       Decision command = arrival.findPendingCommand();
-      if ((!state.removed || state.isUnrestored())
-          && rules.putIfAbsent(key, state) == null
-          && command != null) {
-        audit.addDecision(command);
+      if ((!state.removed || state.isUnrestored()) && rules.get(key) == null) {
+        rules.add(state);
+        if (command != null) {
+          audit.addDecision(command);
+        }
       }
     });
     arrivals.clear();
@@ -492,12 +498,12 @@ public final class RuleBook {
   }
 
   Collection<RuleState> getRules() {
-    return rules.values();
+    return rules.listStatesAfter(null);
   }
 
   /** Returns the names of the rules that are not removed and no wildcards. */
   List<String> listActiveNames() {
-    return rules.values().stream()
+    return getRules().stream()
         .filter(state -> !state.removed && !state.wildcard)
         .map(state -> state.rule.name())
         .toList();
@@ -508,7 +514,7 @@ public final class RuleBook {
   }
 
   long countUnrestoredRules() {
-    return Stream.concat(rules.values().stream(), listArrivingRules().stream())
+    return Stream.concat(getRules().stream(), listArrivingRules().stream())
         .filter(RuleState::isUnrestored)
         .count();
   }
@@ -530,10 +536,10 @@ public final class RuleBook {
   /** Stores each distinct CA file once. */
   public void writeSnapshot(WireWriter output) {
     List<String> webhookCas =
-        rules.values().stream().map(state -> state.rule.webhookCa()).distinct().toList();
+        getRules().stream().map(state -> state.rule.webhookCa()).distinct().toList();
     arrivingPolicy.write(policy.write(output)).writeList(webhookCas, WireWriter::writeString);
     output.writeList(
-        rules.values(),
+        getRules(),
         (writer, state) -> {
           state.write(writer, 0, state.rule.withWebhookCa(""));
           writer.writeVarLong(webhookCas.indexOf(state.rule.webhookCa()));
@@ -555,7 +561,7 @@ public final class RuleBook {
       if (formatVersion >= 4) {
         state.rule = state.rule.withWebhookCa(webhookCas.get(input.readIndex(webhookCas.size())));
       }
-      rules.put(state.getKey(), state);
+      rules.add(state);
     }
     audit.restoreSnapshot(input, formatVersion);
     if (formatVersion == 2) {

@@ -117,7 +117,7 @@ final class RuleEditor {
     List<Rule> rules = expandWildcards();
     rules.forEach(this::recordAddition);
     Set<RuleKey> keys = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
-    for (RuleState state : List.copyOf(book.rules.values())) {
+    for (RuleState state : List.copyOf(book.getRules())) {
       if (state.moving) {
         continue;
       }
@@ -182,7 +182,7 @@ final class RuleEditor {
   }
 
   private void recordAddition(Rule rule) {
-    if (!book.rules.containsKey(rule.getKey())) {
+    if (book.rules.get(rule.getKey()) == null) {
       addedRules.computeIfAbsent(rule.view(), _ -> new ArrayList<>()).add(rule);
     }
   }
@@ -279,7 +279,7 @@ final class RuleEditor {
                 && !retainState(arrival.state(), arrival.findPendingCommand()));
     listedKeys.forEach(key -> names.add(key.name()));
     List<Rule> deferredRules = new ArrayList<>();
-    for (RuleState state : List.copyOf(book.rules.values())) {
+    for (RuleState state : List.copyOf(book.getRules())) {
       if (state.clusterId == RuleState.NO_CLUSTER) {
         state.clusterId = edit.clusterId();
       }
@@ -310,7 +310,7 @@ final class RuleEditor {
     RuleState state = continueState(rule, former, clusterId);
     state.wildcard = wildcard;
     state.percentBase = findPercentBase(rule);
-    book.rules.put(rule.getKey(), state);
+    book.rules.add(state);
   }
 
   private RuleState continueState(Rule rule, @Nullable RuleState state, long clusterId) {
@@ -352,7 +352,8 @@ final class RuleEditor {
       return null;
     }
     supersedeCommand(states.getFirst(), book.findPendingCommand(states.getFirst()));
-    return book.rules.remove(states.getFirst().getKey());
+    book.rules.remove(states.getFirst().getKey());
+    return states.getFirst();
   }
 
   private boolean isUnrestored(Rule rule) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.rule;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.rule.Decision.Justification;
 import io.tieline.runtime.wire.WireWriter;
@@ -49,10 +50,17 @@ final class RuleEntries {
   }
 
   static byte[] encodeActionEvent(String action, OperatorRequest request) {
-    WireWriter output =
-        startCommand(Command.ACTION_EVENT).writeString(action).writeString(request.name());
-    RuleKey.writeOptionalView(output, request.getSingleView());
-    return output.writeString(request.operator()).writeString(request.reason()).toByteArray();
+    return encodeActionEvent(
+        action, request.name(), request.getSingleView(), request.operator(), request.reason());
+  }
+
+  static byte[] encodeActionEvent(
+      String action, String rule, @Nullable ActorAddress view, String operator, String reason) {
+    WireWriter output = startCommand(Command.ACTION_EVENT).writeString(action).writeString(rule);
+    return RuleKey.writeOptionalView(output, view)
+        .writeString(operator)
+        .writeString(reason)
+        .toByteArray();
   }
 
   /** Only a shed has a {@code baseline}. */

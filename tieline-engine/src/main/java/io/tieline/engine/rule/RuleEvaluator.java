@@ -74,7 +74,7 @@ public final class RuleEvaluator {
     Collection<RuleKey> keys = book.takeChangedKeys();
     boolean anyChanged = keys == null;
     if (keys == null) {
-      keys = new LinkedHashSet<>(book.rules.keySet());
+      keys = new LinkedHashSet<>(book.rules.listKeys());
       keys.addAll(watches.keySet());
       keys.addAll(formerWatches.keySet());
       replicator.scheduleNextPeriod();
@@ -245,9 +245,7 @@ public final class RuleEvaluator {
   RulePage createPage(RuleFilter filter) {
     List<RuleStatus> statuses = listArrivingStatuses(filter);
     int ownCount = 0;
-    for (RuleState state :
-        (filter.after() == null ? book.rules : book.rules.tailMap(filter.after(), false))
-            .values()) {
+    for (RuleState state : book.rules.listStatesAfter(filter.after())) {
       RuleWatch watch = filter.includesState(state) ? updateWatch(state.getKey()) : null;
       if (watch != null
           && (filter.selection() == null || filter.selection().includesWatch(watch))) {

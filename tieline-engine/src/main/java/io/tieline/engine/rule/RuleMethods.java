@@ -3,6 +3,7 @@ package io.tieline.engine.rule;
 import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -17,6 +18,8 @@ public final class RuleMethods {
     @Nullable RuleEvaluator findProvenRuleEvaluator(int partitionId);
 
     PartitionCoverage createCoverage(int partitionId);
+
+    void submitCommand(int partitionId, byte[] command, ControlCallback reply);
   }
 
   private final ControlServer server;
@@ -44,6 +47,15 @@ public final class RuleMethods {
         ViewLister.LIST_METHOD,
         Role.ADMIN,
         (rules, request) -> ViewLister.answerRequest(rules.context.owner().getGraph(), request));
+    server.register(
+        RuleOperations.LOG_METHOD,
+        Role.ADMIN,
+        (request, reply) ->
+            host.submitCommand(
+                request.readVarInt(),
+                RuleEntries.encodeActionEvent(
+                    request.readString(), "", null, reply.getTokenName(), request.readString()),
+                reply));
     methods.registerMethod(
         PolicyReplicator.OFFER_METHOD,
         Role.NODE,

@@ -12,6 +12,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
 public record RuleOperations(AdminClient admin, ClusterMap map) {
   /** The control method for {@link RuleEvaluator#prepareDecision}, after a partition id. */
   static final String PREPARE_METHOD = "rule.prepare-decision";
+
+  /** The arguments are a partition id, an action and a reason. */
+  static final String LOG_METHOD = "rule.log-change";
 
   /** How long an action on all partitions waits for each. It covers an election. */
   private static final long BROADCAST_TIMEOUT_NS = 2_500_000_000L;
@@ -111,6 +115,29 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
             ignored -> submitEntries(entry, RuleEntries.encodeActionEvent("restore", request)))
         .thenCompose(partitionIds ->
             listUnconfirmedSites(page -> partitionIds.contains(page.partitionId())));
+  }
+
+  /**
+   * Appends an event with the name of this client's token, in the first partition of {@code site}
+   * that answers.
+   */
+  public CompletableFuture<Boolean> logChange(String site, String action, String reason) {
+    PartitionClient partitions = new PartitionClient(admin.withRetryTimeout(0), () -> map);
+    CompletableFuture<Boolean> result =
+        CompletableFuture.failedFuture(new AdminException("there is no partition"));
+    List<PartitionInfo> candidates =
+        map.getSites().stream()
+            .sorted(Comparator.comparing(each -> !each.name().equals(site)))
+            .flatMap(each -> each.partitions().stream().limit(2))
+            .limit(3)
+            .toList();
+    for (PartitionInfo partition : candidates) {
+      WireWriter arguments = new WireWriter().writeString(action).writeString(reason);
+      result =
+          result.exceptionallyCompose(failure ->
+              partitions.callOwnerOnce(partition.id(), LOG_METHOD, arguments, reply -> true));
+    }
+    return result;
   }
 
   private CompletableFuture<List<String>> broadcastEntry(

@@ -69,6 +69,10 @@ final class RuleScheduler implements RowTable.Listener {
   /** Those with a hold that have yet to observe a version. */
   private final List<RuleWatch> changedWatches = new ArrayList<>();
 
+  /** Those that the next proof may let decide, so they do not wait for a pass. */
+  private final List<RuleWatch> confirmedWatches = new ArrayList<>();
+
+  private long nextConfirmedNs = Long.MIN_VALUE;
   private long nextTickNs = Long.MIN_VALUE;
   private long earliestPassNs = Long.MIN_VALUE;
   private long earliestCheckNs = Long.MIN_VALUE;
@@ -120,6 +124,10 @@ final class RuleScheduler implements RowTable.Listener {
       watch.holding = !watch.holding;
       updateMembership(holdingWatches, watch, watch.holding);
       filter.setHolding(watch, watch.holding);
+    }
+    if (!watch.awaitsProof && watch.isAboutToDecide()) {
+      watch.awaitsProof = true;
+      confirmedWatches.add(watch);
     }
     if (holdLogger.checkLoggedHold(watch)) {
       timer.scheduleBy(context.loop().getNowNs());
@@ -212,6 +220,14 @@ final class RuleScheduler implements RowTable.Listener {
     if (nowNs >= earliestCheckNs) {
       earliestCheckNs = nowNs + Math.min(TICK_NS, sweepOrder.size() / 16 * 16 * CHECK_SPACING_NS);
       filter.checkDeferredSlots();
+    }
+    if (nowNs >= nextConfirmedNs) {
+      nextConfirmedNs = nowNs + TICK_NS / 2;
+      for (RuleWatch watch : confirmedWatches) {
+        watch.awaitsProof = false;
+        enqueueWatch(watch);
+      }
+      confirmedWatches.clear();
     }
     int maxWork = Math.clamp((nowNs - lastTaskNs) / WORK_INTERVAL_NS, MIN_TASK_WORK, MAX_TASK_WORK);
     lastTaskNs = nowNs;

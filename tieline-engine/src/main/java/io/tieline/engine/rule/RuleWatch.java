@@ -35,6 +35,7 @@ final class RuleWatch {
   boolean sweepDue;
   boolean polled;
   boolean holding;
+  boolean awaitsProof;
   int filterOffset;
 
   /**
@@ -153,10 +154,14 @@ final class RuleWatch {
    * reaction.
    */
   boolean needsPolling() {
-    return tracker.hold != null
+    return (tracker.hold != null && !finished)
         || (action != Action.NONE
             && mayDecide()
             && (rowReason == Reason.VIEW_STALE || isUrgentlyBlocked()));
+  }
+
+  boolean isAboutToDecide() {
+    return tracker.isConfirmed() && !finished;
   }
 
   private boolean isUrgentlyBlocked() {

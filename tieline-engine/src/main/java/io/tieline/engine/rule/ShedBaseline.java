@@ -2,11 +2,12 @@ package io.tieline.engine.rule;
 
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.TreeMap;
+import java.util.List;
 import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,22 +32,54 @@ final class ShedBaseline {
   static final class Builder {
     private record Source(long hash, long weight, double priority) {}
 
-    private final PriorityQueue<Source> sources =
-        new PriorityQueue<>(
-            Comparator.comparingDouble(Source::priority).thenComparingLong(Source::hash));
+    /** Each source's hash, and then its weight. */
+    private final LongArrayList sources = new LongArrayList();
 
     /** The highest priority among the omitted sources, rounded up. */
     private long samplingWeight;
 
+    /** The sample has {@link #MAX_SOURCE_COUNT} sources with at least this priority. */
+    private double minPriority;
+
+    private static double computePriority(long hash, long weight) {
+      return weight / (((hash >>> 11) + 1) * 0x1p-53);
+    }
+
     void addSource(long hash, long weight) {
-      double uniform = ((hash >>> 11) + 1) * 0x1p-53;
-      double priority = weight / uniform;
-      if (sources.size() < MAX_SOURCE_COUNT || priority >= sources.element().priority) {
-        sources.add(new Source(hash, weight, priority));
-        priority = sources.size() > MAX_SOURCE_COUNT ? sources.remove().priority : 0;
+      double priority = computePriority(hash, weight);
+      if (priority < minPriority) {
+        omitPriority(priority);
+        return;
       }
+      sources.addLong(hash);
+      sources.addLong(weight);
+      if (sources.size() >= 4 * MAX_SOURCE_COUNT) {
+        selectSample();
+      }
+    }
+
+    private void omitPriority(double priority) {
       samplingWeight =
           Math.max(samplingWeight, FrozenValues.clampWeight((long) Math.ceil(priority)));
+    }
+
+    /** Keeps the {@link #MAX_SOURCE_COUNT} sources with the highest priorities. */
+    private void selectSample() {
+      List<Source> candidates = new ArrayList<>();
+      for (int index = 0; index < sources.size(); index += 2) {
+        long hash = sources.getLong(index);
+        long weight = sources.getLong(index + 1);
+        candidates.add(new Source(hash, weight, computePriority(hash, weight)));
+      }
+      candidates.sort(
+          Comparator.comparingDouble(Source::priority).thenComparingLong(Source::hash).reversed());
+      omitPriority(candidates.get(MAX_SOURCE_COUNT).priority);
+      minPriority = candidates.get(MAX_SOURCE_COUNT - 1).priority;
+      sources.clear();
+      for (Source source : candidates.subList(0, MAX_SOURCE_COUNT)) {
+        sources.addLong(source.hash);
+        sources.addLong(source.weight);
+      }
     }
 
     /** Adds the sources of another partition. */
@@ -59,13 +92,24 @@ final class ShedBaseline {
 
     /** A source that was added twice keeps its higher weight. */
     ShedBaseline build() {
-      TreeMap<Long, Long> weightsByHash = new TreeMap<>();
-      sources.forEach(source -> weightsByHash.merge(source.hash, source.weight, Math::max));
-      return new ShedBaseline(
-          weightsByHash.keySet().stream().mapToLong(Long::longValue).toArray(),
-          weightsByHash.values().stream().mapToLong(Long::longValue).toArray(),
-          samplingWeight,
-          null);
+      if (sources.size() > 2 * MAX_SOURCE_COUNT) {
+        selectSample();
+      }
+      long[] hashes = new long[sources.size() / 2];
+      Arrays.setAll(hashes, index -> sources.getLong(2 * index));
+      Arrays.sort(hashes);
+      int count = 0;
+      for (long hash : hashes) {
+        if (count == 0 || hashes[count - 1] != hash) {
+          hashes[count++] = hash;
+        }
+      }
+      long[] weights = new long[count];
+      for (int index = 0; index < sources.size(); index += 2) {
+        int position = Arrays.binarySearch(hashes, 0, count, sources.getLong(index));
+        weights[position] = Math.max(weights[position], sources.getLong(index + 1));
+      }
+      return new ShedBaseline(Arrays.copyOf(hashes, count), weights, samplingWeight, null);
     }
   }
 

@@ -18,6 +18,11 @@ public interface ControlCallback {
    */
   void onFailure(String message);
 
+  /** At a server, returns the name of the caller's token; empty if it has none. */
+  default String getTokenName() {
+    return "";
+  }
+
   static ControlCallback of(Consumer<WireReader> successHandler, Consumer<String> failureHandler) {
     return new ControlCallback() {
       @Override

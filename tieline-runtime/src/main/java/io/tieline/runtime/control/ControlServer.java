@@ -114,6 +114,11 @@ public final class ControlServer implements ConnectionListener {
       sendFailure(ReplyStatus.FAILED, message);
     }
 
+    @Override
+    public String getTokenName() {
+      return connection.getPeer().tokenName();
+    }
+
     void sendFailure(ReplyStatus status, String message) {
       connection.send(
           new WireWriter()

@@ -5,7 +5,6 @@ import io.tieline.csv.CsvException;
 import io.tieline.formats.ViewJson;
 import io.tieline.runtime.Role;
 import io.tieline.server.http.Route.Access;
-import io.tieline.server.security.TokenFile;
 import io.tieline.transport.ClientAdmission.Authenticator;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -89,7 +88,7 @@ final class RequestGuard {
 
   /** Returns the name of the request's token; empty on a node without tokens. */
   String getTokenName(RoutingContext routing) {
-    return authenticator instanceof TokenFile tokens ? tokens.findName(getToken(routing)) : "";
+    return authenticator.findName(getToken(routing));
   }
 
   /** Returns whether a token that was accepted earlier still has {@code access}. */

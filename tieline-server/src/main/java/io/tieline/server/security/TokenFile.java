@@ -51,7 +51,7 @@ public final class TokenFile implements ClientAdmission.Authenticator {
     return entry == null ? null : entry.role();
   }
 
-  /** Returns an empty string for an unknown token. */
+  @Override
   public String findName(String token) {
     Entry entry = entriesByDigest.get(computeDigest(token));
     return entry == null ? "" : entry.name();
