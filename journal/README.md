@@ -73,7 +73,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Changed fields](changed-fields.md) | Inherited fields, a 20 ms first hop, fan-in, and why rows still cost as much |
 | | [Slow subscribers](slow-subscribers.md) | How stalled subscribers delay the others, and a flaw in measuring it |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
-| | [Confirming a hold](rule-confirmation.md) | Frozen values in a hold, pauses, and rules that move |
+| | [Confirming a hold](rule-confirmation.md) | Frozen values in a hold, pauses, rules that move, and why the store cannot replace the inference |
+| | [Rules at scale](rules-at-scale.md) | Wildcards, inhibits across a cut, and the cost of 10,000 holds |
 | | [Proven values](proven-values.md) | Deciding from one version of each partition |
 | | [Own restores](own-restore.md) | A shed that cannot justify its own restore |
 | | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |

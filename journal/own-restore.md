@@ -34,6 +34,8 @@ The first version counted only meters that were silent or at 0 W. A disconnect r
 A natural fall in that time sends the same readings, and now waits for `restore_after_ms`. Varying loads make the sum of falls too high, by an amount that was not measured.
 A demand that rises behind a load limit stays invisible, and can cost one further shed. The default of 30 s is a guess at a head-end's delay.
 
+A shed of release 0.2.0 has no record, and was first treated like a lost one, so no value restored it after an upgrade. It had no `shed_effect_ms`, and now restores unless a meter is off.
+
 The special case for meters that are off remains, because a meter can go dark at any time. Workloads whose webhook changes no load set `shed_effect_ms: 0`, so their oracles are unchanged.
 The `closed-loop` workload has the three kinds of receiver.
 

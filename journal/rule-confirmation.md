@@ -129,3 +129,22 @@ their weight only after it. Records cover that. For a sample without one, the ru
 
 A hold of 11 s or more could restart for ever (seed 64001271). A scan clamped the age of a long-held source to the 12 s of the oldest sample,
 so that sample seemed to count it as live, and lost it a second time. No check had used a hold that long with a held source.
+
+## Holds from the stored readings
+
+Reading each source's history from the store could have replaced the inference and the recorders, and would survive a failover. `StoreScenario` in `model/hold.py` has four
+changing loads, and 5,000 seeds per column. The cells are false commands / justified commands / their mean delay in ms. A command is false unless the true loads held, apart from 2 s of failovers, as P7's check allows.
+
+| A reading counts from | No fault | Six failovers | Clocks up to 4 s off | Both |
+|---|---|---|---|---|
+| **Its arrival, with pauses of up to 2 s** (the present policy) | 0 / 4,165 / 1,841 | 0 / 3,457 / 5,519 | 0 / 4,167 / 1,844 | 0 / 3,439 / 5,563 |
+| Its saved time | The same | 134 / 4,051 / 1,960 | The same | 138 / 4,040 / 1,943 |
+| Its timestamp | The same | 0 / 4,165 / 2,075 | 445 / 3,638 / 4,931 | 361 / 3,682 / 4,997 |
+| The least favorable time that its proof allows | 0 / 2,069 / 12,715 | 0 / 2,092 / 12,304 | 0 / 2,069 / 12,843 | 0 / 2,080 / 12,243 |
+
+The store removes the delay of failovers only by trusting something that P7 does not. Saved times stretch an old value across the gap, and a proven timestamp may be 6 s off, so spikes
+that never met overlap. The safe policy is always 10 s late. The model therefore does not support the replacement, and none of these was built. Its cost was not modelled: a look-up takes
+3 µs per segment and meter, against under 1 µs for a scan.
+
+So the two late commands stay. Counting the time around a spike as a pause would close one, and forgiving more pauses the other, but each accepts more unproven time than P7's check does.
+Timestamps would be safe for a fleet that declares clocks within about 100 ms, which no rule can do today.

@@ -404,11 +404,10 @@ final class OldValueRuleTest {
     fixture.runFor(5_000);
     assertThat(fixture.listActions()).containsOnly(Action.SHED);
 
-    // Lost entries may have had a later shed, at which the dark meters had any power.
-    boolean lostEntries = rollsBack && fixture.getStatus().command().state() == Action.NONE;
+    // The images lack no entry, so the rule keeps the record of its shed.
     fixture.runFor(2_500);
-    assertThat(fixture.listActions()).endsWith(lostEntries ? Action.SHED : Action.RESTORE);
-    assertThat(fixture.getStatus().command().awaitingRestore()).isEqualTo(lostEntries);
+    assertThat(fixture.listActions()).endsWith(Action.RESTORE);
+    assertThat(fixture.getStatus().command().awaitingRestore()).isFalse();
   }
 
   /** The cluster receives the same requests from timely meters whose clocks are behind. */

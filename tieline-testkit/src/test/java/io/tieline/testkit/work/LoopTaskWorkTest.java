@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** No task of a node's event loop may do work in proportion to the size of a partition. */
@@ -29,6 +30,16 @@ class LoopTaskWorkTest {
         .map(phase ->
             DynamicTest.dynamicTest(
                 phase.getKey(), () -> checkPhase(phase.getKey(), phase.getValue())));
+  }
+
+  @Test
+  void thousandsOfRulesFireInTimeWithoutALongTask() throws ReflectiveOperationException {
+    Object scenario =
+        new CountingClassLoader()
+            .loadClass(ManyRulesScenario.class.getName())
+            .getConstructor()
+            .newInstance();
+    assertThat(((Supplier<?>) scenario).get()).isEqualTo(Map.of());
   }
 
   private static void checkPhase(String name, Map<String, Long> longTasks) {

@@ -1,0 +1,45 @@
+# Rules at scale
+
+**Problem.** A rule on every transformer was refused at 1,000 per partition. With 10,000 in a site, each published row evaluated all of them, and
+when all fired, regions were stale for 6 to 11 s, the last command came after 16 s, and one receiver got 6,259 connections. Nobody could stop a rule without removing it.
+
+## Where a wildcard lives
+
+| Option | Verdict |
+|---|---|
+| `rules apply` expands it | Misses views that are added later. Not built |
+| A state exists only once its view has decided | Saves the entry's work, but needs a second kind of revision, and a topology edit would reset young holds. Not built |
+| **Each partition has the definition, and creates a state per view when an entry changes the rules or the topology** | Chosen. Moves, renaming and unrestored sheds use the code of ordinary rules |
+
+Creating 1,700 states took one task of 94 to 199 ms in a cold process. That is once per `rules apply`, and was left.
+
+A new partition, or one in a site that was cut off, must get the definitions and the inhibits without a client. So both are a *policy* whose merge is commutative.
+It is sent to all partitions, travels with each moving rule, and is offered to a random partition twice a second. A cluster without either sends nothing.
+
+An inhibit has a random id, and a release names the ids that it saw. With the last writer winning, a release on one side of a cut would have ended a later inhibit from the other.
+
+A partition does not know the ancestors of its views. Hashes of them as view parameters would have changed every stored topology. Instead the owner of the `below` view lists the views
+every 2 s, and puts their hashes into the policy. A listing can miss a moving view, so a view leaves only after two.
+
+## Where the time went
+
+One site of three nodes with 500,000 meters at 250,000 readings/s, 10,000 views and a hold of 2 s, on ten cores of a shared machine. One node owned all six partitions.
+These figures are indicative; each row adds to the one before, and shares are from stack samples of the loops.
+
+| Change | Idle rules, of a core | All fire: stale | Commands, from the overload's start |
+|---|---|---|---|
+| Bounded tasks, changed views only, incremental hold entries, 64 open requests | 8% | 2.1 s | 9 to over 12 s |
+| A flat record per watch filters versions; recorders for only 64 small views; holds stay encoded on followers | 9% | 0 | 6 to over 12 s |
+| Views without a hold are marked in a bit set, and checked at most every 100 ms; a precheck replaces the scans during a hold; a backlog's share grows with the loop's turn | 0.8% | 0 | 5 to 11 s, 91% by 9 s |
+
+- The first idle check read each watch and its row, which cost a few cache misses. The flat record still cost three per published row. Only the bit set stays in the cache.
+- A scan of 50 meters takes about 70 µs in newly compiled code, and a hold had up to ten. The precheck reads two words per meter, and leaves two scans. It also looks for unproven readings four times as often as the scans did.
+- A fixed slice of 25 scans per task was a wrong guess: under load a turn of the loop takes 25 ms, which limited a node to 2,000 scans a second while it had idle time.
+- Requests wait in the dispatcher and not in the HTTP client's pool. There they could have been sent after an expiry, an inhibit or a change of owner.
+- Vert.x pools connections by host name, which sent every attempt to a name's first address until the name was removed from the key.
+
+Without a recorder, a frozen spike can restart a hold that did not need it. The simulator runs half of its seeds with the limit of 64 lowered to 0 or 1.
+
+## Repeated decisions
+
+A rule whose receiver is down decides again after each expiry. 1,000 such rules replaced the whole audit log in 25 s, by arithmetic. It now keeps the first and the last two of a series, and the event log has all.
