@@ -51,3 +51,9 @@ On 3b3de2b8, which lacks the router's fix, 5 of the 20,000 seeds from 9200000 fa
 | 9203010, 9203883, 9208104 | `HIDDEN_READING` | Counter and clock were reset onto a key that was stored before the newest 24 segments, so the reading seemed late. A timestamp before the meter's first now searches all segments. Doing so for every late reading would make each undeclared backlog read a week of segments | `RebootTest` |
 | 9208639 | `FROZEN_HOLD` | A site's restart delayed a hold's first scan by 1.5 s, and a needed value was unproven only until then. A hold now starts with its first scan | `ProvenValueTest` |
 | 9208858 | `WRONG_HELD_POWER` | A delay of 6.3 s made a clock that was 9.8 s fast look corrected, so the usual offset kept the delay. After backfill, punctual readings were 5 s early, beyond the halved tolerance. Below a confirmed offset the full tolerance applies again; without that condition a draining backlog turned live | `AmbiguousReadingTest` |
+
+## Later seeds
+
+| Commit, workload and seed | How it shows | Cause |
+|---|---|---|
+| 37811b1f, `history` 73111, 73444 | A look-up takes an expired reading for new | The checker probed the series that the meter had before it moved away and back. Retention drops the ranges of that series, which no reading can name. The checker now probes the present series, as a resend does, and both seeds pass on that commit |

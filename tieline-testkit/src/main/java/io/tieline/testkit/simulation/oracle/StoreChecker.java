@@ -104,7 +104,11 @@ public final class StoreChecker {
     for (int row = 0; row < rows.getCount(); row++) {
       long[] columns = rows.copyColumns(row);
       lookup.addProbe(
-          rows.getSeries(row),
+          // A meter that has moved away and back has its readings in a later series.
+          getGraph(partitionId)
+              .getSources()
+              .getHistory()
+              .getSeries((int) (rows.getSeries(row) >>> Integer.SIZE)),
           columns[ReadingColumns.GENERATION],
           columns[ReadingColumns.SEQUENCE],
           columns[ReadingColumns.TIMESTAMP],
