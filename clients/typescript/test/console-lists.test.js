@@ -342,7 +342,7 @@ test("the timeline has one row for the ninety transformers of a dark substation"
   ];
   await browser.waitForText(
     '[aria-label="Timeline"] tbody tr',
-    /^.* decision region\/R1 peak · shed\n.* ✕ outage transformer\/T90 7 of 50 meters\n.* ✕ outage substation\/S1 90 transformers$/,
+    /^.* decision region\/R1 peak · shed\n.* ✕ outage transformer\/T90 7 of 50 meters\n.* ✕ outage substation\/S1 at 90 of its transformers$/,
   );
   node.unreachableSites = ["b"];
   await browser.waitForText('[aria-label="Timeline"] .notice', /INCOMPLETE: no answer from b/);

@@ -284,7 +284,7 @@ test("outages and lost gateways are listed with their starts, and each of their 
     await browser.waitForText('[aria-label="Behind a lost gateway"]', /T-lost .* gateway-7 2 of 2/);
     await browser.waitForText('[aria-label="Feeds"] tbody tr', /^gateway-7 ■ LOST.*\n.*● live/);
     assert.doesNotMatch((await browser.listTexts(OUTAGES)).join(), /T-(silent|zero|gasp)/);
-    await browser.waitForText('[aria-label="Timeline"]', /✕ outage substation\/S-dark 3 transformers/);
+    await browser.waitForText('[aria-label="Timeline"]', /✕ outage substation\/S-dark at 3 of its transformers/);
     await browser.saveScreenshot("timeline");
     for (const { view, since_unix_ms } of matches) {
       await browser.openPage(`view=${view}`);

@@ -44,6 +44,11 @@ function createOverloadColumn(field) {
   };
 }
 
+/** @param {unknown} confirmed */
+function formatEvidence(confirmed) {
+  return confirmed ? "✕ last gasp" : "▲ unconfirmed";
+}
+
 /** @param {ViewValue | null} value */
 function formatDarkMeters(value) {
   return `${formatCount(value?.dark_meter_count)} of ${formatCount(value?.meter_count)}`;
@@ -86,7 +91,7 @@ export const PROBLEM_QUERIES = [
       NAME_COLUMN,
       SINCE_COLUMN,
       createTextColumn("Site", (match) => match.site),
-      createTextColumn("Evidence", ({ value }) => (value.is_confirmed ? "✕ last gasp" : "▲ unconfirmed")),
+      createTextColumn("Evidence", ({ value }) => formatEvidence(value.is_confirmed)),
       createTextColumn("Dark meters", ({ value }) => formatDarkMeters(value), true),
     ],
   },
@@ -121,7 +126,10 @@ export const GROUPED_OUTAGES = {
   name: "grouped_outages",
   columns: [
     { label: NAME_COLUMN.label, createCell: (getMatch) => createLink(() => getMatch().parent ?? getMatch().view) },
-    ...PROBLEM_QUERIES[0].columns.slice(1, -1),
+    ...PROBLEM_QUERIES[0].columns.slice(1, -2),
+    createTextColumn("Evidence", ({ parent, value }) =>
+      formatEvidence(parent ? readView(parent).value?.deenergized_meter_count : value.is_confirmed),
+    ),
     createTextColumn(
       "Dark meters",
       ({ parent, value }) => formatDarkMeters(parent ? readView(parent).value : value),

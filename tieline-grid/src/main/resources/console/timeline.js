@@ -80,7 +80,7 @@ function groupEvents(events, view) {
 /** @param {Row} row */
 function describeRow({ first: { type, value }, views }) {
   if (type === "topology_change") return `version ${value.topology_version}`;
-  const extent = views.size > 1 ? `${formatCount(views.size)} transformers` : describeExtent(type, value);
+  const extent = views.size > 1 ? `at ${formatCount(views.size)} of its transformers` : describeExtent(type, value);
   const duration =
     value.duration_ms === undefined || type === "feed_lost" ? "" : `after ${formatDuration(Number(value.duration_ms))}`;
   const rule = [
