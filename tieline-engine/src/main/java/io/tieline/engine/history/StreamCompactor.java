@@ -23,8 +23,10 @@ final class StreamCompactor {
   private static final long EVENT_RETENTION_MS = TimeUnit.DAYS.toMillis(400);
   private static final long SAMPLE_RETENTION_MS = TimeUnit.DAYS.toMillis(35);
 
-  /** Each stream may take this fraction of the replica's share of {@code max_history_bytes}. */
-  private static final int SHARE_DIVISOR = 8;
+  /** The events may take this fraction of the replica's share of {@code max_history_bytes}. */
+  private static final int EVENT_SHARE_DIVISOR = 4;
+
+  private static final int SAMPLE_SHARE_DIVISOR = 8;
 
   /** Bounds the unsealed rows, which each checkpoint repeats. */
   private static final int MAX_UNSEALED_BYTES = 256 << 10;
@@ -65,8 +67,8 @@ final class StreamCompactor {
       running =
           sealRows(recording.getEvents())
               || sealRows(recording.getSamples())
-              || compactSegments(Segment.Kind.EVENTS, EVENT_RETENTION_MS)
-              || compactSegments(Segment.Kind.SAMPLES, SAMPLE_RETENTION_MS);
+              || compactSegments(Segment.Kind.EVENTS, EVENT_RETENTION_MS, EVENT_SHARE_DIVISOR)
+              || compactSegments(Segment.Kind.SAMPLES, SAMPLE_RETENTION_MS, SAMPLE_SHARE_DIVISOR);
     }
   }
 
@@ -97,10 +99,10 @@ final class StreamCompactor {
     return true;
   }
 
-  private boolean compactSegments(Segment.Kind kind, long retentionMs) {
+  private boolean compactSegments(Segment.Kind kind, long retentionMs, int shareDivisor) {
     SegmentCatalog catalog = history.getState().getCatalog();
     long limitBytes =
-        files.getInventory().getLimitBytes() / service.getReplicaCount() / SHARE_DIVISOR;
+        files.getInventory().getLimitBytes() / service.getReplicaCount() / shareDivisor;
     List<Long> expiringIds = listExpiringIds(catalog.listSegments(kind), retentionMs, limitBytes);
     if (!expiringIds.isEmpty()) {
       publisher.publishEdit(new CatalogEdit(expiringIds, List.of(), 0), this::finishJob);

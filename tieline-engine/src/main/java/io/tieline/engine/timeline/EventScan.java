@@ -104,7 +104,7 @@ final class EventScan {
   }
 
   private void runJob(Consumer<SegmentOpener> job) {
-    recording.files().runSearch(job, this::startNextJob);
+    recording.queue().runSearch(job, this::startNextJob);
   }
 
   private void readBatches() {

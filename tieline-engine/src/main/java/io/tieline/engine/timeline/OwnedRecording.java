@@ -3,11 +3,10 @@ package io.tieline.engine.timeline;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.store.SegmentCatalog;
-import io.tieline.store.file.SegmentFiles;
 
 /** What an owner reads for one request. The graph is valid only until the first job starts. */
 record OwnedRecording(
-    int partitionId, String site, ActorGraph graph, PartitionHistory history, SegmentFiles files) {
+    int partitionId, String site, ActorGraph graph, PartitionHistory history, ReadQueue queue) {
   SegmentCatalog getCatalog() {
     return graph.getSources().getHistory().getCatalog();
   }

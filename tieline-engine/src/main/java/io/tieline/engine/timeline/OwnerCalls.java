@@ -15,30 +15,33 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
  * Sends a read to the owner of every partition, and runs such reads.
  *
- * <p>The first request goes to all replicas, with a short timeout and only the digest of a large
- * scope. If the owner lacks that scope, or the read is slow, it replies with its name, and gets the
- * whole request with a long timeout.
+ * <p>The first request goes to the node that answered last, or else to all replicas, with a short
+ * timeout and only the digest of a large scope. A reply starts with the owner's name. If the owner
+ * lacks that scope, or the read is slow, it ends there, and the owner gets the whole request.
  */
 final class OwnerCalls {
   private static final long TIMEOUT_NS = 1_200_000_000L;
+  private static final long FORMER_OWNER_TIMEOUT_NS = 400_000_000;
   private static final long SLOW_TIMEOUT_NS = 20_000_000_000L;
   private static final int MAX_INLINE_KEY_COUNT = 128;
   private static final int MAX_CACHED_SCOPE_COUNT = 64;
 
-  /** Each has one job at a time in the queue that it shares with the look-ups of readings. */
   private static final int MAX_RUNNING_READ_COUNT = 256;
 
   /** Starts a read at an owner. The result has the reply. */
@@ -56,6 +59,11 @@ final class OwnerCalls {
   private final PartitionQueries partitions;
   private final PartitionHost host;
   private final SequencedMap<Long, Scope> scopesByDigest = new LinkedHashMap<>();
+  private final ReadQueue queue;
+
+  /** The node that last answered for each partition, by id. */
+  private final Map<Integer, NodeInfo> owners = new HashMap<>();
+
   private int runningReadCount;
 
   OwnerCalls(NodeInfo self, ControlClient client, PartitionQueries partitions, PartitionHost host) {
@@ -63,6 +71,7 @@ final class OwnerCalls {
     this.client = client;
     this.partitions = partitions;
     this.host = host;
+    queue = new ReadQueue(host.getHistoryService().getFiles());
   }
 
   void registerMethod(ControlServer server, Method method) {
@@ -108,19 +117,17 @@ final class OwnerCalls {
       Scope scope,
       WireWriter body,
       ControlCallback callback) {
-    boolean complete = !method.slow() && scope.keys().length <= MAX_INLINE_KEY_COUNT;
-    partitions.sendRequest(
-        method.name(),
-        id,
-        encodeRequest(id, scope, complete, body),
-        TIMEOUT_NS,
+    WireWriter request =
+        encodeRequest(
+            id, scope, !method.slow() && scope.keys().length <= MAX_INLINE_KEY_COUNT, body);
+    Consumer<WireReader> onReply =
         reply -> {
-          String ownerName = reply.readString();
-          NodeInfo owner = map.findNode(ownerName);
-          if (ownerName.isEmpty()) {
+          NodeInfo owner = map.findNode(reply.readString());
+          owners.compute(id, (_, _) -> owner);
+          if (reply.hasRemaining()) {
             callback.onSuccess(reply);
           } else if (owner == null) {
-            callback.onFailure("the map lacks the node " + ownerName);
+            callback.onFailure("the map lacks the owner of partition " + id);
           } else {
             client.call(
                 owner.endpoint(),
@@ -134,8 +141,24 @@ final class OwnerCalls {
                     },
                     callback::onFailure));
           }
-        },
-        callback::onFailure);
+        };
+    NodeInfo formerOwner = owners.get(id);
+    if (formerOwner == null) {
+      partitions.sendRequest(method.name(), id, request, TIMEOUT_NS, onReply, callback::onFailure);
+      return;
+    }
+    client.call(
+        formerOwner.endpoint(),
+        method.name(),
+        request,
+        FORMER_OWNER_TIMEOUT_NS,
+        ControlCallback.of(
+            onReply,
+            failure -> {
+              owners.remove(id);
+              partitions.sendRequest(
+                  method.name(), id, request, TIMEOUT_NS, onReply, callback::onFailure);
+            }));
   }
 
   private static WireWriter encodeRequest(int id, Scope scope, boolean complete, WireWriter body) {
@@ -165,18 +188,13 @@ final class OwnerCalls {
     }
     OwnedRecording recording =
         new OwnedRecording(
-            id,
-            self.site(),
-            owner.getGraph(),
-            Objects.requireNonNull(host.findHistory(id)),
-            host.getHistoryService().getFiles());
+            id, self.site(), owner.getGraph(), Objects.requireNonNull(host.findHistory(id)), queue);
     CompletableFuture<WireWriter> read = method.handler().startRead(recording, scope, request);
     runningReadCount++;
     read.whenComplete((result, failure) -> {
       runningReadCount--;
       if (failure == null) {
-        reply.onSuccess(
-            new WireWriter(result.getLength() + 1).writeString("").writeRaw(result.toBuffer()));
+        reply.onSuccess(new WireWriter().writeString(self.name()).writeRaw(result.toBuffer()));
       } else {
         reply.onFailure(AdminClient.unwrapFailure(failure).toString());
       }

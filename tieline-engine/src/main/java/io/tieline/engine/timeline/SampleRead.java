@@ -62,10 +62,10 @@ final class SampleRead {
     if (!succeeded || (segment != null && !recording.history().prepareSegment(segment))) {
       result.completeExceptionally(new AdminException("a segment of samples is being fetched"));
     } else if (segment == null) {
-      recording.files().runSearch(_ -> readBatches(), _ -> result.complete(reply));
+      recording.queue().runSearch(_ -> readBatches(), _ -> result.complete(reply));
     } else {
       recording
-          .files()
+          .queue()
           .runSearch(
               opener -> {
                 for (RowSource source = opener.openSegment(segment).openSeries(series);

@@ -104,11 +104,12 @@ class EventLogTest {
                 .getHistoryService()
                 .getFiles()
                 .getInventory()
-                .setMaxBytes(400_000));
+                .setMaxBytes(200_000));
     for (int round = 0; round < 300; round++) {
       fixture.deenergizedMeters.flip(0, 10);
       fixture.runForMs(400);
     }
+    fixture.runForMs(5_000);
 
     EventPage page = readPage(fixture, METER_EVENTS.withCursor(cursor).withLimit(10_000));
 
