@@ -5,6 +5,7 @@ import io.tieline.engine.partition.explain.PartitionQueries;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -55,6 +56,7 @@ final class OwnerCalls {
   record Method(String name, boolean slow, Handler handler) {}
 
   private final NodeInfo self;
+  private final Directory directory;
   private final ControlClient client;
   private final PartitionQueries partitions;
   private final PartitionHost host;
@@ -66,8 +68,14 @@ final class OwnerCalls {
 
   private int runningReadCount;
 
-  OwnerCalls(NodeInfo self, ControlClient client, PartitionQueries partitions, PartitionHost host) {
+  OwnerCalls(
+      NodeInfo self,
+      Directory directory,
+      ControlClient client,
+      PartitionQueries partitions,
+      PartitionHost host) {
     this.self = self;
+    this.directory = directory;
     this.client = client;
     this.partitions = partitions;
     this.host = host;
@@ -188,7 +196,11 @@ final class OwnerCalls {
     }
     OwnedRecording recording =
         new OwnedRecording(
-            id, self.site(), owner.getGraph(), Objects.requireNonNull(host.findHistory(id)), queue);
+            id,
+            Objects.requireNonNull(directory.getMap()).getHomeSite(id).name(),
+            owner.getGraph(),
+            Objects.requireNonNull(host.findHistory(id)),
+            queue);
     CompletableFuture<WireWriter> read = method.handler().startRead(recording, scope, request);
     runningReadCount++;
     read.whenComplete((result, failure) -> {

@@ -50,7 +50,7 @@ public final class TimelineService {
     this.loop = loop;
     this.directory = directory;
     partitions = new PartitionQueries(directory, client);
-    calls = new OwnerCalls(self, client, partitions, host);
+    calls = new OwnerCalls(self, directory, client, partitions, host);
     scopes = new ScopeResolver(loop, queries);
   }
 

@@ -40,7 +40,7 @@ final class MeterGateway {
   private final int[] sentCounts = new int[GridDraft.MAX_METER_COUNT];
   private final long[] rejectionTimesNs = new long[GridDraft.MAX_METER_COUNT];
   private boolean stopped;
-  boolean paused;
+  private boolean paused;
   boolean repeatsReadings = true;
 
   /** Whether a resend may be expired, because its original is counted but no longer stored. */

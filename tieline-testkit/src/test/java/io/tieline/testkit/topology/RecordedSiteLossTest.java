@@ -39,21 +39,27 @@ final class RecordedSiteLossTest {
   @Test
   void aTakeoverKeepsTheRecordAndTellsFollowersOfAGap() {
     fixture.topology.checksUpdates = false;
-    fixture.topology.getGateway("a").paused = true;
-    fixture.world.runFor(10_000 * MS);
-    fixture.topology.getGateway("a").paused = false;
+    // The new instance sends nothing, so the meters of site a are dark after their feed returns.
+    fixture.topology.getGateway("a").kill();
+    fixture.world.runFor(2_000 * MS);
+    fixture.topology.getGateway("a").restart();
     fixture.world.runFor(35_000 * MS);
     long toUnixMs = cluster.listNodes("c").getFirst().getLoop().getWallClockMs() - 11_000;
     EventPage before = cluster.waitForResult(getService().readEvents(QUERY));
     List<Sample> samples = readSamples(toUnixMs);
     assertThat(before.events()).anyMatch(event -> event.site().equals("a"));
     assertThat(samples).anyMatch(sample -> sample.status() != ViewStatus.STALE);
-    var host = Objects.requireNonNull(cluster.findOwner(1)).getNode().getPartitionHost();
-    assertThat(
-            Objects.requireNonNull(host.findHistory(1))
-                .getCommittedCatalog()
-                .listSegments(Segment.Kind.SAMPLES))
-        .isNotEmpty();
+    assertThat(cluster.getNewestMap("a").getSites().getFirst().partitions())
+        .anyMatch(partition -> {
+          var host =
+              Objects.requireNonNull(cluster.findOwner(partition.id()))
+                  .getNode()
+                  .getPartitionHost();
+          return !Objects.requireNonNull(host.findHistory(partition.id()))
+              .getCommittedCatalog()
+              .listSegments(Segment.Kind.EVENTS)
+              .isEmpty();
+        });
     fixture.world.runFor(15_000 * MS);
 
     fixture.destroySite("a");
