@@ -31,6 +31,15 @@ public non-sealed interface SourceType extends ActorType {
    */
   void applyEvent(Event event, MutableRow row);
 
+  /**
+   * Returns whether an event that {@linkplain EventField#maxSufficientValue lacks} the first
+   * required field leaves that value as old as it was. It then shows that its source is reporting,
+   * but ends no silence.
+   */
+  default boolean isPartial(Event event) {
+    return true;
+  }
+
   /** Applies an event that is older than one already applied. It must replace no newer value. */
   void applyLateEvent(Event event, MutableRow row);
 

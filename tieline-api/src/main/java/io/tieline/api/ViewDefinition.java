@@ -9,7 +9,8 @@ import java.util.Map;
  * @param site the site that owns the view and its sources
  * @param placementPath a hint, widest group first: views of one site with a longer common prefix
  *     are placed closer together
- * @param parameters constants that the view type reads, such as a rating
+ * @param parameters constants that the view type reads, such as a rating, and then any {@link
+ *     ReportIntervals}
  * @param sourceType the type of {@code sourceIds}; empty if there are none
  * @param inputs the views that this view links, in any partition and site
  * @param attributes extra JSON members of a pinned view, such as the names of related views

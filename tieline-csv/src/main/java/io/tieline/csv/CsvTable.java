@@ -209,6 +209,10 @@ public final class CsvTable {
     return lineNumber;
   }
 
+  public boolean hasColumn(int columnIndex) {
+    return cellIndexes[columnIndex] >= 0;
+  }
+
   /** Returns whether the cell is empty, or the table lacks the optional column. */
   public boolean isEmpty(int columnIndex) {
     if (rowError != null) {

@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import io.tieline.api.EventField;
 import io.tieline.csv.CsvException;
 import io.tieline.csv.CsvTable;
 import java.io.IOException;
@@ -32,6 +33,32 @@ final class CsvEventReader extends EventReader {
       table = new CsvTable(input, required, optional, this::addIgnoredName);
     } catch (CsvException exception) {
       throw new MalformedInputException(String.valueOf(exception.getMessage()));
+    }
+    checkRequiredFields();
+  }
+
+  /**
+   * Only a file of sufficient fields may lack a required one. An ignored column may be a
+   * misspelling of it.
+   */
+  private void checkRequiredFields() throws MalformedInputException {
+    boolean hasSufficientField = false;
+    List<String> missing = new ArrayList<>();
+    for (int index = 0; index < schema.fields().size(); index++) {
+      EventField field = schema.fields().get(index);
+      if (table.hasColumn(columnIndexes[FIRST_FIELD + index])) {
+        hasSufficientField |= field.canBeSufficient();
+      } else if (field.required()) {
+        missing.add(field.name());
+      }
+    }
+    if (!missing.isEmpty() && !(hasSufficientField && getIgnoredNames().isEmpty())) {
+      throw new MalformedInputException(
+          "the header lacks "
+              + String.join(", ", missing)
+              + (getIgnoredNames().isEmpty()
+                  ? ""
+                  : "; its unknown columns are " + getIgnoredNames()));
     }
   }
 

@@ -54,9 +54,11 @@ public final class EventLayout {
         .forEach((name, index) -> keyIndexes.putIfAbsent(ColumnNames.normalizeName(name), index));
   }
 
+  /** Returns whether every event needs the value. */
   boolean isRequired(int valueIndex) {
     return valueIndex == EventReader.TIMESTAMP
         || (valueIndex >= EventReader.FIRST_FIELD
+            && schema.fields().stream().noneMatch(EventField::canBeSufficient)
             && schema.fields().get(valueIndex - EventReader.FIRST_FIELD).required());
   }
 

@@ -50,8 +50,13 @@ public final class Display {
   /** Offsets treat a later timestamp as this one, so that their differences cannot overflow. */
   private static final long MAX_TIMESTAMP_MS = 1L << 61;
 
-  /** The silence timeout. */
-  final long liveMs;
+  /** The silence timeout of the event's source. */
+  long liveMs;
+
+  private final long silentAfterMs;
+
+  /** An event without a sequence is not current above this age. */
+  private long maxAgeMs = MAX_SKEW_MS;
 
   private final SourceIdentities identities;
   private final Probation probation = new Probation();
@@ -75,6 +80,7 @@ public final class Display {
   /** Whether the source was live before the event. */
   boolean live;
 
+  private boolean partial;
   private long[] rows;
   private int offset;
   private long flags;
@@ -89,7 +95,19 @@ public final class Display {
   public Display(SourceIdentities identities, long silentAfterMs) {
     this.identities = identities;
     rows = identities.rows;
+    this.silentAfterMs = silentAfterMs;
     liveMs = silentAfterMs;
+  }
+
+  /** Sets the timeout of the next events' source; 0 for the cluster's. */
+  public void setExtendedTimeoutMs(long timeoutMs) {
+    liveMs = Math.max(silentAfterMs, timeoutMs);
+    maxAgeMs = Math.max(MAX_SKEW_MS, timeoutMs);
+  }
+
+  /** Sets whether the next events are partial; see {@link Effect#PARTIAL}. */
+  public void setPartial(boolean partial) {
+    this.partial = partial;
   }
 
   /** {@code periodic} is false for sources that report only changes. */
@@ -152,9 +170,13 @@ public final class Display {
     loadClock(handle);
     Effect effect = decideShown(generation, sequence, attestedMs, verdict);
     if (effect.isShown()) {
-      long lagMs = Math.abs(wallClockMs - (attestedMs == NULL ? timestampMs : attestedMs));
-      effect = decideLive(sequence != NULL, attestedMs != NULL, lagMs <= liveMs);
-      recordProof(attestedMs, measuredInFuture ? MAX_LAG_MS : lagMs);
+      if (partial) {
+        effect = Effect.PARTIAL;
+      } else {
+        long lagMs = Math.abs(wallClockMs - (attestedMs == NULL ? timestampMs : attestedMs));
+        effect = decideLive(sequence != NULL, attestedMs != NULL, lagMs <= liveMs);
+        recordProof(attestedMs, measuredInFuture ? MAX_LAG_MS : lagMs);
+      }
       if (!higher) {
         flags |= HAS_RESTART;
         identities.restarts.setValue(handle, 0, timeMs);
@@ -318,7 +340,7 @@ public final class Display {
   }
 
   private boolean isOld() {
-    return wallClockMs - timestampMs > MAX_SKEW_MS;
+    return wallClockMs - timestampMs > maxAgeMs;
   }
 
   /** Returns the time since the shown event, up to the silence timeout. */

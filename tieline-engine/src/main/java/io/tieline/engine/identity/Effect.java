@@ -8,6 +8,9 @@ public enum Effect {
   /** Shown, and held. */
   HELD,
 
+  /** Shown, but without the value that makes its source live. The status and its proof stay. */
+  PARTIAL,
+
   /** Not shown, because it is older than the shown event. */
   LATE,
 
@@ -18,6 +21,6 @@ public enum Effect {
   CONTRADICTORY;
 
   public boolean isShown() {
-    return this == CURRENT || this == HELD;
+    return this == CURRENT || this == HELD || this == PARTIAL;
   }
 }

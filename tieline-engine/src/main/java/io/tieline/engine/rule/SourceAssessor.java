@@ -29,7 +29,10 @@ final class SourceAssessor {
   final Row fields = field -> row[RowLayout.FIRST_FIELD + field];
   Status status = Status.HELD;
 
-  /** Whether the source is live and its clock lag exceeds the rule's limit. */
+  /**
+   * Whether the source is live and its clock lag exceeds the rule's limit or it has a long report
+   * interval.
+   */
   boolean unproven;
 
   /** Whether only its own events confirm the source. A feed alone confirms any other. */
@@ -67,16 +70,21 @@ final class SourceAssessor {
             && sources.getFeedId(handle) != FeedTable.NO_FEED
             && type.isKnownZero(fields);
     periodic = type.isHeldWhileSilent() && !knownZero;
+    // A source with a long report interval is live for longer than a rule waits for it.
+    boolean slow = graph.getExtendedTimeoutMs(handle) > 0;
     unproven =
         !held
             && type.isHeldWhileSilent()
-            && sources.getClockLagMs(handle) > request.condition().maxClockLagMs();
+            && (slow || sources.getClockLagMs(handle) > request.condition().maxClockLagMs());
     boolean old = knownZero && mayHaveLostEvents(handle, nowMs);
     if (request.scope() != ScanRequest.Scope.COUNTS) {
       weight = weigher.computeWeight(type, row, sources.isSilent(handle));
       old |= assessCarriedFields(type, weigher);
     }
-    old |= unproven && !request.condition().acceptsUnproven() && !(knownZero && opposesCondition());
+    old |=
+        unproven
+            && (slow || !request.condition().acceptsUnproven())
+            && !(knownZero && opposesCondition());
     if (held) {
       status = Status.HELD;
     } else if (old) {

@@ -2,6 +2,7 @@ package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
+import io.tieline.api.ReportIntervals;
 import io.tieline.api.TopologyChanges;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.placement.GraphValidator;
@@ -282,7 +283,7 @@ public final class TopologyPlanner {
             address,
             TopologyDiff.Kind.CHANGED,
             sameInputs
-                ? "from parameters " + old.parameters() + " to " + parameters
+                ? describeParameterChange(old.parameters(), parameters)
                 : "from " + old.inputs().size() + " to " + view.inputs().size() + " inputs");
         builder.markChanged();
       }
@@ -440,5 +441,13 @@ public final class TopologyPlanner {
 
   private String describePartition(int partitionId) {
     return getSiteName(partitionId) + " (partition " + partitionId + ")";
+  }
+
+  private static String describeParameterChange(List<Long> oldValues, List<Long> newValues) {
+    List<Long> oldOwn = ReportIntervals.getOwnParameters(oldValues);
+    List<Long> newOwn = ReportIntervals.getOwnParameters(newValues);
+    return oldOwn.equals(newOwn)
+        ? "in its report intervals"
+        : "from parameters " + oldOwn + " to " + newOwn;
   }
 }

@@ -68,8 +68,8 @@ final class MeterType implements SourceType {
               "meter_id",
               List.of(
                   new EventField("power_w", true, -MAX_POWER_W, MAX_POWER_W),
-                  new EventField("voltage_mv", false, 0, MAX_VOLTAGE_MV),
-                  new EventField("energy_wh", false, 0, MAX_ENERGY_WH))));
+                  new EventField("voltage_mv", false, 0, MAX_VOLTAGE_MV, LAST_GASP_VOLTAGE_MV),
+                  new EventField("energy_wh", false, 0, MAX_ENERGY_WH, MAX_ENERGY_WH))));
 
   private final PlausibilityLimits limits;
 
@@ -106,7 +106,10 @@ final class MeterType implements SourceType {
     long previousTimestampMs = row.get(TIMESTAMP_MS);
     row.set(SEQUENCE, event.getSequence());
     row.set(TIMESTAMP_MS, event.getTimestampMs());
-    row.set(POWER_W, event.get(EVENT_POWER_W));
+    long powerW = event.get(EVENT_POWER_W);
+    if (powerW != NULL || !isPartial(event)) {
+      row.set(POWER_W, powerW == NULL ? 0 : powerW);
+    }
     long voltageMv = event.get(EVENT_VOLTAGE_MV);
     VOLTAGE.applyValue(row, voltageMv, previousTimestampMs, event.getTimestampMs());
     if (voltageMv == NULL) {
@@ -114,6 +117,12 @@ final class MeterType implements SourceType {
     }
     ENERGY.applyValue(row, event.get(EVENT_ENERGY_WH), previousTimestampMs, event.getTimestampMs());
     countReading(row);
+  }
+
+  /** A last gasp without power stands for 0 W. Any other such reading has only energy. */
+  @Override
+  public boolean isPartial(Event event) {
+    return event.get(EVENT_VOLTAGE_MV) != LAST_GASP_VOLTAGE_MV;
   }
 
   @Override

@@ -12,6 +12,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
+import io.tieline.api.ReportIntervals;
 import io.tieline.api.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Builds the actor graph of a grid.
@@ -87,9 +89,20 @@ public final class GridGraph {
                   view.site(),
                   view.parameters().isEmpty() ? 0 : view.parameters().getFirst(),
                   view.sourceIds(),
-                  view.parameters().size() > 1 && view.parameters().get(1) == 1);
+                  view.parameters().size() > 1 && view.parameters().get(1) == 1,
+                  extractIntervals(view));
             })
             .toList());
+  }
+
+  private static Map<String, Integer> extractIntervals(ViewDefinition transformer) {
+    ReportIntervals intervals = ReportIntervals.fromParameters(transformer.parameters());
+    return intervals.isEmpty()
+        ? Map.of()
+        : transformer.sourceIds().stream()
+            .filter(id -> intervals.findIntervalS(id) > 0)
+            .collect(
+                Collectors.toMap(id -> id, intervals::findIntervalS, (first, second) -> first));
   }
 
   /**
@@ -114,7 +127,8 @@ public final class GridGraph {
                 member.site(),
                 member.ratingVa(),
                 member.meterIds(),
-                member.critical()));
+                member.critical(),
+                member.reportIntervalsS()));
       }
     }
     return build(new Topology(linked), sites, settings);
@@ -178,9 +192,11 @@ public final class GridGraph {
               address,
               transformer.site(),
               path,
-              transformer.critical()
-                  ? List.of(transformer.ratingVa(), 1L)
-                  : List.of(transformer.ratingVa()),
+              ReportIntervals.create(transformer.meterIds(), transformer.reportIntervalsS())
+                  .appendTo(
+                      transformer.critical()
+                          ? List.of(transformer.ratingVa(), 1L)
+                          : List.of(transformer.ratingVa())),
               METER,
               transformer.meterIds(),
               List.of(),

@@ -35,7 +35,10 @@ public final class MeterChanges implements TopologyChanges {
   private static final List<String> COLUMNS =
       Stream.concat(
               TopologyReader.REQUIRED_COLUMNS.stream(),
-              Stream.of(TopologyReader.RATING_COLUMN, TopologyReader.CRITICAL_COLUMN))
+              Stream.of(
+                  TopologyReader.RATING_COLUMN,
+                  TopologyReader.CRITICAL_COLUMN,
+                  TopologyReader.INTERVAL_COLUMN))
           .toList();
 
   /** A column of the transformer {@code id}. */
@@ -46,6 +49,9 @@ public final class MeterChanges implements TopologyChanges {
   private final Map<String, String> settings;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<Property, String> values = new HashMap<>();
+
+  /** By meter id; 0 removes an interval. */
+  private final Map<String, Integer> statedIntervalsS = new HashMap<>();
 
   private MeterChanges(Path file, List<String> sites, Map<String, String> settings) {
     this.file = file;
@@ -97,6 +103,10 @@ public final class MeterChanges implements TopologyChanges {
                 + COLUMNS.get(columnIndex)
                 + " is not; a row that removes a meter has only its meter_id");
       }
+      if (columnIndex == TopologyReader.INTERVAL) {
+        statedIntervalsS.put(meterId, TopologyReader.readIntervalS(table));
+        continue;
+      }
       String value =
           switch (columnIndex) {
             case RATING -> Long.toString(TopologyReader.readRatingVa(table));
@@ -128,11 +138,18 @@ public final class MeterChanges implements TopologyChanges {
     List<Transformer> transformers = GridGraph.extractTopology(graph).transformers();
     Set<String> meterIds = collectIds(transformers, Transformer::meterIds);
     // A new id must be compared with every present one, which only applyTo gets.
-    return links.values().stream()
+    // A meter's report interval is a parameter of its transformer.
+    return statedIntervalsS.isEmpty()
+        && transformers.stream()
+            .flatMap(old -> old.reportIntervalsS().keySet().stream())
+            .noneMatch(links::containsKey)
+        && links.values().stream()
             .allMatch(link -> link.view() == null || meterIds.contains(link.source().id()))
         && transformers.stream()
-            .allMatch(
-                old -> old.equals(updateTransformer(old, getValue(old, REGION, old.regionId()))));
+            .allMatch(old ->
+                old.equals(
+                    updateTransformer(
+                        old, getValue(old, REGION, old.regionId()), old.reportIntervalsS())));
   }
 
   @Override
@@ -140,7 +157,9 @@ public final class MeterChanges implements TopologyChanges {
     Map<String, Transformer> transformers = new LinkedHashMap<>();
     Set<String> dividedSubstationIds = new TreeSet<>();
     Map<String, String> regionIds = new HashMap<>();
+    Map<String, Integer> intervalsS = new HashMap<>();
     for (Transformer old : GridGraph.extractTopology(current).transformers()) {
+      intervalsS.putAll(old.reportIntervalsS());
       List<String> meterIds = new ArrayList<>(old.meterIds());
       meterIds.removeIf(links::containsKey);
       transformers.put(old.id(), old.withMeterIds(meterIds));
@@ -159,6 +178,8 @@ public final class MeterChanges implements TopologyChanges {
             .add(link.source().id());
       }
     }
+    intervalsS.putAll(statedIntervalsS);
+    intervalsS.values().removeIf(intervalS -> intervalS == 0);
     transformers.values().removeIf(transformer -> transformer.meterIds().isEmpty());
     Map<String, String> statedRegionIds = collectStatedRegions(transformers.values());
     regionIds.putAll(statedRegionIds);
@@ -173,7 +194,9 @@ public final class MeterChanges implements TopologyChanges {
         transformers.values().stream()
             .map(old ->
                 updateTransformer(
-                    old, regionIds.getOrDefault(getValue(old, SUBSTATION, old.substationId()), "")))
+                    old,
+                    regionIds.getOrDefault(getValue(old, SUBSTATION, old.substationId()), ""),
+                    intervalsS))
             .toList();
     for (Transformer transformer : updated) {
       if (transformer.substationId().isEmpty()
@@ -229,7 +252,8 @@ public final class MeterChanges implements TopologyChanges {
     return regionIds;
   }
 
-  private Transformer updateTransformer(Transformer old, String regionId) {
+  private Transformer updateTransformer(
+      Transformer old, String regionId, Map<String, Integer> intervalsS) {
     return new Transformer(
         old.id(),
         getValue(old, SUBSTATION, old.substationId()),
@@ -238,7 +262,8 @@ public final class MeterChanges implements TopologyChanges {
         Long.parseLong(getValue(old, RATING, Long.toString(old.ratingVa()))),
         old.meterIds(),
         Boolean.parseBoolean(
-            getValue(old, TopologyReader.CRITICAL, Boolean.toString(old.critical()))));
+            getValue(old, TopologyReader.CRITICAL, Boolean.toString(old.critical()))),
+        intervalsS);
   }
 
   private String getValue(Transformer transformer, int columnIndex, String presentValue) {

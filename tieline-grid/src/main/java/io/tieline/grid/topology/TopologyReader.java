@@ -3,6 +3,7 @@ package io.tieline.grid.topology;
 import static io.tieline.csv.CsvException.quoteText;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ReportIntervals;
 import io.tieline.csv.CsvTable;
 import io.tieline.csv.Ids;
 import java.io.IOException;
@@ -29,6 +30,7 @@ public final class TopologyReader {
   static final String RATING_COLUMN = "rating_kva";
 
   static final String CRITICAL_COLUMN = "critical";
+  static final String INTERVAL_COLUMN = "report_interval_s";
   static final int METER = 0;
   static final int TRANSFORMER = 1;
   static final int SUBSTATION = 2;
@@ -36,6 +38,7 @@ public final class TopologyReader {
   static final int SITE = 4;
   static final int RATING = 5;
   static final int CRITICAL = 6;
+  static final int INTERVAL = 7;
   private static final BigDecimal MAX_RATING_KVA = BigDecimal.valueOf(1_000_000_000);
 
   /** The value of a column, and the line that first gave it. */
@@ -46,6 +49,7 @@ public final class TopologyReader {
     final Assignment site;
     final String regionId;
     final List<String> meterIds = new ArrayList<>();
+    final Map<String, Integer> reportIntervalsS = new HashMap<>();
     String ratingText = "";
     long ratingVa;
     long ratingLineNumber;
@@ -81,7 +85,11 @@ public final class TopologyReader {
     }
     try (InputStream input = Files.newInputStream(file)) {
       return new TopologyReader(
-              new CsvTable(input, REQUIRED_COLUMNS, List.of(RATING_COLUMN, CRITICAL_COLUMN)), sites)
+              new CsvTable(
+                  input,
+                  REQUIRED_COLUMNS,
+                  List.of(RATING_COLUMN, CRITICAL_COLUMN, INTERVAL_COLUMN)),
+              sites)
           .readRows();
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
@@ -115,7 +123,8 @@ public final class TopologyReader {
                 pending.site.value(),
                 pending.ratingVa,
                 List.copyOf(pending.meterIds),
-                pending.critical != null && Boolean.parseBoolean(pending.critical.value()))));
+                pending.critical != null && Boolean.parseBoolean(pending.critical.value()),
+                pending.reportIntervalsS)));
     return new Topology(result);
   }
 
@@ -160,7 +169,25 @@ public final class TopologyReader {
       checkSameValue(
           "transformer", transformerId, "values of critical", transformer.critical, critical);
     }
+    int intervalS = table.isEmpty(INTERVAL) ? 0 : readIntervalS(table);
+    if (intervalS > 0) {
+      transformer.reportIntervalsS.put(meterId, intervalS);
+    }
     transformer.meterIds.add(meterId);
+  }
+
+  /** 0 means no interval. */
+  static int readIntervalS(CsvTable table) {
+    long intervalS = table.getInteger(INTERVAL);
+    if (intervalS < 0 || intervalS > ReportIntervals.MAX_INTERVAL_S) {
+      throw new IllegalArgumentException(
+          INTERVAL_COLUMN
+              + " "
+              + quoteText(table.getText(INTERVAL))
+              + " is outside the range 0 to "
+              + ReportIntervals.MAX_INTERVAL_S);
+    }
+    return (int) intervalS;
   }
 
   static boolean readCritical(CsvTable table) {

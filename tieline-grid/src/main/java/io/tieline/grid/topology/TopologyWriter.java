@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Writes the topology file that {@link TopologyReader} reads. */
 public final class TopologyWriter {
@@ -22,8 +23,13 @@ public final class TopologyWriter {
     try (CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output)) {
       List<String> columns = new ArrayList<>(TopologyReader.REQUIRED_COLUMNS);
       columns.add(TopologyReader.RATING_COLUMN);
-      if (topology.transformers().stream().anyMatch(Transformer::critical)) {
+      boolean hasIntervals =
+          topology.transformers().stream().anyMatch(member -> !member.reportIntervalsS().isEmpty());
+      if (hasIntervals || topology.transformers().stream().anyMatch(Transformer::critical)) {
         columns.add(TopologyReader.CRITICAL_COLUMN);
+      }
+      if (hasIntervals) {
+        columns.add(TopologyReader.INTERVAL_COLUMN);
       }
       writer.writeRecord(columns);
       Map<String, String> regionsBySubstation = new HashMap<>();
@@ -41,7 +47,8 @@ public final class TopologyWriter {
                       regionId,
                       transformer.site(),
                       ratingKva,
-                      transformer.critical() ? "true" : "")
+                      transformer.critical() ? "true" : "",
+                      Objects.toString(transformer.reportIntervalsS().get(meterId), ""))
                   .subList(0, columns.size()));
         }
       }

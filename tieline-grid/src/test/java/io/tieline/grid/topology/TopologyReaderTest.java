@@ -3,11 +3,13 @@ package io.tieline.grid.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.tieline.api.Graph;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,37 @@ class TopologyReaderTest {
   private Topology readText(String text) throws IOException {
     return TopologyReader.read(
         Files.writeString(directory.resolve("grid.csv"), text), List.of("a", "b", "x@y"));
+  }
+
+  @Test
+  void reportIntervalsSurviveAnExportAndFollowAMovedMeter() throws IOException {
+    String header = "meter_id,transformer_id,substation_id,region_id,site,Report interval (s)\n";
+    Topology topology = readText(header + "m1,T1,S1,R1,a,900\nm2,T1,S1,R1,a,\nm3,T2,S1,R1,a,60\n");
+    Graph graph = GridGraph.build(topology);
+    StringWriter output = new StringWriter();
+    TopologyWriter.write(GridGraph.extractTopology(graph), output);
+    assertThat(readText(output.toString())).isEqualTo(topology);
+
+    assertThat(applyChanges(graph, "m1,T2,\n"))
+        .containsExactly(Map.of(), Map.of("m1", 900, "m3", 60));
+    assertThat(applyChanges(graph, "m2,T1,15\nm3,T2,0\n"))
+        .containsExactly(Map.of("m1", 900, "m2", 15), Map.of());
+    for (String text : List.of("-1", "86401", "15 min")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> readText(header + "m1,T1,S1,R1,a," + text + "\n"))
+          .withMessageContaining("line 2: report_interval_s");
+    }
+  }
+
+  private List<Map<String, Integer>> applyChanges(Graph graph, String rows) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("changes.csv"), "meter_id,transformer_id,report_interval_s\n" + rows);
+    MeterChanges changes = MeterChanges.read(file, List.of("a"), Map.of());
+    assertThat(changes.keepsViews(graph)).isFalse();
+    return GridGraph.extractTopology(changes.applyTo(graph)).transformers().stream()
+        .map(Transformer::reportIntervalsS)
+        .toList();
   }
 
   @Test

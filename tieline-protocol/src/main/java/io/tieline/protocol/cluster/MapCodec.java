@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 
 /** The encoding of the map records; see docs/formats/catalog.md. Equal values give equal bytes. */
 public final class MapCodec {
+  private static final int SUFFICIENT_FIELD = 2;
+
   private static final int PORT_BOUND = 1 << 16;
 
   // The flags of a site map. Format version 1 has neither settings nor racks.
@@ -216,14 +218,7 @@ public final class MapCodec {
       output
           .writeString(events.collection())
           .writeString(events.idField())
-          .writeList(
-              events.fields(),
-              (writer, field) ->
-                  writer
-                      .writeString(field.name())
-                      .writeBoolean(field.required())
-                      .writeSignedVarLong(field.minimum())
-                      .writeSignedVarLong(field.maximum()));
+          .writeList(events.fields(), MapCodec::writeEventField);
     }
   }
 
@@ -243,14 +238,33 @@ public final class MapCodec {
 
   private static EventSchema readEvents(WireReader input) {
     return new EventSchema(
-        input.readString(),
-        input.readString(),
-        input.readList(reader ->
-            new EventField(
-                reader.readString(),
-                reader.readBoolean(),
-                reader.readSignedVarLong(),
-                reader.readSignedVarLong())));
+        input.readString(), input.readString(), input.readList(MapCodec::readEventField));
+  }
+
+  /**
+   * The byte after the name is 0 for an optional field, 1 for a required one, or {@link
+   * #SUFFICIENT_FIELD}.
+   */
+  private static void writeEventField(WireWriter output, EventField field) {
+    output
+        .writeString(field.name())
+        .writeVarLong(field.canBeSufficient() ? SUFFICIENT_FIELD : field.required() ? 1 : 0)
+        .writeSignedVarLong(field.minimum())
+        .writeSignedVarLong(field.maximum());
+    if (field.canBeSufficient()) {
+      output.writeSignedVarLong(field.maxSufficientValue());
+    }
+  }
+
+  private static EventField readEventField(WireReader input) {
+    String name = input.readString();
+    int kind = input.readIndex(SUFFICIENT_FIELD + 1);
+    return new EventField(
+        name,
+        kind == 1,
+        input.readSignedVarLong(),
+        input.readSignedVarLong(),
+        kind == SUFFICIENT_FIELD ? input.readSignedVarLong() : ActorSchema.NULL);
   }
 
   public static <T> WireWriter writeEntries(

@@ -6,6 +6,7 @@ import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The value ranges of one source type's events. Immutable and deterministic. */
@@ -69,7 +70,7 @@ public final class EventValidator {
       int column = Long.numberOfTrailingZeros(mask);
       int offset = column * EventStage.CAPACITY;
       stage.decodeColumns(offset, offset + EventStage.CAPACITY);
-      valid &= validateColumn(getField(column), stage.values, offset, count, results);
+      valid &= validateColumn(getField(column), stage, offset, results);
       for (int index = offset;
           column == EventColumns.GENERATION && index < offset + count;
           index++) {
@@ -124,18 +125,35 @@ public final class EventValidator {
       return describeViolation(MEASURED_TIME, measuredMs);
     }
     for (int field = 0; field < fields.size(); field++) {
-      if (!isValid(fields.get(field), values[valueOffset + field])) {
-        return describeViolation(fields.get(field), values[valueOffset + field]);
+      long value = values[valueOffset + field];
+      if (!isValid(fields.get(field), value)
+          && !(value == NULL && hasSufficientField(other -> values[valueOffset + other]))) {
+        return describeViolation(fields.get(field), value);
       }
     }
     return null;
   }
 
-  private static boolean validateColumn(
-      EventField field, long[] values, int offset, int count, byte[] results) {
+  private boolean hasSufficientField(IntToLongFunction valuesByField) {
+    for (int field = 0; field < fields.size(); field++) {
+      if (fields.get(field).isSufficient(valuesByField.applyAsLong(field))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayLackField(EventStage stage, int offset, int index) {
+    return offset >= EventStage.FIELDS
+        && stage.values[offset + index] == NULL
+        && hasSufficientField(
+            field -> stage.getValue(EventStage.FIELDS + field * EventStage.CAPACITY, index));
+  }
+
+  private boolean validateColumn(EventField field, EventStage stage, int offset, byte[] results) {
     boolean valid = true;
-    for (int index = 0; index < count; index++) {
-      if (!isValid(field, values[offset + index])) {
+    for (int index = 0; index < stage.getCount(); index++) {
+      if (!isValid(field, stage.values[offset + index]) && !mayLackField(stage, offset, index)) {
         results[index] = (byte) EventResult.INVALID_FIELD.ordinal();
         valid = false;
       }

@@ -128,10 +128,15 @@ class PartitionPropertyTest {
       String meterId = transformer.sourceIds().get(random.nextInt(transformer.sourceIds().size()));
       Reading saved = grid.getMeter(meterId).readingsBySequence.get(sequence);
       if (saved != null) {
-        // Without a power, a reading is invalid.
+        // Without power, energy or 0 V, a reading is invalid.
         return random.nextBoolean()
             ? saved
-            : new Reading(meterId, 0, sequence, sequence, List.of(NULL, voltageMv, energyWh));
+            : new Reading(
+                meterId,
+                0,
+                sequence,
+                sequence,
+                List.of(NULL, voltageMv == 0 ? 1 : voltageMv, NULL));
       }
       long measuredMs =
           sequence > grid.getMeter(meterId).sequence ? cluster.loop.getWallClockMs() : NULL;

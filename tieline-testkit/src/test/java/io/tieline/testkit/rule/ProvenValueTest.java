@@ -10,7 +10,9 @@ import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +51,25 @@ final class ProvenValueTest {
     assertThat(fixture.waitForCommand()).isLessThan(1_000);
     assertThat(fixture.commands.getFirst().justification())
         .isEqualTo(Justification.createForCondition(1_000, 38 * 27));
+  }
+
+  /** The slow meter stays live, but its 500 W may have ended long ago. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2_000})
+  void noCommandRestsOnAMeterWithALongReportInterval(long holdMs) {
+    fixture.reportIntervalsS = Map.of("M0", 900);
+    fixture.acceptUnproven = true;
+    CompletableFuture<Boolean> change = fixture.startTopologyChange();
+    fixture.cluster.waitUntil("the change", 30_000 * RuleFixture.MS, change::isDone);
+    Gateway current = fixture.startGateway(1, 40, 25, "");
+    fixture.applyPowerRule(REGION, holdMs);
+    fixture.startGateway(0, 1, 10, "").stopAfterReading(500);
+    fixture.runFor(20_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(fixture.getStatus().unprovenSourceCount()).isEqualTo(1);
+
+    current.powerW = 27;
+    assertThat(fixture.waitForCommand()).isLessThan(holdMs + 1_500);
   }
 
   /** The scan of a former hold waits for site b while the second hold needs the unproven value. */

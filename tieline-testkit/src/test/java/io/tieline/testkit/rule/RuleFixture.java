@@ -58,6 +58,7 @@ final class RuleFixture {
   String name = "rule";
   int transformerCount = 4;
   int criticalIndex = -1;
+  Map<String, Integer> reportIntervalsS = Map.of();
   int addedMeterCount;
   long ratingVa;
   int maxHeldPercent = Rule.DEFAULT_MAX_HELD_PERCENT;
@@ -212,7 +213,8 @@ final class RuleFixture {
               sites[index],
               ratingVa,
               meterIds,
-              index == criticalIndex));
+              index == criticalIndex,
+              reportIntervalsS));
     }
     return GridGraph.build(new Topology(transformers));
   }

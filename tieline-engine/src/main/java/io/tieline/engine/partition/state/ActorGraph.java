@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
 import io.tieline.api.Input;
+import io.tieline.api.ReportIntervals;
 import io.tieline.engine.recording.Recording;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
@@ -236,6 +237,19 @@ public final class ActorGraph {
 
   int findHandle(ActorAddress address) {
     return findHandle(settings.findTypeIndex(address.type()), address.id());
+  }
+
+  /**
+   * Returns the silence timeout that a source's report interval gives it; 0 if that is no longer
+   * than the cluster's.
+   */
+  public long getExtendedTimeoutMs(int handle) {
+    if (!views.parameters.hasReportIntervals()) {
+      return 0;
+    }
+    ReportIntervals intervals = views.parameters.getReportIntervals(sources.getView(handle));
+    long timeoutMs = intervals.isEmpty() ? 0 : intervals.findTimeoutMs(sources.getId(handle));
+    return timeoutMs > settings.silentAfterMs() ? timeoutMs : 0;
   }
 
   public ActorAddress getSourceAddress(int handle) {

@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.ActorType;
 import io.tieline.api.Application;
+import io.tieline.api.EventField;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
 import io.tieline.protocol.cluster.AcceptedSettings;
@@ -90,6 +91,17 @@ final class ActorTypes {
 
   ActorSchema getSchema(int typeIndex) {
     return types.get(typeIndex).getSchema();
+  }
+
+  /** Returns the index of an event field, or -1 if none is required. */
+  int getFirstRequiredField(int sourceTypeIndex) {
+    List<EventField> fields = Objects.requireNonNull(getSchema(sourceTypeIndex).events()).fields();
+    for (int index = 0; index < fields.size(); index++) {
+      if (fields.get(index).required()) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   int getEventFieldCount(int sourceTypeIndex) {

@@ -36,7 +36,7 @@ final class InPlaceEditor {
       SourceEditor.requireCondition(
           view >= 0
               && views.getNode(view).remotePartitionId() == entry.remotePartitionId()
-              && entry.parameters().size() <= ViewTable.MAX_PARAMETER_COUNT,
+              && ViewTable.isWithinParameterLimit(entry.parameters()),
           entry.address(),
           "cannot change in place");
     }

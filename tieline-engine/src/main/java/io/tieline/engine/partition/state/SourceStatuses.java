@@ -106,7 +106,7 @@ final class SourceStatuses {
     for (int index = 0; index < handles.size(); index++) {
       int handle = handles.getInt(index);
       if (getDeadlineMs(handle) <= timeMs) {
-        boolean reporting = sources.getReportMs(handle) + silentAfterMs > timeMs;
+        boolean reporting = sources.getReportMs(handle) + getTimeoutMs(handle) > timeMs;
         changeStatus(handle, REPORTING, SILENT | (reporting ? REPORTING : 0), version);
       }
       nextDeadlineMs = Math.min(nextDeadlineMs, getDeadlineMs(handle));
@@ -117,11 +117,15 @@ final class SourceStatuses {
   /** Returns when a source becomes silent, or else stops reporting, without a further event. */
   private long getDeadlineMs(int handle) {
     if (!sources.isSilent(handle)) {
-      return sources.getActivityMs(handle) + silentAfterMs;
+      return sources.getActivityMs(handle) + getTimeoutMs(handle);
     }
     return sources.isReporting(handle)
-        ? sources.getReportMs(handle) + silentAfterMs
+        ? sources.getReportMs(handle) + getTimeoutMs(handle)
         : Long.MAX_VALUE;
+  }
+
+  private long getTimeoutMs(int handle) {
+    return Math.max(silentAfterMs, graph.getExtendedTimeoutMs(handle));
   }
 
   /** Applies the records of a {@link EntryType#TICK} entry. */

@@ -4,6 +4,7 @@ import static io.tieline.engine.partition.state.SourceTable.METADATA;
 import static io.tieline.engine.partition.state.SourceTable.NOT_CURRENT;
 import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
 import io.tieline.engine.identity.Display;
@@ -56,6 +57,10 @@ final class SourceUpdater {
 
   private int typeIndex;
   private int eventFieldCount;
+
+  /** The offset in the stage of the first required field; negative without one. */
+  private int requiredFieldOffset;
+
   private long status;
   private long version;
   private boolean backfill;
@@ -88,6 +93,9 @@ final class SourceUpdater {
     this.version = version;
     buffers = ApplyBuffers.getInstance();
     eventFieldCount = graph.types.getEventFieldCount(typeIndex);
+    int requiredField = graph.types.getFirstRequiredField(typeIndex);
+    requiredFieldOffset =
+        requiredField < 0 ? -1 : EventStage.FIELDS + requiredField * EventStage.CAPACITY;
     display.startBatch(
         graph.getTimeMs(), graph.getWallClockMs(), backfill, getType().isHeldWhileSilent());
   }
@@ -271,6 +279,11 @@ final class SourceUpdater {
 
   private Effect updateDisplay(long[] values, int handle, int index) {
     previousTimestampMs = sources.identities.getShownTimestampMs(handle);
+    display.setExtendedTimeoutMs(graph.getExtendedTimeoutMs(handle));
+    display.setPartial(
+        requiredFieldOffset >= 0
+            && values[requiredFieldOffset + index] == ActorSchema.NULL
+            && getType().isPartial(new StagedEvent(values, index, eventFieldCount)));
     return display.applyEvent(
         handle,
         values[EventStage.GENERATIONS + index],
@@ -381,7 +394,10 @@ final class SourceUpdater {
     if (effect == Effect.CURRENT) {
       return graph.statuses.selectActiveStatus(handle, status);
     }
-    if (effect == Effect.LATE || effect == Effect.AMBIGUOUS) {
+    // A partial event after a known zero shows that the zero has ended.
+    if (effect == Effect.LATE
+        || effect == Effect.AMBIGUOUS
+        || (effect == Effect.PARTIAL && !getType().isKnownZero(source))) {
       return oldStatus;
     }
     // The event ends no silence, and takes the source from no feed. A feed that is catching up

@@ -3,8 +3,10 @@ package io.tieline.engine.partition.state;
 import static io.tieline.api.ActorSchema.NULL;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ReportIntervals;
 import io.tieline.protocol.link.PartialAddress;
 import io.tieline.protocol.link.RowLayout;
+import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -13,7 +15,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The views and remote inputs of a partition, by view index.
@@ -44,7 +45,7 @@ public final class ViewTable {
 
   private static final int NO_COPY = -1;
 
-  static final int MAX_PARAMETER_COUNT = 48;
+  private static final int MAX_PARAMETER_COUNT = 48;
 
   final int stride;
   long[] working = new long[0];
@@ -72,7 +73,7 @@ public final class ViewTable {
   private final List<ViewNode> nodes = new ArrayList<>();
   private final Map<ActorAddress, Integer> indexes = new HashMap<>();
 
-  private final ViewParameters parameters = new ViewParameters();
+  final ViewParameters parameters = new ViewParameters();
 
   private long[] copies = new long[0];
 
@@ -334,8 +335,12 @@ public final class ViewTable {
     nodes.add(node);
     ensureCapacity(view + 1);
     initializeRows(view, node);
-    int parameterCount = input.readIndex(MAX_PARAMETER_COUNT + 1);
-    setParameters(view, Stream.generate(input::readSignedVarLong).limit(parameterCount).toList());
+    List<Long> values = input.readList(WireReader::readSignedVarLong);
+    if (!isWithinParameterLimit(values)) {
+      throw new MalformedDataException(
+          address + " has over " + MAX_PARAMETER_COUNT + " parameters");
+    }
+    setParameters(view, values);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       linkInput(view, input.readIndex(view));
     }
@@ -363,6 +368,10 @@ public final class ViewTable {
       working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;
     }
     silenceDeadlinesMs[view] = Long.MAX_VALUE;
+  }
+
+  static boolean isWithinParameterLimit(List<Long> values) {
+    return ReportIntervals.getOwnParameters(values).size() <= MAX_PARAMETER_COUNT;
   }
 
   void setParameters(int view, List<Long> values) {
