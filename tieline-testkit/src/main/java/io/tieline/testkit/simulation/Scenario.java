@@ -249,7 +249,7 @@ public record Scenario(
                           maxPartitionSourceCount,
                           maxPartitionSourceCount,
                           // Half of the scenarios start with one owner per site.
-                          segmentBytes % 2 == 0 ? 1 : PlacementLimits.DEFAULT.setSourceCount()));
+                          segmentBytes % 2 == 0 ? 1 : PlacementLimits.DEFAULT.ownerSourceCount()));
           if (interruptsInitialization) {
             new InitializationFaults(cluster).interruptInitialization(definition);
           }

@@ -1,7 +1,6 @@
 package io.tieline.testkit.catalog;
 
 import static io.tieline.testkit.catalog.GridFixture.HOME;
-import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,30 +17,21 @@ import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** The numbers of leaders and of active nodes follow the load. Durations are virtual. */
+/** Leadership spreads, and never concentrates again. Durations are virtual. */
 final class ReplicaSetTest {
   @Test
-  void siteWithManyOwnersAndLittleLoadMovesToOneReplicaSet() {
+  void ownersStaySpreadWithoutLoad() {
     GridFixture grid = new GridFixture(1, 1, 10, 80).initialize();
-    GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
-    assertThat(countLeaders(grid)).isEqualTo(10);
-
-    for (int count = 0; count < 30 && countNodesWithReplicas(grid) > 5; count++) {
-      grid.world.runFor(10 * SECOND);
-    }
     long version = grid.getHomeSite().version();
-    grid.world.runFor(30 * SECOND);
 
-    assertThat(countNodesWithReplicas(grid)).isEqualTo(5);
-    assertThat(countLeaders(grid)).isEqualTo(1);
+    grid.world.runFor(40 * SECOND);
+
+    assertThat(countLeaders(grid)).isEqualTo(10);
     assertThat(grid.getHomeSite().version()).isEqualTo(version);
-    assertThat(traffic.getStaleReadCount()).isZero();
-    assertThat(traffic.getMaxAcknowledgementNs()).isLessThan(300 * MS);
-    traffic.stopAndCheckCounts();
   }
 
   @Test
-  void leadershipSpreadsNearSaturationAndReturnsAfterIt() {
+  void leadershipSpreadsNearSaturationAndStaysSoAfterIt() {
     GridFixture grid = startWithOneLeader(1, 3);
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
     grid.setUtilizationPerPartition(partitionId -> 0.12);
@@ -58,7 +48,7 @@ final class ReplicaSetTest {
 
     grid.setUtilizationPerPartition(partitionId -> 0.03);
     grid.world.runFor(40 * SECOND);
-    assertThat(countLeaders(grid)).isEqualTo(1);
+    assertThat(grid.getHomeSite().version()).isEqualTo(version);
     assertThat(traffic.getStaleReadCount()).isZero();
     traffic.stopAndCheckCounts();
   }
@@ -129,12 +119,6 @@ final class ReplicaSetTest {
         .filter(node ->
             node.getNode().getReplicationHost().getStatuses().stream()
                 .anyMatch(GroupStatus::leading))
-        .count();
-  }
-
-  private static long countNodesWithReplicas(GridFixture grid) {
-    return grid.cluster.listNodes().stream()
-        .filter(node -> !node.getNode().getReplicationHost().getStatuses().isEmpty())
         .count();
   }
 }

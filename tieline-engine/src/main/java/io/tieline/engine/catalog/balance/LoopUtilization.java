@@ -5,7 +5,7 @@ import java.util.Arrays;
 /** The share of one core that a node's event loop used in each of the latest rounds. */
 final class LoopUtilization {
   /** The number of rounds that {@link #getPeak} covers. */
-  static final int SAMPLE_COUNT = 20;
+  private static final int SAMPLE_COUNT = 20;
 
   private static final double NEAR_SATURATION = 0.75;
 
@@ -30,12 +30,12 @@ final class LoopUtilization {
     lastReportNs = nowNs;
   }
 
-  double getRecentMean() {
+  private double getRecentMean() {
     return computeMean(0);
   }
 
   /** Returns the highest mean of three consecutive rounds. */
-  double getPeak() {
+  private double getPeak() {
     double peak = 0;
     for (int start = 0; start + RECENT_SAMPLE_COUNT <= samples.length; start++) {
       peak = Math.max(peak, computeMean(start));

@@ -16,8 +16,9 @@ import java.util.function.Predicate;
  *
  * <p>The {@link RepairPlanner} comes first. Next, an owner near saturation immediately spreads its
  * partitions over their followers. Only when no group is changing and every node is stable does the
- * planner balance the nodes that are still overloaded, first owners and then replicas, or else run
- * the {@link ConsolidationPlanner}.
+ * planner balance the nodes that are still overloaded, first owners and then replicas. An owner of
+ * too many sources counts as overloaded ahead of a peak, but not during one. Nothing concentrates
+ * load again.
  *
  * <p>Hysteresis: a partition moves only if the gap between the two nodes exceeds both 1.5 times its
  * load and 30% of the mean. The move leaves at most half of its load as the opposite gap, so noise
@@ -35,6 +36,10 @@ final class MovePlanner {
 
   /** Keeps noise from cancelling the owner move for which a replica was copied. */
   private static final double FUTURE_OWNER_MARGIN = 1.2;
+
+  /** Twice the initial share, so that a new site's owners do not move as it grows a little. */
+  private static final long MAX_OWNER_SOURCE_COUNT =
+      2L * PlacementLimits.DEFAULT.ownerSourceCount();
 
   /** The kinds of balancing move, cheapest first. */
   private enum Step {
@@ -63,33 +68,34 @@ final class MovePlanner {
       return plan.moves;
     }
     List<String> overloadedNodes = plan.usableNodes.stream().filter(this::isOverloaded).toList();
-    overloadedNodes.forEach(this::spreadLeadership);
-    boolean settled = site.topologyStable() && isSettled();
-    if (settled
-        && !overloadedNodes.isEmpty()
+    overloadedNodes.stream().filter(this::isSaturated).forEach(this::spreadLeadership);
+    if (!overloadedNodes.isEmpty()
+        && site.topologyStable()
+        && isSettled()
         && !isLoadChanging(group -> true, MAX_SITE_LOAD_CHANGE)) {
       plan.usableNodes.stream()
           .filter(name -> hasChangingLoad(name) || observer.isSlow(name))
           .forEach(plan::markBusy);
       for (Step step : Step.values()) {
         if (plan.moves.isEmpty()) {
-          planBalancing(step, overloadedNodes);
+          planBalancing(
+              step,
+              overloadedNodes.stream()
+                  .filter(name -> step != Step.REPLICA || isSaturated(name))
+                  .toList());
         }
       }
-    }
-    if (!plan.moves.isEmpty()) {
-      observer.recordSpread();
-    } else if (settled
-        && observer.mayConsolidate()
-        && site.partitions().stream().allMatch(observer::hasPreferredOwner)) {
-      new ConsolidationPlanner(site, observer, plan).planMoves();
     }
     return plan.moves;
   }
 
+  private boolean isSaturated(String nodeName) {
+    return observer.getUtilization(nodeName).isNearSaturation();
+  }
+
   private boolean isOverloaded(String nodeName) {
-    return observer.getUtilization(nodeName).isNearSaturation()
-        || plan.countOwnedSources(nodeName) > PlacementLimits.DEFAULT.getMaxOwnerSourceCount();
+    return isSaturated(nodeName)
+        || (plan.countOwnedSources(nodeName) > MAX_OWNER_SOURCE_COUNT && !observer.isAtPeak());
   }
 
   /**

@@ -150,7 +150,7 @@ public final class SiteController {
     if (moves.isEmpty()
         && nodes.equals(site.nodes())
         && featureLevel == site.settings().featureLevel()) {
-      reconcileGroups(site, termObserver, isReturnAllowed(site));
+      reconcileGroups(site, termObserver, isReturnAllowed(site) && !termObserver.isAtPeak());
       splitPolicy.checkPartitions(site, termObserver, loop.getNowNs());
       return;
     }
@@ -243,7 +243,7 @@ public final class SiteController {
     // Moving the catalog's leadership restarts every timeout here, so it must save heartbeats.
     boolean useful =
         !PartitionInfo.isCatalog(group.id())
-            || (termObserver.mayConsolidate()
+            || (termObserver.hasLoadHistory()
                 && ownsPartition(site, preferred)
                 && !ownsPartition(site, owner));
     boolean due =

@@ -6,7 +6,6 @@ import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.runtime.Backoff;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,8 +32,14 @@ final class SiteObserver {
   /** Each move pauses writes, which should not add to the lag of a recent fault. */
   private static final long FAULT_QUIET_PERIOD_NS = 30_000_000_000L;
 
-  /** Load that was spread stays so for this long. The time doubles if it must be spread again. */
-  private static final long MIN_SPREAD_PERIOD_NS = 30_000_000_000L;
+  /** A source counts as at least this many events a second, so placement precedes the load. */
+  private static final double MIN_LOAD_PER_SOURCE = 0.5;
+
+  /** A peak is a load of this multiple of the site's usual one. */
+  private static final double PEAK_FACTOR = 1.5;
+
+  /** The usual load follows the present one over this many rounds. */
+  private static final int USUAL_LOAD_ROUND_COUNT = 600;
 
   /** The replica that owns a group, as it last reported. */
   record Owner(String nodeName, ReplicaStatus replica) {}
@@ -46,11 +51,12 @@ final class SiteObserver {
   private final Map<Integer, SustainedRate> eventRates = new HashMap<>();
   private final Map<Integer, Long> ownerMoveTimesNs = new HashMap<>();
   private final Map<String, LoopUtilization> utilizations = new HashMap<>();
-  private final Backoff spreadPeriod =
-      new Backoff(MIN_SPREAD_PERIOD_NS, 128 * MIN_SPREAD_PERIOD_NS);
+  private final Map<Integer, Long> sourceCounts = new HashMap<>();
   private Map<String, NodeStatus> statuses = Map.of();
   private Map<Integer, Owner> owners = Map.of();
   private ReplicaPolicy policy = new ReplicaPolicy(List.of(), List.of());
+  private double latestLoad;
+  private double usualLoad;
   private long roundTimeNs;
   private long roundCount;
   private long quietPeriodEndNs = Long.MIN_VALUE;
@@ -94,14 +100,32 @@ final class SiteObserver {
         rate.addMissedRound();
       } else {
         rate.addReport(owner.nodeName(), owner.replica().eventCount(), nowNs);
+        sourceCounts.put(partition.id(), owner.replica().sourceCount());
       }
     }
+    updateSiteLoad(site);
     ownerMoveTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= OWNER_MOVE_INTERVAL_NS);
     policy = new ReplicaPolicy(site.nodes(), site.drainingNodes());
     statuses = newStatuses;
     owners = newOwners;
     roundTimeNs = nowNs;
     roundCount++;
+  }
+
+  /** A new leader takes the sources' least load for the usual one, since it may start in a peak. */
+  private void updateSiteLoad(SiteMap site) {
+    double minLoad = 0;
+    latestLoad = 0;
+    for (PartitionInfo partition : site.partitions()) {
+      minLoad += computeLoad(partition.id(), 0);
+      latestLoad += getLoad(partition.id()) + getLoadChange(partition.id());
+    }
+    usualLoad = Math.max(minLoad, usualLoad + (latestLoad - usualLoad) / USUAL_LOAD_ROUND_COUNT);
+  }
+
+  /** Returns whether the site has far more load than usual. Each move would then add to the lag. */
+  boolean isAtPeak() {
+    return latestLoad > PEAK_FACTOR * usualLoad;
   }
 
   @Nullable Owner findOwner(int groupId) {
@@ -111,22 +135,6 @@ final class SiteObserver {
   /** Records that balancing has moved the group's owner in this round. */
   void recordOwnerMove(int groupId) {
     ownerMoveTimesNs.put(groupId, roundTimeNs);
-  }
-
-  /** Lets the group's owner move again as soon as load requires it. */
-  void clearOwnerMove(int groupId) {
-    ownerMoveTimesNs.remove(groupId);
-  }
-
-  /** Records that load has moved away from an overloaded node in this round. */
-  void recordSpread() {
-    spreadPeriod.startPeriod(roundTimeNs);
-    spreadPeriod.extendPeriod(roundTimeNs + MIN_SPREAD_PERIOD_NS);
-  }
-
-  /** Returns whether the peak utilizations are known, and no load was spread recently. */
-  boolean mayConsolidate() {
-    return roundCount > LoopUtilization.SAMPLE_COUNT && !spreadPeriod.isActive(roundTimeNs);
   }
 
   LoopUtilization getUtilization(String nodeName) {
@@ -237,13 +245,20 @@ final class SiteObserver {
   /** Returns the group's load in events a second; 0 for the catalog. */
   double getLoad(int groupId) {
     SustainedRate rate = eventRates.get(groupId);
-    return PartitionInfo.isCatalog(groupId) ? 0 : BASE_LOAD + (rate == null ? 0 : rate.getRate());
+    return PartitionInfo.isCatalog(groupId)
+        ? 0
+        : computeLoad(groupId, rate == null ? 0 : rate.getRate());
+  }
+
+  private double computeLoad(int groupId, double eventsPerS) {
+    return BASE_LOAD
+        + Math.max(eventsPerS, MIN_LOAD_PER_SOURCE * sourceCounts.getOrDefault(groupId, 0L));
   }
 
   /** Returns by how much the group's load of the last seconds is above {@link #getLoad}. */
   double getLoadChange(int groupId) {
     SustainedRate rate = eventRates.get(groupId);
-    return rate == null ? 0 : rate.getLatestRate() - rate.getRate();
+    return rate == null ? 0 : computeLoad(groupId, rate.getLatestRate()) - getLoad(groupId);
   }
 
   /** Returns whether this leader has seen enough rounds to know the loads. */

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.balance;
 
+import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -11,7 +12,7 @@ import java.util.Map;
 /**
  * Finds a partition that is too hot for balancing to help, because its owner would carry far more
  * than the mean even with nothing else. A split cannot be undone, so the load must keep the owner
- * near saturation.
+ * near saturation. It also finds one that has grown to twice the usual size, outside a peak.
  *
  * <p>Throttling: a site starts one split in each {@link #HOT_DURATION_NS}, and the required time
  * doubles with each attempt on the same partition, whose load may come from a single source.
@@ -54,19 +55,21 @@ public final class SplitPolicy {
     lastRoundNs = nowNs;
     List<Integer> hotIds =
         site.partitions().stream()
-            .filter(group -> observer.getLoad(group.id()) >= hotLoad)
-            .filter(
-                group -> observer.getUtilization(group.replicas().getFirst()).isNearSaturation())
+            .filter(group ->
+                isOversized(group.id(), observer)
+                    || (observer.getLoad(group.id()) >= hotLoad
+                        && observer.getUtilization(group.replicas().getFirst()).isNearSaturation()))
             .map(PartitionInfo::id)
             .toList();
     hotSinceNs.keySet().retainAll(hotIds);
     hotIds.forEach(id -> hotSinceNs.putIfAbsent(id, nowNs));
     if (!site.topologyStable()
-        || ids.size() >= MAX_PARTITIONS_PER_NODE * nodeNames.size()
         || !nodeNames.stream().allMatch(name -> observer.isStable(name) || observer.isDead(name))) {
       return;
     }
     ids.stream()
+        .filter(id ->
+            ids.size() < MAX_PARTITIONS_PER_NODE * nodeNames.size() || isOversized(id, observer))
         .filter(id -> nowNs - hotSinceNs.getOrDefault(id, nowNs) >= getRequiredDurationNs(id))
         .max(Comparator.comparingDouble(observer::getLoad))
         .ifPresent(id -> {
@@ -75,8 +78,15 @@ public final class SplitPolicy {
           // More than two parts are useful only while some nodes own nothing.
           int maxPartCount = Math.clamp(nodeNames.size() - ids.size() + 1, 2, MAX_PART_COUNT);
           splitter.splitPartition(
-              id, Math.min(maxPartCount, (int) (observer.getLoad(id) / meanLoad)));
+              id, Math.clamp((int) (observer.getLoad(id) / meanLoad), 2, maxPartCount));
         });
+  }
+
+  private static boolean isOversized(int partitionId, SiteObserver observer) {
+    SiteObserver.Owner owner = observer.findOwner(partitionId);
+    return owner != null
+        && owner.replica().sourceCount() > 2L * PlacementLimits.DEFAULT.maxSourceCount()
+        && !observer.isAtPeak();
   }
 
   private long getRequiredDurationNs(int partitionId) {

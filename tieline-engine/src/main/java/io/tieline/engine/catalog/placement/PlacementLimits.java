@@ -1,34 +1,26 @@
 package io.tieline.engine.catalog.placement;
 
 /**
- * The sizes of partitions and replica sets.
+ * The sizes of partitions and of their owners' shares. See journal/peak-placement.md.
  *
  * @param minSourceCount a site is split to give each possible owner a partition only down to this
  *     size
  * @param maxSourceCount the size that keeps checkpoints short; one view's sources are never split
- * @param setSourceCount the size of a replica set that keeps the restore after its leader's failure
- *     short. Sets are larger only if the site has too few nodes for more of them
+ * @param ownerSourceCount the share that leaves an owner room for a peak and for a failed peer's
+ *     partitions. Shares are larger only if the site has too few nodes
  */
-public record PlacementLimits(int minSourceCount, int maxSourceCount, int setSourceCount) {
-  public static final PlacementLimits DEFAULT = new PlacementLimits(2_000, 100_000, 640_000);
-
-  /** A set that is this many times too large has several leaders even without load. */
-  private static final int MAX_SETS_PER_OWNER = 4;
+public record PlacementLimits(int minSourceCount, int maxSourceCount, int ownerSourceCount) {
+  public static final PlacementLimits DEFAULT = new PlacementLimits(2_000, 100_000, 64_000);
 
   public PlacementLimits {
-    if (minSourceCount < 1 || maxSourceCount < minSourceCount || setSourceCount < 1) {
+    if (minSourceCount < 1 || maxSourceCount < minSourceCount || ownerSourceCount < 1) {
       throw new IllegalArgumentException(
-          "expected 1 <= minSourceCount <= maxSourceCount and 1 <= setSourceCount, got "
+          "expected 1 <= minSourceCount <= maxSourceCount and 1 <= ownerSourceCount, got "
               + minSourceCount
               + ", "
               + maxSourceCount
               + " and "
-              + setSourceCount);
+              + ownerSourceCount);
     }
-  }
-
-  /** Returns the number of sources above which one owner is not enough for a replica set. */
-  public long getMaxOwnerSourceCount() {
-    return (long) MAX_SETS_PER_OWNER * setSourceCount;
   }
 }

@@ -25,8 +25,8 @@ import java.util.TreeMap;
  * Plans a new cluster. The result depends on the set of nodes and not on their order.
  *
  * <p>A site's nodes form replica sets, and a partition's replicas are the set of its owner. Each
- * node therefore replicates with at most four peers, however large the site is. A site starts with
- * as few sets and owners as its number of sources allows.
+ * node therefore replicates with at most four peers, however large the site is. A site has one
+ * owner for each {@link PlacementLimits#ownerSourceCount} sources, as far as it has nodes.
  */
 public final class PlacementPlanner {
 
@@ -71,10 +71,14 @@ public final class PlacementPlanner {
     List<ViewDefinition> views =
         graph.views().stream().filter(view -> view.site().equals(siteName)).toList();
     List<List<String>> sets = new ReplicaPolicy(nodes, List.of()).createReplicaSets();
-    List<List<String>> replicasByOwner =
-        listReplicasByOwner(sets, ViewPartitioner.countSources(views), limits);
+    long sourceCount = ViewPartitioner.countSources(views);
+    List<List<String>> replicasByOwner = listReplicasByOwner(sets, sourceCount, limits);
     // With a partition for each member of a set, leadership can spread without a split.
     int possibleOwnerCount = Math.max(replicasByOwner.size(), sets.getFirst().size());
+    // Two followers can then share the load of a large owner that has failed.
+    if (sourceCount > (long) possibleOwnerCount * PlacementLimits.DEFAULT.ownerSourceCount()) {
+      possibleOwnerCount *= 2;
+    }
     // A site without views gets an empty partition, which topology changes can lock and fill.
     List<List<ViewDefinition>> viewGroups =
         views.isEmpty()
@@ -114,12 +118,14 @@ public final class PlacementPlanner {
   /** Returns, for each owner that {@code sourceCount} needs, its replica set with it first. */
   private static List<List<String>> listReplicasByOwner(
       List<List<String>> sets, long sourceCount, PlacementLimits limits) {
-    int setCount = Math.clamp(Math.ceilDiv(sourceCount, limits.setSourceCount()), 1, sets.size());
-    long ownersPerSet = Math.ceilDiv(sourceCount, setCount * limits.getMaxOwnerSourceCount());
+    long ownerCount = Math.ceilDiv(sourceCount, limits.ownerSourceCount());
+    int setCount = Math.clamp(Math.ceilDiv(ownerCount, sets.getFirst().size()), 1, sets.size());
+    // Every member of a set pays for its rounds, so all of them share the load of several owners.
+    int ownersPerSet = ownerCount > 1 ? sets.getFirst().size() : 1;
     Map<String, List<String>> replicasByOwner = new LinkedHashMap<>();
     for (List<String> set : sets.subList(0, setCount)) {
       List<String> replicas = new ArrayList<>(set);
-      for (String owner : set.subList(0, Math.clamp(ownersPerSet, 1, set.size()))) {
+      for (String owner : set.subList(0, ownersPerSet)) {
         replicasByOwner.putIfAbsent(owner, List.copyOf(replicas));
         Collections.rotate(replicas, -1);
       }

@@ -128,14 +128,14 @@ final class PlacementPlannerTest {
 
   /** The site has about 6,300 sources, and nodes for three sets. */
   @ParameterizedTest
-  @CsvSource({"10000, 5, 1", "4000, 10, 2", "1000, 15, 3", "400, 15, 6"})
-  void usesAsFewSetsAndOwnersAsTheSetSizeAllows(int setSourceCount, int nodeCount, int ownerCount) {
+  @CsvSource({"10000, 5, 1", "4000, 5, 5", "1000, 10, 10", "100, 15, 15"})
+  void usesTheSetsThatItsOwnersNeed(int ownerSourceCount, int nodeCount, int ownerCount) {
     List<PartitionInfo> groups =
         PlacementPlanner.planPlacement(
                 new Graph(createLeaves(600)),
                 createNodes("a", 15),
                 SETTINGS,
-                new PlacementLimits(50, 4_000, setSourceCount))
+                new PlacementLimits(50, 4_000, ownerSourceCount))
             .sites()
             .getFirst()
             .listGroups();

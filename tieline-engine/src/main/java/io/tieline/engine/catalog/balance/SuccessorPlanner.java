@@ -1,0 +1,106 @@
+package io.tieline.engine.catalog.balance;
+
+import static io.tieline.engine.catalog.balance.MovePlan.getLoad;
+
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses for each partition the follower that stays warm and wins the election if its owner fails.
+ * An owner's partitions are divided so that its failure leaves the lowest highest load.
+ *
+ * <p>A preferred owner that does not own its partition is its successor, so it is also warm for a
+ * transfer. A new successor must first restore and replay, so a choice changes only for a clear
+ * gain, and during a peak only if the former successor is unusable.
+ */
+final class SuccessorPlanner {
+  /** The cost of applying a partition as its successor, relative to owning it. */
+  private static final double SUCCESSOR_COST = 0.5;
+
+  /** The present successor stays unless another has less load by this share of the partition's. */
+  private static final double MIN_GAIN_PER_LOAD = 1.25;
+
+  private final SiteMap site;
+  private final SiteObserver observer;
+  private final Map<Integer, String> formerSuccessors;
+  private final Map<Integer, String> successors = new HashMap<>();
+  private final Map<String, Double> loads = new HashMap<>();
+
+  /** By owner and follower: the load that the follower gains if the owner fails. */
+  private final Map<String, Map<String, Double>> gainsByOwner = new HashMap<>();
+
+  private SuccessorPlanner(
+      SiteMap site, SiteObserver observer, Map<Integer, String> formerSuccessors) {
+    this.site = site;
+    this.observer = observer;
+    this.formerSuccessors = formerSuccessors;
+  }
+
+  /** Returns the successors by partition id. One without an owner or a usable follower has none. */
+  static Map<Integer, String> planSuccessors(
+      SiteMap site, SiteObserver observer, Map<Integer, String> formerSuccessors) {
+    SuccessorPlanner planner = new SuccessorPlanner(site, observer, formerSuccessors);
+    planner.assignSuccessors();
+    return planner.successors;
+  }
+
+  private void assignSuccessors() {
+    Map<PartitionInfo, SiteObserver.Owner> owners = new LinkedHashMap<>();
+    site.partitions().stream()
+        .sorted(Comparator.comparingDouble(group -> -observer.getLoad(group.id())))
+        .forEach(group -> owners.computeIfAbsent(group, _ -> observer.findOwner(group.id())));
+    owners.forEach((group, owner) -> {
+      loads.merge(owner.nodeName(), observer.getLoad(group.id()), Double::sum);
+      String former = formerSuccessors.get(group.id());
+      if (former != null && listCandidates(group, owner).contains(former)) {
+        successors.put(group.id(), former);
+        addLoad(owner, former, observer.getLoad(group.id()));
+      }
+    });
+    owners.forEach(this::assignSuccessor);
+  }
+
+  private void assignSuccessor(PartitionInfo group, SiteObserver.Owner owner) {
+    double load = observer.getLoad(group.id());
+    String former = successors.get(group.id());
+    if (former != null && observer.isAtPeak()) {
+      return;
+    }
+    if (former != null) {
+      addLoad(owner, former, -load);
+    }
+    listCandidates(group, owner).stream()
+        .min(
+            Comparator.comparing((String name) -> !name.equals(group.replicas().getFirst()))
+                .thenComparingDouble(name ->
+                    getLoad(loads, name)
+                        + getLoad(getGains(owner), name)
+                        - (name.equals(former) ? MIN_GAIN_PER_LOAD * SUCCESSOR_COST * load : 0)))
+        .ifPresent(name -> {
+          successors.put(group.id(), name);
+          addLoad(owner, name, load);
+        });
+  }
+
+  private void addLoad(SiteObserver.Owner owner, String successor, double load) {
+    loads.merge(successor, SUCCESSOR_COST * load, Double::sum);
+    getGains(owner).merge(successor, load, Double::sum);
+  }
+
+  private Map<String, Double> getGains(SiteObserver.Owner owner) {
+    return gainsByOwner.computeIfAbsent(owner.nodeName(), _ -> new HashMap<>());
+  }
+
+  private List<String> listCandidates(PartitionInfo group, SiteObserver.Owner owner) {
+    return group.replicas().stream()
+        .filter(name -> !name.equals(owner.nodeName()) && owner.replica().voters().contains(name))
+        .filter(name -> observer.isReady(name) && observer.isServing(name, group.id()))
+        .filter(name -> !observer.isSlow(name) && !site.drainingNodes().contains(name))
+        .toList();
+  }
+}
