@@ -249,6 +249,15 @@ public abstract class LinkCache implements RowTables, ViewSource {
         || failedLeaderCheck.test(peerName);
   }
 
+  /** Returns the shortest round trip of an open connection; {@link Long#MAX_VALUE} without one. */
+  long findMinRoundTripNs() {
+    return connections.values().stream()
+        .filter(connection -> connection.dialer.isConnected())
+        .mapToLong(connection -> connection.dialer.getRoundTripNs())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   String getPresumedOwner(int partitionId) {
     String hint = ownedTables.getOwnerHint(partitionId);
     NodeInfo guess = directory.findOwner(partitionId);

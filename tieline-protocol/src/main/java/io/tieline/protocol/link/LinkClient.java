@@ -2,12 +2,12 @@ package io.tieline.protocol.link;
 
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The links of a client. */
@@ -34,7 +34,12 @@ public final class LinkClient extends LinkCache {
    * at any site's relays while it cannot.
    */
   public LinkClient(EventLoop loop, Directory directory, String site) {
-    super(loop, directory, "", createPolicy(site, loop.getRandom().nextInt()), NO_OWNED_TABLES);
+    this(loop, directory, site, loop.getRandom().nextInt());
+  }
+
+  /** The same, with the index of its preferred node in the site, modulo the number of nodes. */
+  public LinkClient(EventLoop loop, Directory directory, String site, int entryNodeHash) {
+    super(loop, directory, "", createPolicy(site, entryNodeHash), NO_OWNED_TABLES);
   }
 
   private static RoutePolicy createPolicy(String siteName, int entryNodeHash) {
@@ -50,25 +55,23 @@ public final class LinkClient extends LinkCache {
     };
   }
 
+  /**
+   * All of a client's links share one connection to a random node, however many nodes own their
+   * actors. A frame costs far more than its rows, and the nodes of the site share the clients.
+   */
   private static List<Route> listSiteRoutes(
       ClusterMap map, PartitionInfo partition, SiteMap site, int entryNodeHash) {
-    RouteList routes = new RouteList("");
     int nodeCount = site.nodes().size();
-    if (nodeCount > RelayLayout.MAX_FULL_MESH_NODES) {
-      // The relays are no fallback here: during a cut, every client of the site would probe them.
-      int firstIndex = Math.floorMod(entryNodeHash, nodeCount);
-      int stride = nodeCount / RelayLayout.INTERMEDIATE_COUNT;
-      return routes
-          .addRelays(
-              IntStream.range(0, RelayLayout.INTERMEDIATE_COUNT)
-                  .mapToObj(
-                      step -> site.nodes().get((firstIndex + step * stride) % nodeCount).name())
-                  .toList())
-          .toList();
-    }
-    if (map.getHomeSite(partition.id()).name().equals(site.name())) {
-      routes.addReplicas(partition.replicas());
-    }
-    return routes.addRelays(RelayLayout.listRelays(map, partition, site)).toList();
+    RouteList routes =
+        new RouteList("")
+            .addRelays(
+                RelayLayout.selectNodes(site, Math.floorMod(entryNodeHash, Math.max(1, nodeCount)))
+                    .stream()
+                    .map(NodeInfo::name)
+                    .toList());
+    // During a cut, every client of a large site would otherwise probe the same three relays.
+    return nodeCount > RelayLayout.MAX_FULL_MESH_NODES
+        ? routes.toList()
+        : routes.addRelays(RelayLayout.listRelays(map, partition, site)).toList();
   }
 }

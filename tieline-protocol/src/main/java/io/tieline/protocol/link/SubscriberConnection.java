@@ -159,8 +159,11 @@ final class SubscriberConnection implements Dialer.Listener {
     readBytes = 0;
     historyId = 0;
     if (dialer.isConnected()) {
+      // If every connection opens slowly, the delay is at this end.
       hopMonitor.recordContact(
-          cache.loop.getNowNs(), dialer.getRoundTripNs() > HopMonitor.SUSPECT_ABOVE_DELAY_NS);
+          cache.loop.getNowNs(),
+          dialer.getRoundTripNs() > HopMonitor.SUSPECT_ABOVE_DELAY_NS
+              && dialer.getRoundTripNs() / 2 > cache.findMinRoundTripNs());
       sendCredit(0);
       channels.values().forEach(this::writeOpen);
     }

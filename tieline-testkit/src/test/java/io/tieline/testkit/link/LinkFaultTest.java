@@ -60,6 +60,7 @@ class LinkFaultTest {
 
   @Test
   void proofOfAnOlderRowDoesNotCoverTheFeedsOfTheHeldOne() {
+    cluster.connectClientsToFirstNode();
     cluster.getOwnerTable(region.partitionId).feedLagNs = MS;
     CheckedReader reader = subscribeFromOtherSite(region);
     cluster.runFor(SECOND);

@@ -22,6 +22,7 @@ class LinkMemoryTest {
 
   @Test
   void excessLinksGetAnErrorAndAreServedOnceOthersClose() {
+    cluster.connectClientsToFirstNode();
     cluster.world.setMaxHeapBytes(8 << 20);
     cluster.getNode("a0").loop.crash(true);
     cluster.startNode("a0");

@@ -58,6 +58,7 @@ final class LinkTestCluster {
   private final Map<Integer, ModelTable> ownerTables = new HashMap<>();
   private final Map<Integer, ModelNode> owners = new HashMap<>();
   private int clientCount;
+  private boolean usesFirstNode;
 
   LinkTestCluster(long seed, int siteCount, int nodesPerSite) {
     world = new SimulatedWorld(seed);
@@ -150,7 +151,17 @@ final class LinkTestCluster {
     SimulatedLoop loop =
         world.startProcess("client" + clientCount++, new Peer("", site, Role.VIEWER));
     return new Client(
-        loop, new LinkClient(loop, new ModelDirectory(this, loop), staysInSite ? site : ""));
+        loop,
+        new LinkClient(
+            loop,
+            new ModelDirectory(this, loop),
+            staysInSite ? site : "",
+            usesFirstNode ? 0 : loop.getRandom().nextInt()));
+  }
+
+  /** Makes later clients prefer the first node of their site to a random one. */
+  void connectClientsToFirstNode() {
+    usesFirstNode = true;
   }
 
   ModelActor getActor(ActorAddress address) {

@@ -9,7 +9,8 @@ import io.vertx.core.http.WebSocketClient;
 import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** One connection to {@code /v1/links} that links a region, grants credit and reports each row. */
 final class WebSocketSubscriber extends VerticleBase {
@@ -47,16 +48,28 @@ final class WebSocketSubscriber extends VerticleBase {
 
   private void handleFrame(WebSocket socket, String frame) {
     frameCount.increment();
-    for (JsonNode message : JsonFiles.MAPPER.readTree(frame)) {
-      String type = message.path("type").asString();
-      if (type.equals("row")) {
-        JsonNode value = message.path("value");
-        cursor.recordView(
-            value.path("min_voltage_mv").asLong(0),
-            value.path("silent_meter_count").asLong(0),
-            System.nanoTime());
-      } else if (type.equals("credit_request")) {
-        sendCredit(socket, ",\"id\":" + message.path("id").asLong());
+    long minVoltageMv = 0;
+    long silentCount = 0;
+    String type = "";
+    // A tree for each of 250,000 frames a second would saturate the benchmark's threads.
+    try (JsonParser parser = JsonFiles.MAPPER.createParser(frame)) {
+      while (parser.nextToken() != null) {
+        if (parser.currentToken() == JsonToken.PROPERTY_NAME) {
+          switch (parser.currentName()) {
+            case "type" -> type = parser.nextStringValue();
+            case "min_voltage_mv" -> minVoltageMv = parser.nextLongValue(0);
+            case "silent_meter_count" -> silentCount = parser.nextLongValue(0);
+            case "id" -> {
+              if (type.equals("credit_request")) {
+                sendCredit(socket, ",\"id\":" + parser.nextLongValue(0));
+              }
+            }
+            default -> {}
+          }
+        } else if (parser.currentToken() == JsonToken.END_OBJECT && type.equals("row")) {
+          cursor.recordView(minVoltageMv, silentCount, System.nanoTime());
+          type = "";
+        }
       }
     }
   }
