@@ -305,7 +305,7 @@ final class RouteSelector {
         // A node that is short of bandwidth recovers as soon as its links have left.
         if (current.isResponsive()) {
           current.connection.hopMonitor.markSlow(nowNs);
-        } else {
+        } else if (current.connection.dialer.hasFailed()) {
           current.connection.hopMonitor.markSilent();
         }
       }

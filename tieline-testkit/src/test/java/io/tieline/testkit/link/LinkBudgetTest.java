@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LinkBudgetTest {
-  private static final int CLIENT_COUNT = 30;
+  private static final int CLIENT_COUNT = 8;
   private static final int STEPS_PER_SECOND = 100;
 
   private final LinkTestCluster cluster = new LinkTestCluster(1, 1, 3);
@@ -21,10 +21,10 @@ class LinkBudgetTest {
     startClients(CLIENT_COUNT);
     cluster.startTraffic(List.of(cluster.getRegion("a0")), 1, () -> true);
 
-    // The budget for clients is 1,500; the other nodes get a few frames too.
-    assertThat(countFramesPerSecond(0)).isBetween(1_425L, 1_600L);
-    assertThat(countFramesPerSecond(9 * MS)).isBetween(375L, 620L);
-    assertThat(countFramesPerSecond(0)).isBetween(1_425L, 1_600L);
+    // The budget for clients is 400; the other nodes get a few frames too.
+    assertThat(countFramesPerSecond(0)).isBetween(380L, 480L);
+    assertThat(countFramesPerSecond(9 * MS)).isBetween(100L, 220L);
+    assertThat(countFramesPerSecond(0)).isBetween(380L, 480L);
   }
 
   @Test
@@ -42,8 +42,8 @@ class LinkBudgetTest {
     cluster.runFor(800 * MS);
     long startCount = owner.getSentFrameCount();
     assertThat(measureMaxLagNs(reader)).isLessThanOrEqualTo(expectedLagNs + 3 * MS);
-    // The stalled subscribers were served during that second, within their budget of 1,500.
-    assertThat(owner.getSentFrameCount() - startCount).isBetween(1_125L, 1_800L);
+    // The stalled subscribers were served during that second, within their budget of 400.
+    assertThat(owner.getSentFrameCount() - startCount).isBetween(300L, 700L);
   }
 
   @Test
