@@ -37,9 +37,9 @@ final class MovePlanner {
   /** Keeps noise from cancelling the owner move for which a replica was copied. */
   private static final double FUTURE_OWNER_MARGIN = 1.2;
 
-  /** Twice the initial share, so that a new site's owners do not move as it grows a little. */
+  /** Above the initial share, so that a new site's owners do not move as it grows a little. */
   private static final long MAX_OWNER_SOURCE_COUNT =
-      2L * PlacementLimits.DEFAULT.ownerSourceCount();
+      PlacementLimits.DEFAULT.ownerSourceCount() * 3L / 2;
 
   /** The kinds of balancing move, cheapest first. */
   private enum Step {

@@ -10,7 +10,7 @@ package io.tieline.engine.catalog.placement;
  *     partitions. Shares are larger only if the site has too few nodes
  */
 public record PlacementLimits(int minSourceCount, int maxSourceCount, int ownerSourceCount) {
-  public static final PlacementLimits DEFAULT = new PlacementLimits(2_000, 100_000, 64_000);
+  public static final PlacementLimits DEFAULT = new PlacementLimits(2_000, 100_000, 128_000);
 
   public PlacementLimits {
     if (minSourceCount < 1 || maxSourceCount < minSourceCount || ownerSourceCount < 1) {

@@ -76,7 +76,7 @@ public final class PlacementPlanner {
     // With a partition for each member of a set, leadership can spread without a split.
     int possibleOwnerCount = Math.max(replicasByOwner.size(), sets.getFirst().size());
     // Two followers can then share the load of a large owner that has failed.
-    if (sourceCount > (long) possibleOwnerCount * PlacementLimits.DEFAULT.ownerSourceCount()) {
+    if (sourceCount > (long) possibleOwnerCount * PlacementLimits.DEFAULT.ownerSourceCount() / 2) {
       possibleOwnerCount *= 2;
     }
     // A site without views gets an empty partition, which topology changes can lock and fill.
