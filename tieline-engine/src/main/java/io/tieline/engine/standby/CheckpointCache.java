@@ -11,15 +11,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoints that this node serves for a short time, by name.
  *
  * <p>All arrays, except that of the newest entry, fit in one share of the heap. Beyond it spare
- * buffers are dropped, and then the least recently used entries: those that were created here move
- * to temporary files, since their readers cannot get the same bytes again.
+ * buffers and bases are dropped, and then the least recently used entries: those that were created
+ * here move to temporary files, since their readers cannot get the same bytes again.
  */
 final class CheckpointCache {
   private static final String SPILL_PREFIX = "spilled-checkpoint-";
@@ -28,6 +30,8 @@ final class CheckpointCache {
 
   /** Other chunks may still be requested after the last one. */
   private static final long READ_TIMEOUT_NS = 2_000_000_000L;
+
+  private static final long FALLBACK_TIMEOUT_NS = 6_000_000_000L;
 
   private static final class Entry {
     final int length;
@@ -38,6 +42,10 @@ final class CheckpointCache {
     /** The writer of {@link #bytes}, if this node has created the checkpoint. */
     @Nullable WireWriter buffer;
 
+    /** Whether {@link #buffer} has become a base, and so must not become a spare. */
+    boolean shared;
+
+    boolean created;
     int partitionId;
     String spillName = "";
     long expiryNs;
@@ -48,6 +56,9 @@ final class CheckpointCache {
     }
   }
 
+  /** The checkpoint of a partition that a standby has copied last. Its buffer must not change. */
+  record Base(WireWriter buffer, int checksum) {}
+
   private final EventLoop loop;
   private final Disk disk;
   private final Timer expiryTimer;
@@ -56,6 +67,7 @@ final class CheckpointCache {
   /** By partition id. Allocating megabytes for each checkpoint would start marking cycles. */
   private final Map<Integer, WireWriter> spareBuffers = new HashMap<>();
 
+  private final Map<Integer, Base> basesByPartition = new HashMap<>();
   private final Map<Integer, Integer> lastLengthsByPartition = new HashMap<>();
   private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
   private int runningSpillCount;
@@ -105,10 +117,18 @@ final class CheckpointCache {
             ? buffer
             : createBuffer(length).writeRaw(buffer.getArray(), 0, length);
     Entry entry = new Entry(trimmed.getArray(), length);
+    entry.created = true;
     entry.buffer = trimmed;
     entry.partitionId = partitionId;
     lastLengthsByPartition.put(partitionId, length);
     lastCreationNs = loop.getNowNs();
+    putEntry(name, entry);
+  }
+
+  /** Adds bytes that this node has derived from a checkpoint. */
+  void putCreatedEntry(String name, byte[] bytes) {
+    Entry entry = new Entry(bytes, bytes.length);
+    entry.created = true;
     putEntry(name, entry);
   }
 
@@ -119,16 +139,20 @@ final class CheckpointCache {
 
   private void putEntry(String name, Entry entry) {
     removeEntry(name);
-    long excessBytes = countHeapBytes() - Math.min(1 << 30, loop.getMaxHeapBytes() / HEAP_DIVISOR);
+    long excessBytes = countHeapBytes() - getMaxBytes();
     if (excessBytes > 0) {
       excessBytes -= countSpareBytes();
       spareBuffers.clear();
+    }
+    if (excessBytes > 0) {
+      basesByPartition.clear();
+      excessBytes = countHeapBytes() - getMaxBytes();
     }
     for (Map.Entry<String, Entry> oldest : List.copyOf(entriesByName.entrySet())) {
       byte[] bytes = oldest.getValue().bytes;
       if (excessBytes > 0 && bytes != null) {
         excessBytes -= bytes.length;
-        if (oldest.getValue().buffer == null) {
+        if (!oldest.getValue().created) {
           removeEntry(oldest.getKey());
         } else {
           spillEntry(oldest.getValue(), bytes);
@@ -142,11 +166,49 @@ final class CheckpointCache {
     return spareBuffers.values().stream().mapToLong(buffer -> buffer.getArray().length).sum();
   }
 
+  private long getMaxBytes() {
+    return Math.min(1 << 30, loop.getMaxHeapBytes() / HEAP_DIVISOR);
+  }
+
   private long countHeapBytes() {
     return countSpareBytes()
-        + entriesByName.values().stream()
-            .mapToLong(entry -> entry.bytes == null ? 0 : entry.bytes.length)
+        + Stream.concat(
+                entriesByName.values().stream().map(entry -> entry.bytes).filter(Objects::nonNull),
+                basesByPartition.values().stream().map(base -> base.buffer().getArray()))
+            .distinct()
+            .mapToLong(bytes -> bytes.length)
             .sum();
+  }
+
+  @Nullable Base takeBase(int partitionId) {
+    return basesByPartition.remove(partitionId);
+  }
+
+  /** Makes a created entry its partition's base. Returns null unless the entry is in memory. */
+  @Nullable Base retainBase(String name, int checksum) {
+    Entry entry = entriesByName.get(name);
+    if (entry == null || entry.buffer == null || entry.shared) {
+      return null;
+    }
+    entry.shared = true;
+    Base base = new Base(entry.buffer, checksum);
+    basesByPartition.put(entry.partitionId, base);
+    return base;
+  }
+
+  /** Call this when a result of {@link #takeBase} has no reader left. */
+  void recycleBase(int partitionId, Base base) {
+    if (entriesByName.values().stream().noneMatch(entry -> entry.buffer == base.buffer())) {
+      spareBuffers.put(partitionId, base.buffer());
+    }
+  }
+
+  /** Removes the entry once its reader, which has a delta instead, would have fallen back to it. */
+  void shortenTimeout(String name) {
+    Entry entry = entriesByName.get(name);
+    if (entry != null) {
+      renewEntry(name, entry, FALLBACK_TIMEOUT_NS);
+    }
   }
 
   /** Reads and the deletion use the same queue, so they follow the write. */
@@ -178,7 +240,7 @@ final class CheckpointCache {
   /** Returns the bytes of {@link #putEntry(String, byte[])}; empty without such an entry. */
   byte[] getSuppliedBytes(String name) {
     Entry entry = entriesByName.get(name);
-    return entry == null || entry.bytes == null || entry.buffer != null ? new byte[0] : entry.bytes;
+    return entry == null || entry.bytes == null || entry.created ? new byte[0] : entry.bytes;
   }
 
   void sendChunk(String name, int offset, int length, ControlCallback reply) {
@@ -211,7 +273,7 @@ final class CheckpointCache {
 
   void removeEntry(String name) {
     Entry entry = entriesByName.remove(name);
-    if (entry != null && entry.buffer != null) {
+    if (entry != null && entry.buffer != null && !entry.shared) {
       spareBuffers.put(entry.partitionId, entry.buffer);
     } else if (entry != null && entry.bytes == null) {
       String spillName = entry.spillName;
@@ -229,6 +291,7 @@ final class CheckpointCache {
     }
     if (loop.getNowNs() >= lastCreationNs + UNREAD_TIMEOUT_NS) {
       spareBuffers.clear();
+      basesByPartition.clear();
     } else {
       expiryTimer.scheduleBy(lastCreationNs + UNREAD_TIMEOUT_NS);
     }

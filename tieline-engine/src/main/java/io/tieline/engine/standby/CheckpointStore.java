@@ -112,6 +112,7 @@ final class CheckpointStore {
     }
     server.register(CREATE_METHOD, Role.ADMIN, this::handleCreate);
     server.register(CREATE_AT_REPLICA_METHOD, Role.ADMIN, this::handleCreateAtReplica);
+    server.register(DeltaEncoder.METHOD, Role.ADMIN, new DeltaEncoder(loop, cache)::handleRequest);
     server.register(READ_METHOD, Role.ADMIN, this::handleRead);
     server.register(UPLOAD_METHOD, Role.ADMIN, this::handleUpload);
   }

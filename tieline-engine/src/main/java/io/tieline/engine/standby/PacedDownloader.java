@@ -6,6 +6,7 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
 import io.tieline.store.file.SegmentFiles;
 import java.util.ArrayList;
@@ -58,6 +59,12 @@ final class PacedDownloader {
       BiFunction<Integer, byte[], CompletableFuture<Boolean>> writer,
       IntFunction<CompletableFuture<Boolean>> finisher) {}
 
+  /** The delta of {@code checkpoint}, whose bytes go to {@code consumer}. */
+  record Delta(
+      CheckpointInfo checkpoint,
+      int length,
+      Function<byte[], CompletableFuture<Boolean>> consumer) {}
+
   private final AdminClient admin;
   private final EventLoop loop;
   private final CheckpointClient client;
@@ -92,12 +99,37 @@ final class PacedDownloader {
                 return CompletableFuture.completedFuture(true);
               }));
     }
-    return downloadFiles(
-        downloads,
-        (int)
-            Math.max(
-                Math.ceilDiv(located.copy().countBytes(), BYTES_PER_LANE),
-                Math.ceilDiv(checkpoints.size(), PARTITIONS_PER_LANE)));
+    return downloadFiles(downloads, countLanes(located));
+  }
+
+  private static int countLanes(LocatedCopy located) {
+    return (int)
+        Math.max(
+            Math.ceilDiv(located.copy().countBytes(), BYTES_PER_LANE),
+            Math.ceilDiv(located.copy().listPartitionCheckpoints().size(), PARTITIONS_PER_LANE));
+  }
+
+  /** Completes once the consumers of {@code deltas} have. */
+  CompletableFuture<Boolean> downloadDeltas(LocatedCopy located, List<Delta> deltas) {
+    long deltaId = DeltaEncoder.getDeltaId(located.copy().id());
+    List<Download> downloads = new ArrayList<>();
+    for (Delta delta : deltas) {
+      Endpoint source = located.getEndpoint(delta.checkpoint());
+      WireWriter bytes = new WireWriter(0);
+      downloads.add(
+          new Download(
+              delta.length(),
+              Math.ceilDiv(delta.length(), BYTES_PER_LANE),
+              (offset, length) ->
+                  client.readChunk(source, deltaId, delta.checkpoint().groupId(), offset, length),
+              (offset, chunk) -> {
+                bytes.ensureCapacity(delta.length() - offset);
+                bytes.writeRaw(chunk, 0, chunk.length);
+                return CompletableFuture.completedFuture(true);
+              },
+              checksum -> delta.consumer().apply(bytes.toByteArray())));
+    }
+    return downloadFiles(downloads, countLanes(located));
   }
 
   /**
@@ -106,16 +138,21 @@ final class PacedDownloader {
   CompletableFuture<Boolean> downloadSegments(
       SegmentFiles files, List<Segment> segments, Function<Segment, List<Endpoint>> sourceLister) {
     long byteCount = segments.stream().mapToLong(Segment::byteCount).sum();
-    return downloadFiles(
+    List<Download> downloads =
         segments.stream()
             .map(segment ->
                 createDownload(
                     files, segment, new RemoteSegment(admin, segment, sourceLister.apply(segment))))
-            .toList(),
+            .toList();
+    int laneCount =
         Math.clamp(
             Math.ceilDiv(byteCount, SEGMENT_BYTES_PER_LANE) + segments.size() / 2,
             1,
-            MAX_SEGMENT_LANE_COUNT));
+            MAX_SEGMENT_LANE_COUNT);
+    return downloads.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : measureRoundTrip(downloads.getFirst().reader().apply(0, 0))
+            .thenCompose(ignored -> downloadFiles(downloads, laneCount));
   }
 
   private static Download createDownload(
@@ -151,23 +188,21 @@ final class PacedDownloader {
         });
   }
 
-  private CompletableFuture<Boolean> downloadFiles(List<Download> downloads, int laneCount) {
-    if (downloads.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
+  /** Call this before each copy's deltas and checkpoints, since the route may have changed. */
+  CompletableFuture<?> measureRoundTrip(LocatedCopy located, CheckpointInfo checkpoint) {
+    long copyId = checkpoint.getFileIdIn(located.copy().id());
+    return measureRoundTrip(
+        client.readChunk(located.getEndpoint(checkpoint), copyId, checkpoint.groupId(), 0, 0));
+  }
+
+  private CompletableFuture<?> measureRoundTrip(CompletableFuture<byte[]> emptyChunk) {
     long startNs = loop.getNowNs();
-    // An empty chunk measures the round trip again, since the route may have changed.
-    return downloads
-        .getFirst()
-        .reader()
-        .apply(0, 0)
-        .thenCompose(ignored -> {
-          baseRoundTripNs = loop.getNowNs() - startNs;
-          return AdminClient.runInLanes(
-              downloads.iterator(),
-              laneCount,
-              download -> downloadChunks(download, 0, new CRC32C()));
-        })
+    return emptyChunk.thenRun(() -> baseRoundTripNs = loop.getNowNs() - startNs);
+  }
+
+  private CompletableFuture<Boolean> downloadFiles(List<Download> downloads, int laneCount) {
+    return AdminClient.runInLanes(
+            downloads.iterator(), laneCount, download -> downloadChunks(download, 0, new CRC32C()))
         .whenComplete(
             (result, failure) -> chunkBytes = failure == null ? chunkBytes : MIN_CHUNK_BYTES);
   }

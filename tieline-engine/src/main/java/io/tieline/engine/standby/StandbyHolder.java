@@ -91,7 +91,7 @@ final class StandbyHolder {
     history =
         new StandbyHistory(
             admin, directory, historyService, siteIndex, new PacedDownloader(admin, client, store));
-    stored = new StoredCopy(loop, disk, directory, store, history, siteIndex, hasFile);
+    stored = new StoredCopy(admin, disk, directory, store, history, siteIndex, hasFile);
     ownerCopier = new OwnerCopier(admin, client, store, stored);
     peerDownloader = new PacedDownloader(admin, client, store);
     creationNs = loop.getNowNs();

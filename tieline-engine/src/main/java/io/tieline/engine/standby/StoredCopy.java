@@ -36,6 +36,7 @@ final class StoredCopy {
   /** The delay after the second and each further consecutive copy that the disk has corrupted. */
   private static final long CORRUPTION_BACKOFF_NS = 30_000_000_000L;
 
+  private final AdminClient admin;
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final CheckpointStore store;
@@ -63,14 +64,15 @@ final class StoredCopy {
 
   /** Reads the disk if {@code hasFile}. */
   StoredCopy(
-      EventLoop loop,
+      AdminClient admin,
       Disk disk,
       NodeDirectory directory,
       CheckpointStore store,
       StandbyHistory history,
       int siteIndex,
       boolean hasFile) {
-    this.loop = loop;
+    this.admin = admin;
+    loop = admin.getLoop();
     this.directory = directory;
     this.store = store;
     this.history = history;
@@ -231,12 +233,14 @@ final class StoredCopy {
             checkpoint -> copyFile(checkpoint, Objects.requireNonNull(former).id(), incoming.id()))
         .thenCompose(ignored -> findIntactArchive())
         .thenCompose(archive ->
-            downloader.downloadCheckpoints(
-                located,
-                missing.stream()
-                    .filter(located::hasEndpoint)
-                    .filter(checkpoint -> archive.filter(checkpoint::sharesFileWith).isEmpty())
-                    .toList()))
+            new DeltaDownloader(admin, store, downloader)
+                .downloadCheckpoints(
+                    located,
+                    missing.stream()
+                        .filter(located::hasEndpoint)
+                        .filter(checkpoint -> archive.filter(checkpoint::sharesFileWith).isEmpty())
+                        .toList(),
+                    incoming.equals(former) ? null : former))
         .thenCompose(ignored -> readCatalogs(incoming))
         .thenCompose(catalogs -> {
           List<CheckpointInfo> damaged = listDamagedCheckpoints(incoming, catalogs);

@@ -57,6 +57,21 @@ final class StandbyMergeTest {
   }
 
   @Test
+  void aDamagedBaseOfADeltaCausesAWholeCopy() {
+    fixture.world.runFor(20_000 * MS);
+    SiteCopy damaged = getCopy(firstHolder);
+    flipBit(firstHolder, damaged, 0);
+    flipBit(secondHolder, damaged, 0);
+
+    cluster.waitUntil(
+        "the next copy arrives", 9_000 * MS, () -> !getCopy(firstHolder).equals(damaged));
+
+    fixture.world.runFor(2_000 * MS);
+    fixture.destroySite("a");
+    checkTakeover(getCopy(firstHolder));
+  }
+
+  @Test
   void aTakeoverCombinesAPartialCopyWithALaterFullOne() {
     fixture.world.runFor(3_000 * MS);
     firstHolder.kill();

@@ -22,6 +22,25 @@ final class RowCodec {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** Its second byte is no valid width, so no array of format version 2 or 3 starts with it. */
+  private static final long HEADER_MARKER = 0x53574F52_4C54FF00L;
+
+  private static final int MAX_STRIDE = 1 << 12;
+
+  /** Precedes each array from format version 4, so that {@link SnapshotDelta} can find it. */
+  record Header(int rowCount, int stride) {
+    void write(WireWriter output) {
+      int offset = output.skipBytes(Long.BYTES);
+      LONG.set(output.getArray(), offset, HEADER_MARKER);
+      output.writeVarLong(rowCount).writeVarLong(stride - 1L);
+    }
+
+    static Header read(WireReader input) {
+      input.skipBytes(Long.BYTES);
+      return new Header(input.readVarInt(), 1 + input.readIndex(MAX_STRIDE));
+    }
+  }
+
   private final long[] values = new long[BLOCK_ROW_COUNT];
   private final byte[] packed = new byte[(BLOCK_ROW_COUNT + 1) * Long.BYTES];
 
@@ -31,7 +50,7 @@ final class RowCodec {
   private final long[] rows;
   private final int stride;
 
-  private RowCodec(long[] rows, int stride, int columnCount) {
+  RowCodec(long[] rows, int stride, int columnCount) {
     this.rows = rows;
     this.stride = stride;
     minimums = new long[columnCount];
@@ -39,11 +58,12 @@ final class RowCodec {
 
   /** Writes the first {@code rowCount} rows of {@code stride} values. */
   static void writeRows(WireWriter output, long[] rows, int rowCount, int stride) {
+    if (rowCount > 0) {
+      new Header(rowCount, stride).write(output);
+    }
     RowCodec codec = new RowCodec(rows, stride, stride);
     for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
-      for (int column = 0; column < stride; column++) {
-        codec.writeColumn(output, row, column, Math.min(BLOCK_ROW_COUNT, rowCount - row));
-      }
+      codec.writeBlock(output, row, Math.min(BLOCK_ROW_COUNT, rowCount - row));
     }
   }
 
@@ -52,11 +72,30 @@ final class RowCodec {
    * columns that do not fit, and leaves further columns unchanged.
    */
   static void readRows(WireReader input, int storedStride, long[] rows, int rowCount, int stride) {
+    if (rowCount > 0
+        && input.getRemaining() >= Long.BYTES
+        && isHeader(input.getArray(), input.skipBytes(0))) {
+      Header.read(input);
+    }
     RowCodec codec = new RowCodec(rows, stride, rowCount == 0 ? 0 : storedStride);
     for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
-      for (int column = 0; column < storedStride; column++) {
-        codec.readColumn(input, row, column, Math.min(BLOCK_ROW_COUNT, rowCount - row));
-      }
+      codec.readBlock(input, row, storedStride, Math.min(BLOCK_ROW_COUNT, rowCount - row));
+    }
+  }
+
+  static boolean isHeader(byte[] bytes, int offset) {
+    return (long) LONG.get(bytes, offset) == HEADER_MARKER;
+  }
+
+  void writeBlock(WireWriter output, int firstRow, int count) {
+    for (int column = 0; column < stride; column++) {
+      writeColumn(output, firstRow, column, count);
+    }
+  }
+
+  void readBlock(WireReader input, int firstRow, int storedStride, int count) {
+    for (int column = 0; column < storedStride; column++) {
+      readColumn(input, firstRow, column, count);
     }
   }
 
