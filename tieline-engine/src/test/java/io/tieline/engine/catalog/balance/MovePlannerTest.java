@@ -1,5 +1,7 @@
 package io.tieline.engine.catalog.balance;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.admin.NodeStatus;
@@ -25,6 +27,8 @@ class MovePlannerTest {
 
   private final long[] eventCounts = new long[PARTITION_COUNT + 1];
   private long busyNs = 100 * SECOND;
+  private long busyNsPerRound = SECOND;
+  private long sourceCount;
   private SiteMap site =
       new SiteMap(
               "site",
@@ -116,10 +120,69 @@ class MovePlannerTest {
     assertThat(moveSeconds).isNotEmpty().allMatch(second -> second > 52);
   }
 
-  /** Reports each group as owned by its preferred owner, and every node as saturated. */
+  @Test
+  void anOwnerOfTooManySourcesSpreadsThemOnlyOutsideAPeak() {
+    busyNsPerRound = SECOND / 4;
+    sourceCount = 40_000;
+    site.partitions().forEach(group -> site = site.withGroup(new PartitionInfo(group.id(), NAMES)));
+    SiteObserver observer = new SiteObserver(30 * SECOND);
+    for (int second = 0; second < 200; second++) {
+      boolean atPeak = second < 120;
+      for (int id = 1; id <= PARTITION_COUNT; id++) {
+        eventCounts[id] += atPeak ? 50_000 : 20_000;
+      }
+      observer.recordRound(site, createStatuses(), second * SECOND);
+      List<MovePlanner.Move> moves = new MovePlanner(site, observer).planMoves();
+      assertThat(atPeak ? moves : List.of()).as("second %d", second).isEmpty();
+      moves.forEach(move -> site = site.withGroup(move.group()));
+    }
+    assertThat(site.partitions().stream().collect(groupingBy(this::getOwner, counting())))
+        .isEqualTo(Map.of("a", 4L, "b", 4L, "c", 4L));
+  }
+
+  @Test
+  void successorsDivideEachOwnersLoadAndStayInPlace() {
+    SiteObserver observer = new SiteObserver(30 * SECOND);
+    Map<Integer, String> successors = Map.of();
+    for (int second = 0; second < 60; second++) {
+      for (int id = 1; id <= PARTITION_COUNT; id++) {
+        eventCounts[id] += 500 + (id * 37 + second * 11) % 100;
+      }
+      observer.recordRound(site, createStatuses(), second * SECOND);
+      Map<Integer, String> planned = SuccessorPlanner.planSuccessors(site, observer, successors);
+
+      assertThat(planned).containsAllEntriesOf(successors);
+      assertThat(
+              site.partitions().stream()
+                  .collect(groupingBy(group -> getOwner(group) + planned.get(group.id()), counting())))
+          .isEqualTo(Map.of("ab", 2L, "ac", 2L, "ba", 2L, "bc", 2L, "ca", 2L, "cb", 2L));
+      successors = planned;
+    }
+  }
+
+  @Test
+  void aFailedSuccessorIsReplaced() {
+    SiteObserver observer = new SiteObserver(30 * SECOND);
+    observer.recordRound(site, createStatuses(), 0);
+    Map<Integer, String> successors = SuccessorPlanner.planSuccessors(site, observer, Map.of());
+    Map<String, NodeStatus> statuses = createStatuses();
+    statuses.remove("c");
+
+    observer.recordRound(site, statuses, SECOND);
+
+    assertThat(SuccessorPlanner.planSuccessors(site, observer, successors))
+        .hasSize(8)
+        .doesNotContainValue("c");
+  }
+
+  private String getOwner(PartitionInfo group) {
+    return group.replicas().getFirst();
+  }
+
+  /** Reports each group as owned by its preferred owner, and by default every node as saturated. */
   private Map<String, NodeStatus> createStatuses() {
     Map<String, NodeStatus> statuses = new HashMap<>();
-    busyNs += SECOND;
+    busyNs += busyNsPerRound;
     for (NodeInfo node : site.nodes()) {
       List<ReplicaStatus> replicas =
           site.listGroups().stream()
@@ -133,7 +196,7 @@ class MovePlannerTest {
                       List.of(),
                       "",
                       "",
-                      0,
+                      PartitionInfo.isCatalog(group.id()) ? 0 : sourceCount,
                       eventCounts[group.id()],
                       0,
                       List.of(),
