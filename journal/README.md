@@ -10,6 +10,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [The round rule](round-rule.md) | Two forks of the join barrier, reproduced and closed |
 | | [Five voters](five-voters.md) | Five against three with immediate replacement, and what five broke |
 | | [Replica sets](replica-sets.md) | One leader per set against spread leadership, and what it costs in a failover |
+| | [Placement for the peak](peak-placement.md) | Spread owners, successors by load, and one connection per client |
 | | [Slow nodes](slow-nodes.md) | Why 150 ms became seconds, and telling a slow leader from a busy one |
 | | [Detours](detours.md) | Forwarding connections through a third site |
 | | [Version histories](version-histories.md) | One rule for every discontinuity, and the median clock |
@@ -36,6 +37,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Look-up cost](lookup-cost.md) | The key cache, gaps below the marks, and floods |
 | | [History transfer](history-transfer.md) | Stored readings for standbys, backups and moved meters |
 | | [Standby order](standby-order.md) | Log positions instead of clocks |
+| | [Standby deltas](standby-deltas.md) | Differences between encoded snapshots, and why segments dominate the traffic |
 | | [History in takeovers](takeover-history.md) | Replays beside missing segments, and the slow return of a site |
 | | [Retained exports](retained-exports.md) | A moved meter's state outlives its destination |
 | | [JVM options](jvm-options.md) | Huge pages and compiler thresholds for the rebuilt data path |

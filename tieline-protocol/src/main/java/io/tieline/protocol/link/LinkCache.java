@@ -314,7 +314,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
     SubscriberConnection.sampleDelays(connections.values(), nowNs);
     for (CopyTable table : List.copyOf(tables.values())) {
       table.runMaintenance(nowNs);
-      table.routeSelector.updateUpstream();
+      table.routeSelector.checkUpstream(nowNs);
       table.heldVersions.sendReports(nowNs, table.routeSelector::reportHeldVersion);
       if (!table.isInUse() && !table.permanent) {
         table.routeSelector.close();

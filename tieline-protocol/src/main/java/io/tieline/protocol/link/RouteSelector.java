@@ -35,6 +35,8 @@ final class RouteSelector {
    */
   private static final long PATH_RECOVERY_NS = 200_000_000L;
 
+  private static final long SETTLED_CHECK_INTERVAL_NS = 500_000_000L;
+
   /** Ranks a slow relay behind every other route. No route avoids a slow owner. */
   private static final int SLOW_RELAY_PENALTY = 10_000;
 
@@ -50,6 +52,7 @@ final class RouteSelector {
   private @Nullable OwnerUpstream owner;
   private @Nullable SubscriberChannel active;
   private long unusableSinceNs;
+  private long nextCheckNs;
 
   RouteSelector(LinkCache cache, CopyTable table) {
     this.cache = cache;
@@ -127,7 +130,26 @@ final class RouteSelector {
     }
   }
 
-  /** Re-evaluates the choice. Also called periodically, for the delays. */
+  /** Call this on each tick. It costs little while the best route works. */
+  void checkUpstream(long nowNs) {
+    if (nowNs >= nextCheckNs || !isSettled()) {
+      nextCheckNs = nowNs + SETTLED_CHECK_INTERVAL_NS;
+      updateUpstream();
+    }
+  }
+
+  /** Returns whether no delay is running. Changes of a status or an owner schedule an update. */
+  private boolean isSettled() {
+    return active != null
+        && probes.isEmpty()
+        && table.isInUse()
+        && !table.getPath().isEmpty()
+        && cache.directory.getMap() == routedMap
+        && !active.connection.hopMonitor.isSuspected()
+        && !isCongested(active)
+        && !cache.isNodeSlow(active.connection.nodeName);
+  }
+
   void updateUpstream() {
     if (!table.isInUse() || cache.isClosed()) {
       close();

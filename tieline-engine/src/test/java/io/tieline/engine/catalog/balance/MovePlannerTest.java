@@ -154,7 +154,8 @@ class MovePlannerTest {
       assertThat(planned).containsAllEntriesOf(successors);
       assertThat(
               site.partitions().stream()
-                  .collect(groupingBy(group -> getOwner(group) + planned.get(group.id()), counting())))
+                  .collect(
+                      groupingBy(group -> getOwner(group) + planned.get(group.id()), counting())))
           .isEqualTo(Map.of("ab", 2L, "ac", 2L, "ba", 2L, "bc", 2L, "ca", 2L, "cb", 2L));
       successors = planned;
     }
