@@ -49,7 +49,7 @@ final class CatalogCaller {
         "reach the catalog of site " + known.name(),
         attempt -> {
           // The catalog may have left the nodes that the map names, so try the others in turn.
-          SiteMap site = Objects.requireNonNull(newest.get());
+          SiteMap site = selectSite(known, Objects.requireNonNull(newest.get()), attempt);
           List<String> replicas = site.catalog().replicas();
           int position = attempt % (replicas.size() + 1);
           int firstPosition =
@@ -71,6 +71,21 @@ final class CatalogCaller {
           }
           return request.apply(site, node);
         });
+  }
+
+  /**
+   * The caller may know addresses that the catalog has yet to commit, so two maps with different
+   * addresses take turns, each for a pass over the replicas.
+   */
+  private static SiteMap selectSite(SiteMap known, SiteMap newest, int attempt) {
+    boolean differsInAddresses =
+        known.nodes().stream()
+            .anyMatch(node -> {
+              int index = newest.findNodeIndex(node.name());
+              return index >= 0 && !newest.nodes().get(index).endpoint().equals(node.endpoint());
+            });
+    int passNumber = attempt / (known.catalog().replicas().size() + 1);
+    return differsInAddresses && passNumber % 2 == 0 ? known : newest;
   }
 
   private CompletableFuture<SiteMap> updateSiteOnce(
