@@ -50,6 +50,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Rules in {{ $labels.site }} cannot act. 'tieline rules list' says why."
+      - alert: TielineRulesInhibited
+        expr: max by (site) (tieline_rule_inhibits) > 0
+        for: 8h
+        labels: {severity: warning}
+        annotations:
+          summary: "Rules in {{ $labels.site }} have been inhibited for a whole shift. See 'tieline rules list'."
       - alert: TielineRuleAwaitsRestore
         expr: sum by (site) (tieline_rules_awaiting_restore) > 0
         labels: {severity: critical}

@@ -136,6 +136,18 @@ tests:
             exp_annotations:
               summary: "The standby of a is over a minute behind. A takeover would lose that much."
       - {eval_time: 10m, alertname: TielineStandbyBehind, exp_alerts: []}
+  - name: an inhibit alerts after a shift
+    interval: 1m
+    input_series:
+      - {series: 'tieline_rule_inhibits{site="a", node="a-1"}', values: 1x500}
+    alert_rule_test:
+      - {eval_time: 7h, alertname: TielineRulesInhibited, exp_alerts: []}
+      - eval_time: 8h5m
+        alertname: TielineRulesInhibited
+        exp_alerts:
+          - exp_labels: {severity: warning, site: a}
+            exp_annotations:
+              summary: "Rules in a have been inhibited for a whole shift. See 'tieline rules list'."
   - name: a shed alerts while it awaits its restore
     interval: 15s
     input_series:

@@ -307,8 +307,9 @@ export function createRuleBanner() {
       ) +
       describeArmedRules(
         "▲ Blocked",
-        (rule) => rule.phase === "blocked" && !rule.awaiting_restore && !rule.inhibited,
-        (rule) => rule.blocked_count - rule.awaiting_restore_count - rule.inhibited_count,
+        (rule) =>
+          rule.phase === "blocked" && !rule.awaiting_restore && !rule.inhibited && rule.reason !== "restore_delayed",
+        (rule) => rule.blocked_count,
       ) +
       (sites.length ? `▲ The state of any rules in ${sites.join(", ")} is unknown. ` : "");
     const problem = rules.isLoading() ? "" : rules.describeProblem();

@@ -115,9 +115,11 @@ final class CommandDispatcher {
   private long nextWarningResetNs = Long.MIN_VALUE;
   private int warningCount;
   private RuleContext context;
+  private PolicyReplicator replicator;
   private boolean closed;
 
-  CommandDispatcher(RuleContext context, RuleBook book) {
+  CommandDispatcher(RuleContext context, RuleBook book, PolicyReplicator replicator) {
+    this.replicator = replicator;
     this.context = context;
     this.book = book;
     loop = context.loop();
@@ -125,7 +127,8 @@ final class CommandDispatcher {
   }
 
   /** Continues with the owner that follows an activation in this process. */
-  void reopen(RuleContext newContext) {
+  void reopen(RuleContext newContext, PolicyReplicator newReplicator) {
+    replicator = newReplicator;
     context = newContext;
     closed = false;
     requestDispatch();
@@ -268,7 +271,8 @@ final class CommandDispatcher {
       return false;
     }
     return !hasExpired(command, 0)
-        && (command.justification().cause() == Cause.OPERATOR || !book.policy.isInhibited(rule))
+        && (command.justification().cause() == Cause.OPERATOR
+            || (replicator.isPolicyCurrent() && !book.policy.isInhibited(rule)))
         && loop.getNowNs() >= attempts.nextStartNs
         && (loop.getNowNs() >= receiver.retryAfterNs
             || !receiver.retryAfterUrl.equals(rule.webhookUrl()))

@@ -289,7 +289,7 @@ public final class RuleAdministration {
         .callOwner(
             partitionId,
             LIST_METHOD,
-            filter.write(new WireWriter()),
+            filter.write(new WireWriter()).writeVarLong(RulePage.MAX_STATUS_COUNT),
             reply -> RulePage.read(coverage.addReply(reply)))
         .thenCompose(page -> {
           CompletableFuture<ObsoleteNames> rest =

@@ -465,13 +465,16 @@ public final class RuleBook {
    * Drops the exported rules, starts the imported ones whose view {@code graph} has, and adapts the
    * rules to its views, at the activation of an edit.
    */
-  public void completeMoves(long index, ActorGraph graph) {
+  public void completeMoves(long index, ActorGraph graph, Set<ActorAddress> deletedActors) {
     arrivals
         .keySet()
         .removeIf(key ->
             graph.findHandle(graph.getSettings().findTypeIndex(key.view().type()), key.view().id())
                 < 0);
     for (RuleState state : List.copyOf(getRules())) {
+      // A wildcard rule can shed between the check of its view's removal and the freeze.
+      state.moving &=
+          !(state.wildcard && state.isUnrestored() && deletedActors.contains(state.rule.view()));
       if (state.moving) {
         audit.removePendingCommand(state);
         rules.remove(state.getKey());

@@ -52,13 +52,18 @@ public final class RuleEvaluator {
     this.context = context;
     this.book = book;
     loop = context.loop();
-    scheduler = new RuleScheduler(context);
     replicator = new PolicyReplicator(context, book);
+    if (predecessor == null || !predecessor.replicator.isPolicyCurrent()) {
+      replicator.checkForLostInhibits();
+    }
+    scheduler = new RuleScheduler(context, replicator);
     timer = loop.createTimer(this::updateWatches);
     dispatcher =
-        predecessor == null ? new CommandDispatcher(context, book) : predecessor.dispatcher;
+        predecessor == null
+            ? new CommandDispatcher(context, book, replicator)
+            : predecessor.dispatcher;
     if (predecessor != null) {
-      dispatcher.reopen(context);
+      dispatcher.reopen(context, replicator);
       formerWatches = predecessor.watches;
       // A hold must not miss a version.
       formerWatches.values().stream()
@@ -144,7 +149,7 @@ public final class RuleEvaluator {
   /** Returns the number of rule states in each phase, by ordinal, as of their last evaluations. */
   public int[] countPhases() {
     int[] counts = new int[Phase.values().length];
-    watches.values().forEach(watch -> counts[watch.getPhase().ordinal()]++);
+    watches.values().forEach(watch -> counts[watch.getCountedPhase().ordinal()]++);
     counts[Phase.BLOCKED.ordinal()] += book.arrivals.size();
     return counts;
   }
@@ -242,7 +247,7 @@ public final class RuleEvaluator {
   }
 
   /** Answers {@link RuleAdministration#LIST_METHOD}. The statuses include the arriving rules. */
-  RulePage createPage(RuleFilter filter) {
+  RulePage createPage(RuleFilter filter, int limit) {
     List<RuleStatus> statuses = listArrivingStatuses(filter);
     int ownCount = 0;
     for (RuleState state : book.rules.listStatesAfter(filter.after())) {
@@ -250,7 +255,7 @@ public final class RuleEvaluator {
       if (watch != null
           && (filter.selection() == null || filter.selection().includesWatch(watch))) {
         statuses.add(watch.getStatus(describeCommand(state)));
-        if (++ownCount > RulePage.MAX_STATUS_COUNT) {
+        if (++ownCount > limit) {
           break;
         }
       }
@@ -258,8 +263,8 @@ public final class RuleEvaluator {
     statuses.sort(Comparator.comparing(status -> status.rule().getKey()));
     return new RulePage(
         context.replica().getGroupId(),
-        statuses.subList(0, Math.min(statuses.size(), RulePage.MAX_STATUS_COUNT)),
-        statuses.size() > RulePage.MAX_STATUS_COUNT,
+        statuses.subList(0, Math.min(statuses.size(), limit)),
+        statuses.size() > limit,
         book.policy.revision,
         summarizeWildcards(),
         book.policy.listInhibits());

@@ -20,10 +20,6 @@ public record RuleFilter(
     @Nullable RuleKey after) {
   public static final RuleFilter DEFAULT = new RuleFilter("", null, null, null);
 
-  /** No rule has a name this long. */
-  static final RuleFilter NO_STATES =
-      new RuleFilter(" ".repeat(ActorAddress.MAX_ID_BYTES + 1), null, null, null);
-
   /** A class of rule states. Ordinals are sent on the wire. */
   public enum Selection {
     ALL,
@@ -36,7 +32,7 @@ public record RuleFilter(
 
     boolean includesWatch(RuleWatch watch) {
       RuleState state = watch.state;
-      Phase phase = watch.getPhase();
+      Phase phase = watch.getCountedPhase();
       return switch (this) {
         case ALL -> true;
         case SHED -> state.getReceiverState() == Action.SHED;
@@ -44,7 +40,7 @@ public record RuleFilter(
         case AWAITING_RESTORE -> state.isAwaitingRestore();
         case HOLDING ->
             phase == Phase.HOLDING || phase == Phase.CONFIRMING || phase == Phase.PAUSED;
-        case BLOCKED -> phase == Phase.BLOCKED;
+        case BLOCKED -> phase == Phase.BLOCKED && !state.isAwaitingRestore();
         case INHIBITED -> watch.isInhibited();
       };
     }

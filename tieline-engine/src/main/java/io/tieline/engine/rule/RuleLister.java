@@ -31,18 +31,18 @@ final class RuleLister {
   }
 
   static CompletableFuture<PartitionBroadcast<RulePage>> readPages(
-      AdminClient admin, ClusterMap map, RuleFilter filter) {
+      AdminClient admin, ClusterMap map, RuleFilter filter, int limit) {
     return PartitionBroadcast.sendRequests(
         admin.getControlClient(),
         map,
         RuleAdministration.LIST_METHOD,
-        filter.write(new WireWriter()),
+        filter.write(new WireWriter()).writeVarLong(limit),
         RulePage::read);
   }
 
   /** Call this once. */
   CompletableFuture<RuleList> listRules(RuleFilter filter) {
-    return readPages(admin, map, filter)
+    return readPages(admin, map, filter, limit)
         .thenCompose(broadcast -> {
           unreachableSites.addAll(broadcast.unreachableSites());
           wildcards.clear();

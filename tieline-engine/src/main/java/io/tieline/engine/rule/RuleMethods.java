@@ -40,7 +40,11 @@ public final class RuleMethods {
         RuleAdministration.LIST_METHOD,
         Role.VIEWER,
         (rules, request) ->
-            rules.createPage(RuleFilter.read(request)).write(methods.writeCoverage(rules)));
+            rules
+                .createPage(
+                    RuleFilter.read(request),
+                    Math.min(request.readVarInt(), RulePage.MAX_STATUS_COUNT))
+                .write(methods.writeCoverage(rules)));
     methods.registerMethod(
         RuleOperations.PREPARE_METHOD, Role.ADMIN, RuleEvaluator::prepareDecision);
     methods.registerMethod(
@@ -56,6 +60,10 @@ public final class RuleMethods {
                 RuleEntries.encodeActionEvent(
                     request.readString(), "", null, reply.getTokenName(), request.readString()),
                 reply));
+    methods.registerMethod(
+        PolicyReplicator.READ_METHOD,
+        Role.NODE,
+        (rules, request) -> rules.book.policy.write(new WireWriter()));
     methods.registerMethod(
         PolicyReplicator.OFFER_METHOD,
         Role.NODE,

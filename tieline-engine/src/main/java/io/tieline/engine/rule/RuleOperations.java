@@ -177,7 +177,7 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
    * moved.
    */
   private CompletableFuture<List<String>> listUnconfirmedSites(Predicate<RulePage> confirms) {
-    return RuleLister.readPages(admin, map, RuleFilter.NO_STATES)
+    return RuleLister.readPages(admin, map, RuleFilter.DEFAULT, 0)
         .thenApply(broadcast ->
             Stream.concat(
                     broadcast.unreachableSites().stream(),

@@ -55,6 +55,7 @@ final class RuleScheduler implements RowTable.Listener {
   private static final int SWEEP_COUNT = 32;
 
   final ChangeFilter filter;
+  final PolicyReplicator replicator;
 
   private final RuleContext context;
   private final HoldLogger holdLogger;
@@ -79,7 +80,8 @@ final class RuleScheduler implements RowTable.Listener {
   private long lastTaskNs;
   private boolean passRequested;
 
-  RuleScheduler(RuleContext context) {
+  RuleScheduler(RuleContext context, PolicyReplicator replicator) {
+    this.replicator = replicator;
     this.context = context;
     filter = new ChangeFilter(context.owner().getTable(), this::onWatchTriggered);
     manyHoldCount = getManyHoldCount(context.loop());

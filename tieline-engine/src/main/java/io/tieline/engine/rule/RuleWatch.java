@@ -132,8 +132,14 @@ final class RuleWatch {
     return view.slot;
   }
 
-  Phase getPhase() {
-    return phase;
+  /** A wait that an operator or the rule's keys have asked for counts as idle. */
+  Phase getCountedPhase() {
+    return phase != Phase.BLOCKED
+        ? phase
+        : switch (getReason()) {
+          case INHIBITED, MANUAL_RESTORE, RESTORE_DELAYED -> Phase.IDLE;
+          default -> phase;
+        };
   }
 
   boolean isInhibited() {
@@ -522,7 +528,8 @@ final class RuleWatch {
       long ageMs,
       @Nullable ShedBaseline baseline) {
     DecisionProposal proposal = createProposal(decided, justification, outcome, ageMs);
-    return context.replica().propose(RuleEntries.encodeDecision(proposal, baseline)) >= 0;
+    return scheduler.replicator.isPolicyCurrent()
+        && context.replica().propose(RuleEntries.encodeDecision(proposal, baseline)) >= 0;
   }
 
   /** Returns an operator's decision, with the view as it is now. */

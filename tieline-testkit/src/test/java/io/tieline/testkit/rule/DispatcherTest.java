@@ -10,6 +10,7 @@ import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.rule.RuleStatus.Reason;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +102,27 @@ class DispatcherTest {
     cluster.getNetwork().heal();
     fixture.runFor(10_000);
     assertThat(runAtPower(200)).isEmpty();
+  }
+
+  @Test
+  void aSiteThatReturnsWithOldDisksKeepsALaterInhibit() {
+    fixture.applyPowerRule("transformer/T3", 0);
+    fixture.runFor(20_000);
+    var images = fixture.captureImages("b");
+    inhibitRules("a", "", "");
+    remoteGateway.powerW = 200;
+    // Without offers, only the site's own request can bring the inhibit back.
+    cluster
+        .getWorld()
+        .setFrameFilter((from, to, service, frame) ->
+            new String(frame, StandardCharsets.ISO_8859_1)
+                .replace("rule.offer-policy", "rule.other-method")
+                .getBytes(StandardCharsets.ISO_8859_1));
+    fixture.rollBackSite("b", images);
+    fixture.runFor(20_000);
+    assertThat(fixture.commands).isEmpty();
+    releaseRules("a", "", "");
+    assertThat(runAtPower(200)).containsExactly("SHED T3");
   }
 
   @Test

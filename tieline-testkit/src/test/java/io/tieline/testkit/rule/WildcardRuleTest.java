@@ -7,6 +7,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.DecisionFilter;
+import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleFilter;
@@ -18,6 +19,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** One rule for many views. Each transformer has ten meters and a rating of 1 kVA. */
@@ -130,6 +132,40 @@ class WildcardRuleTest {
     assertThat(runAtPower(200)).hasSize(4);
     fixture.transformerCount = 2;
     assertThatThrownBy(this::changeTopology).hasMessageContaining("awaits 'tieline rules restore'");
+  }
+
+  @Test
+  void aShedDuringTheRemovalOfItsViewStaysListed() {
+    fixture.applyRule(WILDCARD, "load_percent", 120, 80, 0);
+    gateway.periodMs = 10;
+    fixture.runFor(1_000);
+    for (int delayMs = 800; delayMs >= 0; delayMs -= 25) {
+      fixture.transformerCount = 3;
+      CompletableFuture<Boolean> removal = fixture.startTopologyChange();
+      fixture.runFor(delayMs);
+      gateway.powerW = 200;
+      boolean removed = cluster.waitForResult(removal.exceptionally(failure -> false));
+      fixture.runFor(200);
+      if (fixture.listCommands().contains("SHED T3")) {
+        assertThat(removed).as("whether the shed at %d ms followed the check", delayMs).isTrue();
+        assertThat(fixture.listRules().removedRules()).hasSize(1);
+        cluster.waitForResult(
+            fixture
+                .createOperations("a")
+                .decideAction(
+                    new OperatorRequest("rule", ActorAddress.parse("transformer/T3"), "", "test"),
+                    Action.RESTORE,
+                    true));
+        fixture.runFor(500);
+        assertThat(fixture.listRules().removedRules()).isEmpty();
+        return;
+      }
+      gateway.powerW = 50;
+      fixture.transformerCount = 4;
+      changeTopology();
+      fixture.runFor(500);
+    }
+    throw new AssertionError("no shed fell into the removal");
   }
 
   @Test

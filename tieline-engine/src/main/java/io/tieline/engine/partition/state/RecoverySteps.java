@@ -60,7 +60,7 @@ final class RecoverySteps {
   /** An archived rule may have sent commands since its export, so its last action is unknown. */
   static void completeRuleMoves(ActorGraph graph, PartitionEdit edit, RuleBook rules, long index) {
     EditRecovery recovery = edit.recovery();
-    rules.completeMoves(index, graph);
+    rules.completeMoves(index, graph, recovery == null ? edit.listDeletedActors() : Set.of());
     if (recovery != null && !recovery.rules().isEmpty()) {
       rules.forgetActions(index, graph.getHistory().getId(), graph.getWallClockMs());
     }
