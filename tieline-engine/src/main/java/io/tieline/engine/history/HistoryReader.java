@@ -7,9 +7,9 @@ import io.tieline.store.Segment;
 import io.tieline.store.SeriesPage;
 import io.tieline.store.file.SegmentFiles;
 import io.tieline.store.file.SeriesRead;
-import java.util.ArrayList;
+
 import java.util.List;
-import java.util.Objects;
+
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -18,14 +18,7 @@ final class HistoryReader {
   /** About a millisecond, after which the other look-ups of the node have their turn. */
   private static final int MAX_STEP_ROW_COUNT = 16_384;
 
-  /** The loop itself compares up to this many events that were applied during a search. */
-  private static final int MAX_LOOP_EVENT_COUNT = 8_192;
-
-  /**
-   * After this many jobs for such events it compares any number, so that a look-up ends under any
-   * load.
-   */
-  private static final int MAX_CATCH_UP_COUNT = 4;
+  
 
   private final HistoryService service;
   private final SegmentFiles files;
@@ -58,17 +51,13 @@ final class HistoryReader {
     batchIndex = new BatchIndex();
   }
 
-  BatchIndex getBatchIndex() {
-    return batchIndex;
-  }
+BatchIndex getBatchIndex() { return batchIndex; }
 
-  boolean lookUpReadings(ReadingLookup lookup, Runnable callback) {
+boolean lookUpReadings(ReadingLookup lookup, Runnable startListener, Runnable callback) {
     return service.lookupQueue.submitLookup(
         lookup.getProbeCount(),
         releaser ->
-            new LookupRun(
-                    lookup,
-                    () -> {
+            new LookupRun(lookup, startListener, () -> {
                       releaser.run();
                       callback.run();
                     })
@@ -97,18 +86,17 @@ final class HistoryReader {
     }
   }
 
-  /** Searches the state as it is now, and then the batches that were applied meanwhile. */
+  /** Searches the state as it is now. */
   private final class LookupRun {
     private final ReadingLookup lookup;
-    private final Runnable callback;
+    private final Runnable startListener; private final Runnable callback;
     private final ReadingHistory state = stateSupplier.get();
     private final long importCount = state.getImportCount();
     private final int maxStepCost = service.loop.varyConstant(MAX_STEP_ROW_COUNT, 100, 1_000);
     private final SegmentSearch search;
-    private ReadingHistory.Position position = state.getEndPosition();
-    private int catchUpCount;
+    
 
-    LookupRun(ReadingLookup lookup, Runnable callback) {
+    LookupRun(ReadingLookup lookup, Runnable startListener, Runnable callback) { this.startListener = startListener;
       this.lookup = lookup;
       this.callback = callback;
       lookup.setFastClockCheck(state.fastClocks.shareSeries());
@@ -120,7 +108,7 @@ final class HistoryReader {
               service.keyCache.new View(historyId, service.loop.getNowNs()));
     }
 
-    void start() {
+    void start() { startListener.run();
       List<RowBatch> batches = state.listUnsealedBatches();
       BatchIndex index = batchIndex;
       files.runSearch(
@@ -146,24 +134,8 @@ final class HistoryReader {
       if (!search.isComplete()) {
         files.runSearch(opener -> search.runStep(opener, maxStepCost), this::continueSearch);
       } else if (stateSupplier.get() != state || state.getImportCount() != importCount) {
-        new LookupRun(lookup, callback).start();
+        new LookupRun(lookup, startListener, callback).start();
       } else {
-        addLaterBatches();
-      }
-    }
-
-    private void addLaterBatches() {
-      List<RowBatch> batches = new ArrayList<>();
-      long eventCount = 0;
-      for (; position.nextBatch != null; position = Objects.requireNonNull(position.nextPosition)) {
-        batches.add(position.nextBatch);
-        eventCount += position.nextBatch.getPositionCount();
-      }
-      if (eventCount > service.loop.varyConstant(MAX_LOOP_EVENT_COUNT, 0, 4)
-          && catchUpCount++ < MAX_CATCH_UP_COUNT) {
-        files.runSearch(opener -> batches.forEach(lookup::addStoredBatch), this::continueSearch);
-      } else {
-        batches.forEach(lookup::addStoredBatch);
         lookup.addPendingImports(state.imports);
         callback.run();
       }

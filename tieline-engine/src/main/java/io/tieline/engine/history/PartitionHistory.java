@@ -91,11 +91,10 @@ public final class PartitionHistory {
 
   /**
    * Searches the stored readings outside the loop, or returns false if too many look-ups wait.
-   * {@code callback} runs later, and the facts then cover every entry that has been applied by that
-   * time.
+   * The facts cover every entry that was applied when {@code startListener} last ran. {@code callback} runs later.
    */
-  public boolean lookUpReadings(ReadingLookup lookup, Runnable callback) {
-    return reader.lookUpReadings(lookup, callback);
+  public boolean lookUpReadings(ReadingLookup lookup, Runnable startListener, Runnable callback) {
+    return reader.lookUpReadings(lookup, startListener, callback);
   }
 
   /**

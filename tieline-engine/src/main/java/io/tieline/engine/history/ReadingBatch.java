@@ -51,7 +51,7 @@ final class ReadingBatch implements UnsealedBatch {
         refusedEvents.set(index);
       }
     }
-    if (refusedEvents.cardinality() == eventCount) {
+    if (results != null && refusedEvents.cardinality() == eventCount) {
       return null;
     }
     byte[] bytes = new byte[batchBytes.limit()];

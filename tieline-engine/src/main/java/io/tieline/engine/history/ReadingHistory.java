@@ -23,16 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadingHistory {
   private static final long MAX_UNSEALED_BYTES = 64 << 20;
 
-  /**
-   * A position in the sequence of recorded batches, from which a running look-up finds the later
-   * ones.
-   */
-  static final class Position {
-    /** The next batch and the position after it, once it is recorded. */
-    @Nullable RowBatch nextBatch;
-
-    @Nullable Position nextPosition;
-  }
+  
 
   final PendingImports imports = new PendingImports();
   final FreezeIds freezeIds = new FreezeIds();
@@ -46,7 +37,7 @@ public final class ReadingHistory {
   private final List<UnsealedBatch> unsealedBatches = new ArrayList<>();
   private SegmentCatalog catalog = SegmentCatalog.EMPTY;
   private Incarnations incarnations = new Incarnations();
-  private Position endPosition = new Position();
+  private @Nullable RowBatch lastLoggedBatch;
   private List<Long> acknowledgedLostIds = List.of();
   private int catalogOffset;
   private long unsealedBytes;
@@ -154,7 +145,7 @@ public final class ReadingHistory {
    */
   public void recordBatch(ByteBuffer batchBytes, long wallClockMs, byte @Nullable [] results) {
     ReadingBatch batch = ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
-    if (batch != null) {
+    lastLoggedBatch = batch; if (batch != null) {
       batch.findFastClocks(fastClocks);
       if (takeoverBounds.isExpired(wallClockMs)) {
         takeoverBounds = TakeoverBounds.NONE;
@@ -163,7 +154,10 @@ public final class ReadingHistory {
     }
   }
 
-  /** Returns what {@link #recordBatch} would record; null if no event was saved. */
+  /** Returns what the last call of {@link #recordBatch} has recorded; null if no event was saved. */
+public @Nullable RowBatch getLastLoggedBatch() { return lastLoggedBatch; }
+
+/** Returns what {@link #recordBatch} would record; null if no event was saved. */
   public @Nullable RowBatch createBatch(
       ByteBuffer batchBytes, long wallClockMs, byte @Nullable [] results) {
     return ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
@@ -173,10 +167,7 @@ public final class ReadingHistory {
     unsealedBatches.add(batch);
     unsealedBytes += batch.getByteCount();
     unsealedReadingCount += batch.getReadingCount();
-    Position next = new Position();
-    endPosition.nextBatch = batch;
-    endPosition.nextPosition = next;
-    endPosition = next;
+    
   }
 
   /** Applies a logged edit. One that was prepared for another state has no effect. */
@@ -246,9 +237,7 @@ public final class ReadingHistory {
     return incarnations.share();
   }
 
-  Position getEndPosition() {
-    return endPosition;
-  }
+  
 
   long getImportCount() {
     return importCount;

@@ -1,6 +1,6 @@
 package io.tieline.engine.history;
 
-import io.tieline.store.RowBatch;
+
 import io.tieline.store.RowSorter;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
@@ -57,7 +57,9 @@ public final class ReadingLookup {
     long minSequence = Long.MAX_VALUE;
     long maxSequence = Long.MIN_VALUE;
 
-    // The state of the SegmentSearch.
+    @Nullable SeriesGap gap;
+
+// The state of the SegmentSearch.
     @Nullable SeriesKeys cachedKeys;
     int checkedSegmentCount;
     boolean mayMatchCachedKeys;
@@ -86,7 +88,7 @@ public final class ReadingLookup {
   private TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
   private boolean searchesAllKeys;
   private final LongHashSet fullySearchedSeries = new LongHashSet();
-  private boolean indexed;
+  private final LongHashSet gapSeries = new LongHashSet(); private boolean indexed;
 
   /** The probes by series, key and values. */
   private int[] keyOrder = new int[0];
@@ -135,7 +137,16 @@ public final class ReadingLookup {
     fullySearchedSeries.add(series);
   }
 
-  public int getProbeCount() {
+  /** Also seeks the free keys above the highest probe of {@code series}, unless all are stored. */
+public void seekGap(long series) { gapSeries.add(series); }
+
+/** Returns null unless {@link #seekGap} has led to a search. The gap can be empty. */
+public @Nullable SeriesGap findGap(long series) {
+  SeriesProbes group = findSeries(series);
+  return group == null || group.openCount == 0 ? null : group.gap;
+}
+
+public int getProbeCount() {
     return probes.getCount();
   }
 
@@ -158,7 +169,13 @@ public final class ReadingLookup {
     }
   }
 
-  public boolean hasFact(int probe, Fact fact) {
+  /** Like {@link #addStoredReading}. */
+public void addStoredRow(Rows rows, int row) {
+  SeriesProbes group = findSeries(rows.getSeries(row));
+  if (group != null) { addStoredRow(group, rows, row); }
+}
+
+public boolean hasFact(int probe, Fact fact) {
     indexProbes();
     long keyTimestampMs = keyTimestampsMs[firstProbesOfKey[probe]];
     return switch (fact) {
@@ -245,6 +262,7 @@ public final class ReadingLookup {
           index > group.start && compareKey(probe, probes, keyOrder[index - 1]) == 0;
       firstProbesOfKey[probe] = repeatsKey ? firstProbesOfKey[keyOrder[index - 1]] : probe;
     }
+if (gapSeries.contains(group.series)) { group.gap = new SeriesGap(probes, keyOrder[group.end - 1]); }
   }
 
   private static void sortRange(int[] order, SeriesProbes group, IntBinaryOperator comparator) {
@@ -313,7 +331,12 @@ public final class ReadingLookup {
     return mayHaveTimestamps(segment, group.series, getTimestampMs(timeOrder[group.start]), toMs);
   }
 
-  private boolean mayHaveTimestamps(Segment segment, long series, long fromMs, long toMs) {
+  /** Returns whether {@code segment} may have a reading that is near the gap's first one, or later. */
+boolean mayBoundGap(long series, SeriesGap gap, Segment segment) {
+  return mayHaveTimestamps(segment, series, subtractSkew(gap.getMinTimestampMs()), Long.MAX_VALUE);
+}
+
+private boolean mayHaveTimestamps(Segment segment, long series, long fromMs, long toMs) {
     return (segment.kind() != Segment.Kind.ROWS
             || fromMs <= segment.maxSavedMs() + FastClocks.MAX_LEAD_MS
             || fastClockCheck.test(series))
@@ -336,23 +359,8 @@ public final class ReadingLookup {
     }
   }
 
-  /** Adds the readings of {@code batch} that belong to any probe's series. */
-  void addStoredBatch(RowBatch batch) {
-    long[] series = batch.listSeries();
-    long[] timestampsMs = batch.listTimestamps();
-    long[] sequences = batch.listSequences();
-    Rows rows = new Rows();
-    for (int position = 0; position < series.length; position++) {
-      SeriesProbes group = findSeries(series[position]);
-      if (group != null && addStoredKey(group, timestampsMs[position], sequences[position])) {
-        batch.readRows(position, position + 1, rows.clear());
-        addStoredRow(group, rows, 0);
-      }
-    }
-  }
-
-  private void addStoredRow(SeriesProbes group, Rows rows, int row) {
-    long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
+  private void addStoredRow(SeriesProbes group, Rows rows, int row) { long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
+if (group.gap != null) { group.gap.addStoredKey(storedMs, rows.get(row, ReadingColumns.SEQUENCE)); }
     addStoredTimestamp(group, storedMs);
     int keyStart =
         findFirstIndex(
@@ -386,7 +394,8 @@ public final class ReadingLookup {
 
   /** Adds the key of a stored reading, and returns whether its other columns can matter. */
   boolean addStoredKey(SeriesProbes group, long storedMs, long sequence) {
-    boolean hasTimestamp = group.hasTimestampKeys && addStoredTimestamp(group, storedMs);
+    if (group.gap != null) { group.gap.addStoredKey(storedMs, sequence); }
+boolean hasTimestamp = group.hasTimestampKeys && addStoredTimestamp(group, storedMs);
     return group.openCount > 0
         && (sequence == Rows.ABSENT
             ? hasTimestamp
@@ -494,7 +503,7 @@ public final class ReadingLookup {
       return;
     }
     for (SeriesProbes group : listSeries()) {
-      for (HistoryReference.Part part : imports.listParts(group.series)) {
+      for (HistoryReference.Part part : imports.listParts(group.series)) { if (group.gap != null) { group.gap.discardKeys(); }
         for (int index = group.start; index < group.end; index++) {
           if (mayMatchPart(timeOrder[index], part)) {
             addFact(timeOrder[index], Fact.UNAVAILABLE);

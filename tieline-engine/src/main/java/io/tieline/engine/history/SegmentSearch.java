@@ -8,6 +8,7 @@ import io.tieline.store.SegmentReader;
 import io.tieline.store.file.SegmentOpener;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Gives a {@link ReadingLookup} the rows of a catalog that can matter to it, in steps of bounded
@@ -15,7 +16,7 @@ import java.util.List;
  *
  * <p>The first pass visits the segments that have a probe's own timestamp, which settles
  * duplicates. The second visits those with near timestamps, the recent ones for used keys, and the
- * deleted ranges. Both skip a segment whose keys in the {@link KeyCache} match no probe.
+ * deleted ranges. Both skip a segment whose keys in the {@link KeyCache} match no probe. The third bounds each {@link SeriesGap}.
  */
 final class SegmentSearch {
   /**
@@ -30,7 +31,9 @@ final class SegmentSearch {
   /** A series gets a cache entry after this much work for a reading that is not stored. */
   private static final int MIN_CACHED_COST = 2 * SERIES_COST;
 
-  private final ReadingLookup lookup;
+  private enum Pass { OWN_TIMESTAMPS, NEAR_TIMESTAMPS, GAPS }
+
+private final ReadingLookup lookup;
   private final List<Segment> segments;
   private final Rows rows = new Rows();
   private final KeyCache.View cache;
@@ -38,7 +41,7 @@ final class SegmentSearch {
   /** The series for which this pass can still find anything. */
   private List<ReadingLookup.SeriesProbes> groups = List.of();
 
-  private boolean secondPass;
+  private Pass pass = Pass.OWN_TIMESTAMPS;
   private int segmentIndex;
   private int seriesIndex;
   private int newerSegmentCount;
@@ -70,8 +73,7 @@ final class SegmentSearch {
       if (groups.isEmpty()) {
         segmentIndex = 0;
       } else if (segment.lost()) {
-        lookup.addUnreadableSegment(segment);
-        continue;
+        addUnreadableSegment(segment); continue;
       }
       SegmentReader reader = null;
       for (; seriesIndex < groups.size(); seriesIndex++) {
@@ -79,7 +81,7 @@ final class SegmentSearch {
           return;
         }
         ReadingLookup.SeriesProbes group = groups.get(seriesIndex);
-        if (needsSegment(group, segment) && !isSettledByCache(group, segment)) {
+        if (pass == Pass.GAPS ? needsSegmentForGap(group, segment) : needsSegment(group, segment) && !isSettledByCache(group, segment)) {
           reader = reader == null ? opener.openSegment(segment) : reader;
           long formerCost = group.searchCost;
           readSeries(reader, segment, group);
@@ -112,7 +114,30 @@ final class SegmentSearch {
     return !group.mayMatchCachedKeys;
   }
 
-  private boolean needsSegmentOrOlder(ReadingLookup.SeriesProbes group, Segment segment) {
+  private boolean needsSegmentForGap(ReadingLookup.SeriesProbes group, Segment segment) {
+  SeriesGap gap = Objects.requireNonNull(group.gap);
+  if (segment.kind() == Segment.Kind.DELETED_RANGES && lookup.mayBoundGap(group.series, gap, segment)) {
+    gap.discardKeys();
+  }
+  return segment.kind() == Segment.Kind.ROWS
+      && (seeksKeys(group) || lookup.mayBoundGap(group.series, gap, segment))
+      && gap.tryStartSegment();
+}
+
+private void addUnreadableSegment(Segment segment) {
+  if (pass != Pass.GAPS) {
+    lookup.addUnreadableSegment(segment);
+    return;
+  }
+  for (ReadingLookup.SeriesProbes group : groups) {
+    if (group.gap != null && lookup.mayBoundGap(group.series, group.gap, segment)) {
+      group.gap.discardKeys();
+    }
+  }
+}
+
+private boolean needsSegmentOrOlder(ReadingLookup.SeriesProbes group, Segment segment) {
+if (pass == Pass.GAPS) { return group.openCount > 0 && group.gap != null && !group.gap.isEmpty(); }
     return group.openCount > 0
         && (segment.kind() != Segment.Kind.ROWS
             || seeksKeys(group)
@@ -120,13 +145,11 @@ final class SegmentSearch {
   }
 
   private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
-    return secondPass
-        && group.hasSequences
-        && (lookup.searchesAllKeys(group) || newerSegmentCount < RECENT_SEGMENT_COUNT);
+return pass != Pass.OWN_TIMESTAMPS && group.hasSequences && (lookup.searchesAllKeys(group) || newerSegmentCount < RECENT_SEGMENT_COUNT);
   }
 
   private boolean needsSegment(ReadingLookup.SeriesProbes group, Segment segment) {
-    boolean hasTimestamp = lookup.overlapsSegment(group, segment, false);
+    boolean hasTimestamp = lookup.overlapsSegment(group, segment, false); boolean secondPass = pass == Pass.NEAR_TIMESTAMPS;
     if (segment.kind() == Segment.Kind.DELETED_RANGES) {
       return secondPass && hasTimestamp;
     }
@@ -145,7 +168,7 @@ final class SegmentSearch {
       for (RowSource source = reader.openSeries(group.series); source.readRows(rows.clear()); ) {
         lookup.addDeletedRanges(group, rows);
       }
-    } else if (group.cachedKeys == null || !readIntoCache(reader, segment, group)) {
+    } else if (pass == Pass.GAPS || group.cachedKeys == null || !readIntoCache(reader, segment, group)) {
       RowSource source =
           reader.openSeries(
               group.series,
@@ -177,16 +200,14 @@ final class SegmentSearch {
   /** Records that the present segment is unavailable, and returns it. */
   Segment skipUnreadableSegment() {
     Segment segment = segments.get(segmentIndex);
-    lookup.addUnreadableSegment(segment);
-    moveToNextSegment();
+    addUnreadableSegment(segment); moveToNextSegment();
     return segment;
   }
 
   private void moveToNextSegment() {
     newerSegmentCount += segments.get(segmentIndex).kind() == Segment.Kind.ROWS ? 1 : 0;
     seriesIndex = 0;
-    if (--segmentIndex < 0 && !secondPass) {
-      secondPass = true;
+    if (--segmentIndex < 0 && pass != Pass.GAPS) { pass = pass == Pass.OWN_TIMESTAMPS ? Pass.NEAR_TIMESTAMPS : Pass.GAPS;
       segmentIndex = segments.size() - 1;
       newerSegmentCount = 0;
     }

@@ -2,242 +2,310 @@ package io.tieline.engine.identity;
 
 import static io.tieline.api.ActorSchema.NULL;
 
+import io.tieline.engine.history.ReadingColumns;
 import io.tieline.engine.history.ReadingLookup;
+import io.tieline.engine.history.SeriesGap;
 import io.tieline.protocol.ingest.EventStage;
+import io.tieline.store.Rows;
 import java.util.Arrays;
 
 /**
- * What one leader has proposed: {@link Marks} that are ahead of the applied ones, and the events
- * that are not yet applied, and so not stored.
+ * What one leader knows about each source without a look-up: {@link Marks} that are ahead of the
+ * applied ones, a {@link KeyGap}, and its last event in the {@link EventChain}.
  *
- * <p>Each event has a <i>position</i>, which counts the events of all batches. A ring holds their
- * columns, and links the saved events of each source.
+ * <p>A source whose events arrive in order needs only a row of four values. Any other has an
+ * extension as well. {@link #openSource} copies either form to one work area.
  */
 public final class ProposedEvents {
-  // A source, after its marks.
-  private static final int LAST_POSITION = Marks.LENGTH;
+  // A row starts with the first three marks.
+  private static final int HEADER = 3;
+  private static final int ROW_LENGTH = 4;
 
+  // A header has the last position, the type index plus 1 while the row is loaded, and a flag.
+  private static final long EXTENDED = 1;
+  private static final int TYPE_SHIFT = 1;
+  private static final int POSITION_SHIFT = 14;
+  private static final long STATUS_MASK = (1L << POSITION_SHIFT) - 1;
+
+  // An extension starts with all marks.
   /** The highest position at which a saved event first arrived. */
-  private static final int LAST_ARRIVAL = LAST_POSITION + 1;
+  private static final int LAST_ARRIVAL = Marks.LENGTH;
 
-  /** The source's type index plus 1; 0 while its marks are not loaded. */
-  private static final int LOADED_TYPE = LAST_ARRIVAL + 1;
+  /** The wall-clock time before which no look-up seeks a gap. */
+  private static final int NEXT_SEARCH_MS = LAST_ARRIVAL + 1;
 
-  private static final int GAPS = LOADED_TYPE + 1;
-  private static final int SOURCE_LENGTH = GAPS + KeyGaps.LENGTH;
+  private static final int GAP = NEXT_SEARCH_MS + 1;
+  private static final int EXTENSION_LENGTH = GAP + KeyGap.LENGTH;
 
-  // The columns of the ring.
-  private static final int PREVIOUS_POSITION = 0;
-  private static final int GENERATION = 1;
-  private static final int SEQUENCE = 2;
-  private static final int TIMESTAMP_MS = 3;
-  private static final int FIRST_FIELD = 4;
+  /** Shuffled backfill has no gap that repays a search. */
+  private static final long GAP_SEARCH_INTERVAL_MS = 30_000;
+
+  /** The loop reads at most this many recent events to spare a look-up. */
+  private static final int MAX_CHAIN_STEP_COUNT = 8;
+
+  /** An event that precedes the marks by more is hardly among them. */
+  private static final long MAX_CHAIN_AGE_MS = 16_000;
 
   private final SourceIdentities identities;
-  private final int columnCount;
-  private long[] sources = new long[0];
-  private long[] ring;
+  private final EventChain chain;
+  private final RecordTable extensions = new RecordTable(0, EXTENSION_LENGTH, EXTENSION_LENGTH);
+  private long[] rows = new long[0];
 
-  /** A power of two. */
-  private int capacity = EventStage.CAPACITY;
-
-  private long firstPosition = 1;
-  private long endPosition = 1;
+  // The open source.
+  private final long[] state = new long[EXTENSION_LENGTH];
+  private int handle;
 
   /** Keeps the compiler from removing the loads of {@link #prefetchSources}. */
   @SuppressWarnings("UnusedVariable")
   private long loadedSum;
 
-  public ProposedEvents(SourceIdentities identities, int maxFieldCount) {
+  public ProposedEvents(SourceIdentities identities, EventChain chain) {
     this.identities = identities;
-    columnCount = FIRST_FIELD + maxFieldCount;
-    ring = new long[columnCount * capacity];
+    this.chain = chain;
   }
 
-  public long getEndPosition() {
-    return endPosition;
-  }
-
-  /** Drops the events below {@code position}, which are applied. */
-  public void releaseEvents(long position) {
-    firstPosition = position;
-  }
-
-  /** Keeps the events from {@code startPosition} on, which were not logged, out of look-ups. */
-  public void withdrawEvents(long startPosition) {
-    for (long position = startPosition; position < endPosition; position++) {
-      ring[GENERATION * capacity + getSlot(position)] = Marks.NONE;
-    }
-    firstPosition = firstPosition == startPosition ? endPosition : firstPosition;
-  }
-
-  /** Loads the marks of {@code handles}, which may be invalid, so that the cache misses overlap. */
+  /** Loads the rows of {@code handles}, which may be invalid, so that the cache misses overlap. */
   public void prefetchSources(long[] handles, int count) {
     long sum = 0;
     for (int index = 0; index < count; index++) {
       if (hasHandle(handles[index])) {
-        int offset = (int) handles[index] * SOURCE_LENGTH;
-        sum +=
-            sources[offset] + sources[offset + LOADED_TYPE] + sources[offset + SOURCE_LENGTH - 1];
+        int offset = (int) handles[index] * ROW_LENGTH;
+        sum += rows[offset] + rows[offset + HEADER];
       }
     }
     loadedSum = sum;
   }
 
-  private boolean hasHandle(long handle) {
-    return handle >= 0 && handle < sources.length / SOURCE_LENGTH;
+  /**
+   * Saves the stage's events from {@code start} on that continue their sources in order, and
+   * returns the index of the first other one. {@code position} is that of the stage's first event.
+   */
+  public int saveCommonEvents(long[] values, int start, int end, int typeIndex, long position) {
+    long[] table = rows;
+    long status = (typeIndex + 1L) << TYPE_SHIFT;
+    for (int index = start; index < end; index++) {
+      long source = values[EventStage.HANDLES + index];
+      if (source < 0 || source >= table.length / ROW_LENGTH) {
+        return index;
+      }
+      int offset = (int) source * ROW_LENGTH;
+      long header = table[offset + HEADER];
+      long sequence = values[EventStage.SEQUENCES + index];
+      long timestampMs = values[EventStage.TIMESTAMPS + index];
+      long sequenceMark = table[offset + Marks.SEQUENCE];
+      long timestampMarkMs = table[offset + Marks.TIMESTAMP_MS];
+      // Without a branch, because one batch can have sources of both kinds.
+      long unnumbered = sequence >> (Long.SIZE - 1);
+      long skippedCount =
+          ((timestampMs - timestampMarkMs) & unnumbered | (sequence - sequenceMark) & ~unnumbered) - 1;
+      long maxSkippedCount =
+          KeyGap.MAX_USUAL_STEP_MS & unnumbered | KeyGap.MAX_USUAL_SEQUENCE_STEP & ~unnumbered;
+      if ((header & STATUS_MASK) != status
+          || values[EventStage.GENERATIONS + index] != table[offset + Marks.GENERATION]
+          || Long.compareUnsigned(skippedCount, maxSkippedCount) > 0
+          || sequence == timestampMs) {
+        return index;
+      }
+      table[offset + Marks.SEQUENCE] = Math.max(sequenceMark, sequence);
+      table[offset + Marks.TIMESTAMP_MS] = Math.max(timestampMarkMs, timestampMs);
+      table[offset + HEADER] = (position + index) << POSITION_SHIFT | status;
+      chain.linkEvent(position + index, header >>> POSITION_SHIFT, true);
+    }
+    return end;
   }
 
-  /** Returns whether {@link #loadSource} has loaded {@code handle}, which may be invalid. */
-  public boolean isLoaded(long handle, int typeIndex) {
-    return hasHandle(handle)
-        && sources[(int) handle * SOURCE_LENGTH + LOADED_TYPE] == typeIndex + 1;
+  private boolean hasHandle(long source) {
+    return source >= 0 && source < rows.length / ROW_LENGTH;
+  }
+
+  /** Returns whether {@link #loadSource} has loaded {@code source}, which may be invalid. */
+  public boolean isLoaded(long source, int typeIndex) {
+    return hasHandle(source)
+        && (rows[(int) source * ROW_LENGTH + HEADER] & STATUS_MASK) >>> TYPE_SHIFT == typeIndex + 1;
   }
 
   /** Copies a source's applied marks. Returns false while those may lack a proposed event. */
-  public boolean loadSource(int handle, int typeIndex, int sourceCount) {
-    if (!hasHandle(handle)) {
-      int length = Math.multiplyExact(sourceCount, SOURCE_LENGTH);
-      sources = Arrays.copyOf(sources, Math.max(length, sources.length + sources.length / 8));
+  public boolean loadSource(int source, int typeIndex, int sourceCount, long nowMs) {
+    if (!hasHandle(source)) {
+      int length = Math.multiplyExact(sourceCount, ROW_LENGTH);
+      rows = Arrays.copyOf(rows, Math.max(length, rows.length + rows.length / 8));
     }
-    int offset = handle * SOURCE_LENGTH;
-    if (sources[offset + LAST_POSITION] >= firstPosition) {
+    handle = source;
+    if (getLastPosition() >= chain.getAppliedPosition()) {
       return false;
     }
-    identities.copyMarks(handle, sources, offset);
-    KeyGaps.clearGaps(sources, offset + GAPS);
-    sources[offset + LOADED_TYPE] = typeIndex + 1;
+    Arrays.fill(state, 0);
+    identities.copyMarks(source, state, 0);
+    rows[source * ROW_LENGTH + HEADER] = (typeIndex + 1L) << TYPE_SHIFT;
+    storeSource(0, nowMs);
     return true;
   }
 
   /** Call this when a source is removed, because its handle can return with other marks. */
-  public void unloadSource(int handle) {
-    if (hasHandle(handle)) {
-      sources[handle * SOURCE_LENGTH + LOADED_TYPE] = 0;
+  public void unloadSource(int source) {
+    if (hasHandle(source)) {
+      rows[source * ROW_LENGTH + HEADER] &= ~STATUS_MASK;
     }
   }
 
-  /** Returns whether an event of a loaded source gets {@link Verdict#NEW} without a look-up. */
-  public boolean isCertainlyNew(
-      int handle, long generation, long sequence, long timestampMs, boolean allowsRestarts) {
-    int offset = handle * SOURCE_LENGTH;
+  /** Selects a loaded source for the methods below. */
+  public ProposedEvents openSource(int source) {
+    handle = source;
+    int offset = source * ROW_LENGTH;
+    if ((rows[offset + HEADER] & EXTENDED) != 0) {
+      System.arraycopy(extensions.getPage(source), extensions.getOffset(source), state, 0, EXTENSION_LENGTH);
+    } else {
+      Marks.resetMarks(
+          state, 0, rows[offset + Marks.GENERATION], rows[offset + Marks.SEQUENCE], rows[offset + Marks.TIMESTAMP_MS]);
+      state[LAST_ARRIVAL] = getLastPosition();
+      state[NEXT_SEARCH_MS] = 0;
+      KeyGap.clearGap(state, GAP);
+    }
+    return this;
+  }
+
+  private void storeSource(long lastPosition, long nowMs) {
+    int offset = handle * ROW_LENGTH;
+    boolean extended =
+        state[LAST_ARRIVAL] != lastPosition
+            || state[NEXT_SEARCH_MS] > nowMs
+            || KeyGap.isWorthKeeping(state, GAP, nowMs)
+            || !Marks.matchesEvent(state, 0, state[Marks.GENERATION], state[Marks.SEQUENCE], state[Marks.TIMESTAMP_MS]);
+    if (extended) {
+      System.arraycopy(state, 0, extensions.getPage(handle), extensions.getOffset(handle), EXTENSION_LENGTH);
+    } else {
+      System.arraycopy(state, 0, rows, offset, HEADER);
+    }
+    rows[offset + HEADER] =
+        lastPosition << POSITION_SHIFT | rows[offset + HEADER] & STATUS_MASK & ~EXTENDED | (extended ? EXTENDED : 0);
+  }
+
+  private long getLastPosition() {
+    return rows[handle * ROW_LENGTH + HEADER] >>> POSITION_SHIFT;
+  }
+
+  /** Returns whether an event gets {@link Verdict#NEW} by the marks alone. */
+  public boolean isCertainlyNew(long generation, long sequence, long timestampMs, boolean allowsRestarts) {
     // Until the restart is shown, the display needs the look-up's evidence of it.
-    return Marks.isAboveMarks(sources, offset, generation, sequence, timestampMs)
+    return Marks.isAboveMarks(state, 0, generation, sequence, timestampMs)
         || (allowsRestarts
-            && Marks.isAboveCycle(sources, offset, generation, sequence, timestampMs)
+            && Marks.isAboveCycle(state, 0, generation, sequence, timestampMs)
             && sequence > identities.getShownSequence(handle));
   }
 
   /**
-   * Returns the verdict of an event in one of its source's {@link KeyGaps}; otherwise {@link
-   * Verdict#UNDECIDED}.
+   * Returns the verdict that the gap or the recent events give to the event at {@code index} of
+   * {@code stage}; otherwise {@link Verdict#UNDECIDED}.
    */
-  public Verdict judgeByGaps(
-      int handle, long generation, long sequence, long timestampMs, long silentAfterMs) {
-    int offset = handle * SOURCE_LENGTH;
-    long distance =
-        KeyGaps.findDistanceToEnd(sources, offset + GAPS, KeyGaps.encodeKey(sequence, timestampMs));
+  public Verdict judgeBelowMarks(EventStage stage, int index, int fieldCount, long silentAfterMs) {
+    long sequence = stage.values[EventStage.SEQUENCES + index];
+    long timestampMs = stage.values[EventStage.TIMESTAMPS + index];
+    long generation = stage.values[EventStage.GENERATIONS + index];
     // See Marks.isAboveMarks for a sequence that equals its timestamp.
-    if (distance == 0
-        || generation != sources[offset + Marks.GENERATION]
-        || sequence == timestampMs) {
+    if (generation != state[Marks.GENERATION] || sequence == timestampMs) {
       return Verdict.UNDECIDED;
     }
-    return sequence != NULL
-            || VerdictRules.fillsGap(identities, handle, timestampMs, distance, silentAfterMs)
+    long distance = KeyGap.findDistanceToEnd(state, GAP, sequence, timestampMs);
+    if (distance > 0 && !identities.isInLostRange(handle, generation, sequence, timestampMs)) {
+      return judgeFreeKey(sequence, timestampMs, distance, silentAfterMs);
+    }
+    return timestampMs < state[Marks.TIMESTAMP_MS] - MAX_CHAIN_AGE_MS
+        ? Verdict.UNDECIDED
+        : judgeByChain(stage, index, fieldCount, silentAfterMs);
+  }
+
+  /** Reads back to an equal event, or to one whose key bounds all earlier ones from above. */
+  private Verdict judgeByChain(EventStage stage, int index, int fieldCount, long silentAfterMs) {
+    long sequence = stage.values[EventStage.SEQUENCES + index];
+    long timestampMs = stage.values[EventStage.TIMESTAMPS + index];
+    long key = KeyGap.encodeKey(sequence, timestampMs);
+    long mark = KeyGap.encodeKey(sequence == NULL ? NULL : state[Marks.SEQUENCE], state[Marks.TIMESTAMP_MS]);
+    long distance = mark - key;
+    EventChain.Cursor cursor = chain.cursor.moveTo(getLastPosition());
+    for (int step = 0; step < MAX_CHAIN_STEP_COUNT && cursor.readNextEvent(1); step++) {
+      Rows row = cursor.getRow();
+      long storedSequence = row.get(0, ReadingColumns.SEQUENCE);
+      long storedKey = KeyGap.encodeKey(storedSequence, row.get(0, ReadingColumns.TIMESTAMP));
+      if (row.get(0, ReadingColumns.GENERATION) != state[Marks.GENERATION]
+          || (storedSequence == NULL) != (sequence == NULL)) {
+        break;
+      }
+      if (storedKey == key) {
+        return isEqual(row, stage, index, fieldCount) ? Verdict.DUPLICATE : Verdict.UNDECIDED;
+      }
+      if (storedKey > key) {
+        distance = Math.min(distance, storedKey - key);
+      } else if (cursor.wasAboveMarks()) {
+        return judgeFreeKey(sequence, timestampMs, distance, silentAfterMs);
+      }
+    }
+    return Verdict.UNDECIDED;
+  }
+
+  private static boolean isEqual(Rows row, EventStage stage, int index, int fieldCount) {
+    boolean equal = row.get(0, ReadingColumns.TIMESTAMP) == stage.values[EventStage.TIMESTAMPS + index];
+    for (int field = 0; equal && field < fieldCount; field++) {
+      equal =
+          row.get(0, ReadingColumns.FIRST_FIELD + field)
+              == stage.getValue(EventStage.FIELDS + field * EventStage.CAPACITY, index);
+    }
+    return equal;
+  }
+
+  /** {@code distance} is that to the next saved key. */
+  private Verdict judgeFreeKey(long sequence, long timestampMs, long distance, long silentAfterMs) {
+    return sequence != NULL || VerdictRules.fillsGap(identities, handle, timestampMs, distance, silentAfterMs)
         ? Verdict.NEW
         : Verdict.POSSIBLE_RESTART;
   }
 
-  /** Gives positions to the decoded events of a stage, and returns the first one. */
-  public long appendStage(long[] values, int count, int fieldCount) {
-    while (endPosition + count - firstPosition > capacity) {
-      growRing();
+  /** Records that the event at {@code position}, which first had {@code arrivalPosition}, is saved. */
+  public void saveEvent(
+      long generation, long sequence, long timestampMs, long position, long arrivalPosition, long nowMs) {
+    long key = KeyGap.encodeKey(sequence, timestampMs);
+    long skippedCount =
+        (sequence == NULL ? timestampMs - state[Marks.TIMESTAMP_MS] : sequence - state[Marks.SEQUENCE]) - 1;
+    if (generation > state[Marks.GENERATION]) {
+      KeyGap.clearGap(state, GAP);
+    } else if (generation == state[Marks.GENERATION] && skippedCount < 0) {
+      KeyGap.splitGap(state, GAP, key, nowMs);
+    } else if (generation == state[Marks.GENERATION]
+        && skippedCount > (sequence == NULL ? KeyGap.MAX_USUAL_STEP_MS : KeyGap.MAX_USUAL_SEQUENCE_STEP)) {
+      KeyGap.openGap(state, GAP, key - skippedCount, key, 0, nowMs);
     }
-    copyColumn(values, EventStage.GENERATIONS, GENERATION, count);
-    copyColumn(values, EventStage.SEQUENCES, SEQUENCE, count);
-    copyColumn(values, EventStage.TIMESTAMPS, TIMESTAMP_MS, count);
-    for (int field = 0; field < fieldCount; field++) {
-      copyColumn(
-          values, EventStage.FIELDS + field * EventStage.CAPACITY, FIRST_FIELD + field, count);
-    }
-    endPosition += count;
-    return endPosition - count;
+    chain.linkEvent(position, getLastPosition(), Marks.isAboveMarks(state, 0, generation, sequence, timestampMs));
+    Marks.addEvent(state, 0, generation, sequence, timestampMs);
+    state[LAST_ARRIVAL] = Math.max(state[LAST_ARRIVAL], arrivalPosition);
+    storeSource(position, nowMs);
   }
 
-  private void copyColumn(long[] values, int offset, int column, int count) {
-    int slot = getSlot(endPosition);
-    int headCount = Math.min(count, capacity - slot);
-    System.arraycopy(values, offset, ring, column * capacity + slot, headCount);
-    System.arraycopy(values, offset + headCount, ring, column * capacity, count - headCount);
+  /** Returns whether a look-up of the source should also seek a gap. */
+  public boolean needsGapSearch(long nowMs) {
+    return nowMs >= state[NEXT_SEARCH_MS];
   }
 
-  private void growRing() {
-    long[] grown = new long[Math.multiplyExact(2, ring.length)];
-    // Either half of a column can have a position's new slot.
-    for (int half = 0; half < 2 * columnCount; half++) {
-      System.arraycopy(ring, half / 2 * capacity, grown, half * capacity, capacity);
+  /** Takes the result of such a search, which must cover every saved event of the source. */
+  public void recordGapSearch(SeriesGap gap, long nowMs) {
+    long mark = state[gap.isNumbered() ? Marks.SEQUENCE : Marks.TIMESTAMP_MS];
+    long endKey = Math.min(gap.getEndKey(), mark);
+    if (gap.getGeneration() == state[Marks.GENERATION] && endKey > gap.getStartKey()) {
+      long shift = gap.isNumbered() ? 0 : Long.MIN_VALUE;
+      KeyGap.openGap(state, GAP, gap.getStartKey() + shift, endKey + shift, gap.getMinTimestampMs(), nowMs);
     }
-    ring = grown;
-    capacity *= 2;
-  }
-
-  private int getSlot(long position) {
-    return (int) position & (capacity - 1);
-  }
-
-  /**
-   * Records that the event at {@code position}, which first had {@code arrivalPosition}, is saved.
-   */
-  public void saveEvent(int handle, long position, long arrivalPosition) {
-    int offset = handle * SOURCE_LENGTH;
-    int slot = getSlot(position);
-    long generation = ring[GENERATION * capacity + slot];
-    long sequence = ring[SEQUENCE * capacity + slot];
-    long timestampMs = ring[TIMESTAMP_MS * capacity + slot];
-    updateGaps(offset, generation, sequence, timestampMs);
-    Marks.addEvent(sources, offset, generation, sequence, timestampMs);
-    ring[PREVIOUS_POSITION * capacity + slot] = sources[offset + LAST_POSITION];
-    sources[offset + LAST_POSITION] = position;
-    sources[offset + LAST_ARRIVAL] = Math.max(sources[offset + LAST_ARRIVAL], arrivalPosition);
-  }
-
-  private void updateGaps(int offset, long generation, long sequence, long timestampMs) {
-    long mark = sources[offset + (sequence == NULL ? Marks.TIMESTAMP_MS : Marks.SEQUENCE)];
-    if (generation != sources[offset + Marks.GENERATION]) {
-      if (generation > sources[offset + Marks.GENERATION]) {
-        KeyGaps.clearGaps(sources, offset + GAPS);
-      }
-      return;
-    }
-    long key = KeyGaps.encodeKey(sequence, timestampMs);
-    long skippedCount = (sequence == NULL ? timestampMs : sequence) - 1 - mark;
-    if (skippedCount > 0) {
-      KeyGaps.openGap(sources, offset + GAPS, key, skippedCount);
-    } else if (skippedCount < 0) {
-      KeyGaps.splitGap(sources, offset + GAPS, key);
-    }
+    state[NEXT_SEARCH_MS] = nowMs + GAP_SEARCH_INTERVAL_MS;
+    storeSource(getLastPosition(), nowMs);
   }
 
   /** Returns whether an event that arrived after {@code arrivalPosition} is already saved. */
-  public boolean isOvertaken(int handle, long arrivalPosition) {
-    return sources[handle * SOURCE_LENGTH + LAST_ARRIVAL] > arrivalPosition;
+  public boolean isOvertaken(long arrivalPosition) {
+    return state[LAST_ARRIVAL] > arrivalPosition;
   }
 
-  /** Adds the source's saved events that are not yet applied to {@code lookup}. */
-  public void addToLookup(int handle, long series, ReadingLookup lookup) {
-    for (long position = sources[handle * SOURCE_LENGTH + LAST_POSITION];
-        position >= firstPosition; ) {
-      int slot = getSlot(position);
-      lookup.addStoredReading(
-          series,
-          ring[GENERATION * capacity + slot],
-          ring[SEQUENCE * capacity + slot],
-          ring[TIMESTAMP_MS * capacity + slot],
-          ring,
-          FIRST_FIELD * capacity + slot,
-          capacity);
-      position = ring[PREVIOUS_POSITION * capacity + slot];
+  /** Adds the source's saved events from {@code minPosition} on to {@code lookup}. */
+  public void addToLookup(long minPosition, ReadingLookup lookup) {
+    EventChain.Cursor cursor = chain.cursor.moveTo(getLastPosition());
+    while (cursor.readNextEvent(minPosition)) {
+      lookup.addStoredRow(cursor.getRow(), 0);
     }
   }
 }

@@ -47,7 +47,7 @@ public final class UndecidedEvents {
       return (int) rows[offset + BATCH_INDEX];
     }
 
-    /** Returns the event's first position in {@link ProposedEvents}. */
+    /** Returns the event's first position in {@link EventChain}. */
     public long getArrivalPosition() {
       return rows[offset + ARRIVAL_POSITION];
     }
@@ -62,7 +62,7 @@ public final class UndecidedEvents {
       return rows[offset + GENERATION];
     }
 
-    long getOptionalSequence() {
+    public long getOptionalSequence() {
       return rows[offset + SEQUENCE];
     }
 
@@ -120,6 +120,9 @@ public final class UndecidedEvents {
   private long[] rows = new long[0];
   private int count;
 
+/** The look-up lacks the events from this position on. */
+private long firstUnsearchedPosition;
+
   public UndecidedEvents(int typeIndex, int fieldCount, boolean backfill, boolean allowsRestarts) {
     this.typeIndex = typeIndex;
     this.fieldCount = fieldCount;
@@ -130,10 +133,11 @@ public final class UndecidedEvents {
     }
   }
 
-  /** Copies the decoded event at {@code index} of {@code stage}. */
+  /** Copies the event at {@code index} of {@code stage}. */
   public void addEvent(
       EventStage stage, int index, long series, long position, Verdict verdictIfNew) {
-    int offset = count++ * (FIRST_FIELD + fieldCount);
+    stage.decodeColumns(EventStage.HANDLES, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
+int offset = count++ * (FIRST_FIELD + fieldCount);
     if (offset == rows.length) {
       rows = Arrays.copyOf(rows, 2 * count * (FIRST_FIELD + fieldCount));
     }
@@ -183,7 +187,11 @@ public final class UndecidedEvents {
     return backfill;
   }
 
-  public ReadingLookup getLookup() {
+  public long getFirstUnsearchedPosition() { return firstUnsearchedPosition; }
+
+public void setFirstUnsearchedPosition(long position) { firstUnsearchedPosition = position; }
+
+public ReadingLookup getLookup() {
     return lookup;
   }
 }

@@ -75,7 +75,7 @@ public final class LegacySources implements FormerEvents {
     return SequenceTracker.getHeadTimestampMs(rows, handle * ROW_LENGTH);
   }
 
-  private boolean hasSource(int handle) {
+  @Override public boolean hasSource(int handle) {
     return handle < handleLimit && SequenceTracker.hasEvents(rows, handle * ROW_LENGTH);
   }
 

@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.owner;
 
 import io.tieline.engine.history.PartitionHistory;
-import io.tieline.engine.identity.ProposedEvents;
+import io.tieline.engine.identity.EventChain;
 import io.tieline.engine.identity.UndecidedEvents;
 import io.tieline.engine.identity.UndecidedEvents.Cursor;
 import io.tieline.engine.identity.Verdict;
@@ -23,7 +23,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,24 +40,32 @@ final class BatchProposer {
   private static final int MAX_PENDING_BATCH_COUNT = 16_384;
   private static final int MAX_PENDING_BACKFILL_BATCH_COUNT = 2_048;
 
+/** Covers the resends of a gateway, and a reading that its successor has overtaken. */
+private static final int CHAIN_RETENTION_MS = 8_000;
+
+private static final int MAX_CHAIN_EVENT_COUNT = 1 << 20;
+
   /**
    * A submission that waits for the entry at {@code index}.
    *
-   * @param endPosition that of the proposed events up to the entry
+   * @param batch the entry's events; null unless they are the submission's
    * @param events the submission's events in the entry, after their look-up; null for its batch
    */
   private record Part(
-      long index, long endPosition, Submission submission, @Nullable List<Cursor> events) {}
+      long index, EventChain.@Nullable Entry batch, Submission submission, @Nullable List<Cursor> events) {}
 
-  private final EventLoop loop;
+  /** The chain keeps the events from {@code appliedPosition} on until the look-up ends. */
+private record Lookup(Submission submission, long appliedPosition) {}
+
+private final EventLoop loop;
   private final Replica replica;
   private final ActorGraph graph;
   private final OwnerLog log;
   private final PartitionHistory history;
   private final EventJudge judge;
-  private final ProposedEvents proposed;
+  private final EventChain chain;
   private final ArrayDeque<Part> parts = new ArrayDeque<>();
-  private final Map<UndecidedEvents, Submission> lookups = new LinkedHashMap<>();
+  private final SequencedMap<UndecidedEvents, Lookup> lookups = new LinkedHashMap<>();
   private final BackfillWindow backfillWindow = new BackfillWindow();
   private final EventBatchReader reader = new EventBatchReader();
   private final WireWriter encodedVerdicts = new WireWriter();
@@ -78,8 +87,8 @@ final class BatchProposer {
     this.graph = graph;
     this.log = log;
     this.history = history;
-    judge = new EventJudge(graph, () -> doubtfulPartCount = parts.size());
-    proposed = judge.getProposedEvents();
+    chain = new EventChain(loop.varyConstant(CHAIN_RETENTION_MS, 0, 4_000), MAX_CHAIN_EVENT_COUNT);
+judge = new EventJudge(graph, chain, () -> doubtfulPartCount = parts.size());
   }
 
   /** Implements {@link io.tieline.protocol.ingest.IngestTarget#submit}. */
@@ -94,7 +103,8 @@ final class BatchProposer {
     if (eventCount > codes.length) {
       codes = new byte[2 * Integer.highestOneBit(eventCount)];
     }
-    if (!graph.runGuarded(
+    EventChain.Entry entry = addToChain(batch);
+if (!graph.runGuarded(
         () ->
             undecided =
                 judge.judgeBatch(reader, backfill, replica.getMedianWallClockMs(), codes))) {
@@ -102,8 +112,7 @@ final class BatchProposer {
       return;
     }
     if (hasEffectiveEvent(eventCount)) {
-      proposeEvents(submission, batch, null);
-    } else {
+      proposeEvents(submission, batch, entry, null); } else { chain.removeLastBatch();
       for (int index = 0; index < eventCount; index++) {
         submission.setResult(index, Verdict.fromCode(codes[index]).getResult().ordinal());
       }
@@ -119,7 +128,12 @@ final class BatchProposer {
     }
   }
 
-  private boolean isOverloaded(boolean backfill) {
+  private EventChain.Entry addToChain(ByteBuffer batch) {
+  return chain.addBatch(
+      Objects.requireNonNull(graph.getSources().getHistory().createBatch(batch, 0, null)), log.getTimeMs());
+}
+
+private boolean isOverloaded(boolean backfill) {
     int maxBatchCount =
         backfill
             ? loop.varyConstant(MAX_PENDING_BACKFILL_BATCH_COUNT, 2, 8)
@@ -143,15 +157,14 @@ final class BatchProposer {
   private boolean startLookup(Submission submission, UndecidedEvents events) {
     boolean started =
         history.lookUpReadings(
-            events.getLookup(),
-            () -> {
+            events.getLookup(), () -> events.setFirstUnsearchedPosition(chain.getAppliedPosition()), () -> {
               if (lookups.remove(events) != null) {
                 completeLookup(submission, events);
                 submission.completePart();
               }
             });
     if (started) {
-      lookups.put(events, submission);
+      lookups.put(events, new Lookup(submission, chain.getAppliedPosition()));
       submission.startPart();
     }
     return started;
@@ -171,7 +184,7 @@ final class BatchProposer {
     if (effectiveEvents.isEmpty()) {
       awaitProof(submission);
       if (!parts.isEmpty()) {
-        addPart(parts.getLast().index(), submission, List.of());
+        addPart(parts.getLast().index(), null, submission, List.of());
       }
       return;
     }
@@ -180,14 +193,15 @@ final class BatchProposer {
     effectiveEvents.forEach(event -> event.appendTo(columns));
     WireWriter batch = new WireWriter();
     EventBatchCodec.encode(columns, batch);
-    judge.recordLoggedEvents(
-        reader.openBatch(batch.toBuffer()), effectiveEvents, codes, submission.backfill);
-    proposeEvents(submission, batch.toBuffer(), effectiveEvents);
+    EventChain.Entry entry = addToChain(batch.toBuffer());
+judge.recordLoggedEvents(effectiveEvents, codes, submission.backfill, replica.getMedianWallClockMs());
+reader.openBatch(batch.toBuffer());
+proposeEvents(submission, batch.toBuffer(), entry, effectiveEvents);
     reader.closeBatch();
   }
 
   private void proposeEvents(
-      Submission submission, ByteBuffer batch, @Nullable List<Cursor> events) {
+      Submission submission, ByteBuffer batch, EventChain.Entry entry, @Nullable List<Cursor> events) {
     VerdictCodec.writeVerdicts(encodedVerdicts.reset(), codes, reader.getCount());
     log.startEntry(EntryType.EVENTS)
         .writeString(submission.feed)
@@ -196,27 +210,27 @@ final class BatchProposer {
         .writeRaw(encodedVerdicts.getArray(), 0, encodedVerdicts.getLength());
     long index = log.proposeEntry(batch);
     if (index < 0) {
-      proposed.withdrawEvents(proposed.getEndPosition() - reader.getCount());
+      entry.setStoredRows(null);
     } else if (submission.backfill) {
       backfillWindow.addBatch(index, batch.limit(), loop.getNowNs());
     }
-    addPart(index, submission, events);
+    addPart(index, entry, submission, events);
   }
 
   /** Keeps a deposed owner from answering a batch that has no entry. */
   private void awaitProof(Submission submission) {
     if (!submission.logged) {
-      addPart(log.proposeEntry(EntryType.TICK, new WireWriter(0)), submission, List.of());
+      addPart(log.proposeEntry(EntryType.TICK, new WireWriter(0)), null, submission, List.of());
     }
   }
 
-  private void addPart(long index, Submission submission, @Nullable List<Cursor> events) {
+  private void addPart(long index, EventChain.@Nullable Entry batch, Submission submission, @Nullable List<Cursor> events) {
     submission.logged = true;
     if (index < 0) {
       submission.abandon();
     } else {
       submission.startPart();
-      parts.add(new Part(index, proposed.getEndPosition(), submission, events));
+      parts.add(new Part(index, batch, submission, events));
     }
   }
 
@@ -225,11 +239,12 @@ final class BatchProposer {
     backfillWindow.onApplied(index, loop.getNowNs());
     while (!parts.isEmpty() && parts.element().index() == index) {
       Part part = parts.element();
-      if (part.events() == null || !part.events().isEmpty()) {
-        copyResults(part, graph.getEventApplier());
+      if (part.batch() != null) { copyResults(part, graph.getEventApplier());
+part.batch().setStoredRows(graph.getSources().getHistory().getLastLoggedBatch());
+chain.onApplied(part.batch(), lookups.isEmpty() ? Long.MAX_VALUE : lookups.firstEntry().getValue().appliedPosition());
       }
       parts.remove();
-      proposed.releaseEvents(part.endPosition());
+      
       if (doubtfulPartCount > 0) {
         doubtfulPartCount--;
         part.submission().withdrawComparisons();
@@ -258,13 +273,13 @@ final class BatchProposer {
 
   boolean hasUnansweredBatch(String feed) {
     return parts.stream().anyMatch(part -> part.submission().feed.equals(feed))
-        || lookups.values().stream().anyMatch(submission -> submission.feed.equals(feed));
+        || lookups.values().stream().anyMatch(lookup -> lookup.submission().feed.equals(feed));
   }
 
   /** Refuses the batches whose outcome is unknown, and discards their look-ups. */
   void close() {
     judge.close();
-    List<Submission> submissions = new ArrayList<>(lookups.values());
+    List<Submission> submissions = new ArrayList<>(); lookups.values().forEach(lookup -> submissions.add(lookup.submission()));
     parts.forEach(part -> submissions.add(part.submission()));
     parts.clear();
     lookups.clear();

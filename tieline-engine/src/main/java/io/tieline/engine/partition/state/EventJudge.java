@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.engine.history.SeriesGap;
+import io.tieline.engine.identity.EventChain;
 import io.tieline.engine.identity.ProposedEvents;
 import io.tieline.engine.identity.UndecidedEvents;
 import io.tieline.engine.identity.UndecidedEvents.Cursor;
@@ -12,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventJudge {
   private final ActorGraph graph;
   private final SourceTable sources;
-  private final ProposedEvents proposed;
+  private final EventChain chain; private final ProposedEvents proposed;
   private final PlausibilityFilter plausibility;
   private final BitSet implausibleEvents = new BitSet();
   private final List<UndecidedEvents> undecided = new ArrayList<>();
@@ -32,20 +34,14 @@ public final class EventJudge {
   private int typeIndex;
   private int fieldCount;
   private boolean backfill;
-  private boolean allowsRestarts;
+  private boolean allowsRestarts; private long wallClockMs;
 
   /** {@code removalListener} runs when a source is removed. */
-  public EventJudge(ActorGraph graph, Runnable removalListener) {
+  public EventJudge(ActorGraph graph, EventChain chain, Runnable removalListener) { this.chain = chain;
     this.graph = graph;
     sources = graph.getSources();
     plausibility = new PlausibilityFilter(graph);
-    int maxFieldCount =
-        IntStream.range(0, graph.types.getCount())
-            .filter(graph::isSourceType)
-            .map(graph.types::getEventFieldCount)
-            .max()
-            .orElse(0);
-    proposed = new ProposedEvents(sources.identities, maxFieldCount);
+    proposed = new ProposedEvents(sources.identities, chain);
     sources.removalListener =
         handle -> {
           proposed.unloadSource(handle);
@@ -57,13 +53,10 @@ public final class EventJudge {
     sources.removalListener = handle -> {};
   }
 
-  public ProposedEvents getProposedEvents() {
-    return proposed;
-  }
+  
 
   /**
-   * Sets the {@link Verdict} code of each event, and returns the undecided ones. The caller must
-   * log the batch if any event is saved.
+   * Sets the {@link Verdict} code of each event, and returns the undecided ones. The batch must be the chain's last, and the caller must log it if any event is saved.
    */
   public List<UndecidedEvents> judgeBatch(
       EventBatchReader batch, boolean backfill, long wallClockMs, byte[] codes) {
@@ -73,7 +66,7 @@ public final class EventJudge {
       Arrays.fill(codes, 0, batch.getCount(), Verdict.INVALID_FIELD.getCode());
       return List.of();
     }
-    this.backfill = backfill;
+    this.backfill = backfill; this.wallClockMs = wallClockMs;
     typeIndex = batch.getTypeIndex();
     fieldCount = graph.types.getEventFieldCount(typeIndex);
     allowsRestarts = graph.types.getSourceType(typeIndex).allowsRestarts();
@@ -83,25 +76,30 @@ public final class EventJudge {
     long unprovenColumns = validator.findUnprovenColumns(batch);
     buffers.stage.openBatch(batch);
     for (int start = 0; start < batch.getCount(); start += EventStage.CAPACITY) {
-      buffers.decodeStage(start, fieldCount);
-      validator.validateStage(buffers.stage, unprovenColumns, wallClockMs, buffers.stageCodes);
-      judgeStage(buffers.stage, buffers.stageCodes, start, codes);
+      buffers.stage.selectEvents(start, EventStage.CAPACITY);
+      buffers.stage.decodeColumns(EventStage.HANDLES, EventStage.MEASURED_TIMES);
+      boolean valid = validator.validateStage(buffers.stage, unprovenColumns, wallClockMs, buffers.stageCodes);
+      judgeStage(buffers.stage, valid && implausibleEvents.isEmpty(), buffers.stageCodes, start, codes);
     }
     List<UndecidedEvents> result = List.copyOf(undecided);
     undecided.clear();
     return result;
   }
 
-  private void judgeStage(EventStage stage, byte[] validations, int start, byte[] codes) {
+  private void judgeStage(EventStage stage, boolean allValid, byte[] validations, int start, byte[] codes) {
     int count = stage.getCount();
+    long position = chain.getBatchPosition() + start;
+    Arrays.fill(codes, start, start + count, Verdict.NEW.getCode());
     proposed.prefetchSources(stage.values, count);
-    long position = proposed.appendStage(stage.values, count, fieldCount);
     for (int index = 0; index < count; index++) {
-      Verdict verdict =
-          implausibleEvents.get(start + index)
-              ? Verdict.IMPLAUSIBLE_VALUE
-              : Verdict.fromValidation(validations[index]);
-      codes[start + index] = judgeEvent(stage, index, position + index, verdict).getCode();
+      if (allValid) {
+        index = proposed.saveCommonEvents(stage.values, index, count, typeIndex, position);
+      }
+      if (index < count) {
+        Verdict verdict =
+            implausibleEvents.get(start + index) ? Verdict.IMPLAUSIBLE_VALUE : Verdict.fromValidation(validations[index]);
+        codes[start + index] = judgeEvent(stage, index, position + index, verdict).getCode();
+      }
     }
   }
 
@@ -121,12 +119,11 @@ public final class EventJudge {
     long sequence = values[EventStage.SEQUENCES + index];
     long timestampMs = values[EventStage.TIMESTAMPS + index];
     boolean aboveMarks =
-        proposed.isCertainlyNew(handle, generation, sequence, timestampMs, allowsRestarts);
+        proposed.openSource(handle).isCertainlyNew(generation, sequence, timestampMs, allowsRestarts);
     Verdict verdict =
         aboveMarks
             ? Verdict.NEW
-            : proposed.judgeByGaps(
-                handle, generation, sequence, timestampMs, graph.getSettings().silentAfterMs());
+            : proposed.judgeBelowMarks(stage, index, fieldCount, graph.getSettings().silentAfterMs());
     if (verdict == Verdict.UNDECIDED) {
       if (undecided.isEmpty() || undecided.getLast().isFull()) {
         undecided.add(new UndecidedEvents(typeIndex, fieldCount, backfill, allowsRestarts));
@@ -136,25 +133,27 @@ public final class EventJudge {
       if (!backfill && sources.identities.mayRestartAtOldKey(handle, sequence, timestampMs)) {
         undecided.getLast().getLookup().searchAllKeysOf(series);
       }
-      return Verdict.UNDECIDED;
+      if (proposed.needsGapSearch(wallClockMs) && !sources.getFormerEvents().hasSource(handle)) {
+        undecided.getLast().getLookup().seekGap(series);
+      }
     }
-    if (verdictIfNew != Verdict.NEW) {
-      return verdictIfNew;
+    if (!verdict.isSaved() || verdictIfNew != Verdict.NEW) {
+      return verdict.isSaved() ? verdictIfNew : verdict;
     }
-    proposed.saveEvent(handle, position, aboveMarks || !backfill ? position : 0);
+    proposed.saveEvent(generation, sequence, timestampMs, position, aboveMarks || !backfill ? position : 0, wallClockMs);
     return verdict;
   }
 
   /** Returns null once the source is loaded, and otherwise the verdict of its events. */
   private @Nullable Verdict loadSource(long handle) {
     Verdict refusal = sources.findRefusal(handle, typeIndex);
-    return refusal != null || proposed.loadSource((int) handle, typeIndex, sources.getCount())
+    return refusal != null || proposed.loadSource((int) handle, typeIndex, sources.getCount(), wallClockMs)
         ? refusal
         : Verdict.MOVED;
   }
 
   /**
-   * Returns the verdicts of {@code events}, whose look-up covers every applied event. The caller
+   * Returns the verdicts of {@code events}, whose look-up is complete. The caller
    * must at once pass the saved ones to {@link #recordLoggedEvents}.
    */
   public Verdict[] judgeUndecidedEvents(UndecidedEvents events, long wallClockMs) {
@@ -177,14 +176,18 @@ public final class EventJudge {
         verdicts[index] = refusal != null ? refusal : Verdict.MOVED;
         continue;
       }
+      proposed.openSource(handle);
       if (visitedHandles.add(handle)) {
-        proposed.addToLookup(handle, event.getSeries(), events.getLookup());
+        proposed.addToLookup(events.getFirstUnsearchedPosition(), events.getLookup());
+        SeriesGap gap = events.getLookup().findGap(event.getSeries());
+        if (gap != null) {
+          proposed.recordGapSearch(gap, wallClockMs);
+        }
       }
       verdicts[index] = rules.judgeEvent(event);
       if (verdicts[index].isSaved()) {
         event.addToLookup();
-        if (verdicts[index] != Verdict.STORED_ONLY
-            && proposed.isOvertaken(handle, event.getArrivalPosition())) {
+if (verdicts[index] != Verdict.STORED_ONLY && proposed.isOvertaken(event.getArrivalPosition())) {
           verdicts[index] = Verdict.OVERTAKEN;
         }
       }
@@ -192,23 +195,14 @@ public final class EventJudge {
     return verdicts;
   }
 
-  /** Records the saved ones of {@code events}, which {@code batch} encodes, as proposed. */
-  public void recordLoggedEvents(
-      EventBatchReader batch, List<Cursor> events, byte[] codes, boolean backfill) {
-    ApplyBuffers buffers = ApplyBuffers.getInstance();
-    int batchFieldCount = graph.types.getEventFieldCount(batch.getTypeIndex());
-    buffers.stage.openBatch(batch);
-    long position = proposed.getEndPosition();
-    for (int start = 0; start < batch.getCount(); start += EventStage.CAPACITY) {
-      buffers.decodeStage(start, batchFieldCount);
-      proposed.appendStage(buffers.stage.values, buffers.stage.getCount(), batchFieldCount);
-    }
+  /** Records the saved ones of {@code events}, which are the chain's last batch, as proposed. */
+  public void recordLoggedEvents(List<Cursor> events, byte[] codes, boolean backfill, long wallClockMs) {
+    long position = chain.getBatchPosition();
     for (int index = 0; index < events.size(); index++) {
       if (Verdict.fromCode(codes[index]).isSaved()) {
         // Backfill below the marks overtakes nothing.
         Cursor event = events.get(index);
-        proposed.saveEvent(
-            event.getHandle(), position + index, backfill ? 0 : event.getArrivalPosition());
+        proposed.openSource(event.getHandle()).saveEvent(event.getGeneration(), event.getOptionalSequence(), event.getTimestampMs(), position + index, backfill ? 0 : event.getArrivalPosition(), wallClockMs);
       }
     }
   }

@@ -118,7 +118,7 @@ public final class StoreChecker {
     }
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     Objects.requireNonNull(getOwner(partitionId).findHistory(partitionId))
-        .lookUpReadings(lookup, () -> completion.complete(true));
+        .lookUpReadings(lookup, () -> {}, () -> completion.complete(true));
     cluster.waitForResult(completion);
     for (int row = 0; row < rows.getCount(); row++) {
       if (!lookup.hasFact(row, ReadingLookup.Fact.EQUAL)
