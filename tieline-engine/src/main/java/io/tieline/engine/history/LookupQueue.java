@@ -11,7 +11,11 @@ import java.util.function.Consumer;
 final class LookupQueue {
   private static final int MAX_SMALL_PROBE_COUNT = 512;
   private static final int MAX_TOTAL_SMALL_WEIGHT = 1 << 16;
-  private static final int MAX_TOTAL_LARGE_WEIGHT = 1 << 17;
+  private static final int MAX_TOTAL_LARGE_WEIGHT = 1 << 19;
+
+/** Above this total weight, the search thread has work until a client has resent a batch. */
+private static final int BUSY_WEIGHT = 1 << 13;
+
   private static final int MAX_RUNNING_LARGE_COUNT = 2;
 
   /** A look-up's weight is its probes plus this, which also bounds the number of look-ups. */
@@ -22,7 +26,10 @@ final class LookupQueue {
   private int largeWeight;
   private int runningLargeCount;
 
-  /**
+  /** Returns whether backfill must wait, so that the look-ups of current events do not. */
+boolean isBusy() { return smallWeight + largeWeight >= BUSY_WEIGHT; }
+
+/**
    * Returns false if the queue is full. Otherwise {@code starter} gets what it must run at its end.
    */
   boolean submitLookup(int probeCount, Consumer<Runnable> starter) {

@@ -27,6 +27,9 @@ public final class PartitionHistory {
   /** Unsealed batches of up to this size delay no checkpoint. */
   private static final int MAX_COMPACT_BYTES = 128 << 10;
 
+/** Keeps the rest of the limit on unsealed batches for current readings. */
+private static final int BUSY_UNSEALED_BYTES = 16 << 20;
+
   /** What the history needs from its replica's state machine. */
   public interface Host {
     /**
@@ -97,7 +100,10 @@ public final class PartitionHistory {
     return reader.lookUpReadings(lookup, startListener, callback);
   }
 
-  /**
+  /** Returns whether the node has enough look-ups or unsealed readings to refuse backfill. */
+public boolean isBusy() { return service.lookupQueue.isBusy() || getState().getUnsealedBytes() >= BUSY_UNSEALED_BYTES; }
+
+/**
    * Reads up to {@code limit} readings of a series that were saved from {@code fromMs} to {@code
    * toMs}, both included. {@code cursor} is empty for the first page. {@code callback} runs later.
    */

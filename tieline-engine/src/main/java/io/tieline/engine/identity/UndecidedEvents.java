@@ -3,14 +3,17 @@ package io.tieline.engine.identity;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Event;
 import io.tieline.engine.history.ReadingLookup;
-import io.tieline.protocol.ingest.EventBatchCodec;
+
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventStage;
 import java.util.Arrays;
 
 /** Events of one batch that wait for a look-up. Each is the probe with its own index. */
 public final class UndecidedEvents {
-  private static final int HANDLE = 0;
+  /** Bounds the task that judges them, and fits in a batch with any number of fields. */
+private static final int MAX_COUNT = 2_048;
+
+private static final int HANDLE = 0;
   private static final int SERIES = 1;
   private static final int BATCH_INDEX = 2;
   private static final int ARRIVAL_POSITION = 3;
@@ -162,10 +165,8 @@ int offset = count++ * (FIRST_FIELD + fieldCount);
         1);
   }
 
-  /** Returns whether one more event could make the encoded events exceed a batch. */
-  public boolean isFull() {
-    return count >= EventBatchCodec.MAX_BYTES / ((FIRST_FIELD + fieldCount) * Long.BYTES);
-  }
+  /** Returns whether further events need a look-up of their own. */
+public boolean isFull() { return count >= MAX_COUNT; }
 
   public Cursor getEvent(int index) {
     return new Cursor(index);

@@ -16,12 +16,12 @@ public final class IngestService {
   public IngestService(EventLoop loop, IngestTargets targets) {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
     backfillPacer = new BackfillPacer(loop);
-    HandleVerifier handles = new HandleVerifier();
+    HandleVerifier handles = new HandleVerifier(); OwnerAnnouncer announcer = new OwnerAnnouncer(loop, targets);
     loop.listen(
         Service.INGEST,
         connection ->
             new IngestSession(
-                loop, targets, connection, eventCounts, pacer, backfillPacer, handles));
+                loop, targets, connection, eventCounts, pacer, backfillPacer, handles, announcer));
   }
 
   /** Paces and submits a batch of backfill that this node has encoded, and that has no feed. */

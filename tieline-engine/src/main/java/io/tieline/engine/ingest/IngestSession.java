@@ -41,7 +41,7 @@ final class IngestSession implements ConnectionListener {
   private final Int2ObjectHashMap<EditVersions> announcedVersions = new Int2ObjectHashMap<>();
   private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
-  private final HandleVerifier handles;
+  private final HandleVerifier handles; private final OwnerAnnouncer announcer;
   private int announcedIntervalMs;
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
@@ -53,7 +53,7 @@ final class IngestSession implements ConnectionListener {
       long[] eventCounts,
       BatchPacer pacer,
       BackfillPacer backfillPacer,
-      HandleVerifier handles) {
+      HandleVerifier handles, OwnerAnnouncer announcer) { this.announcer = announcer;
     this.handles = handles;
     this.backfillPacer = backfillPacer;
     this.pacer = pacer;
@@ -135,8 +135,7 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private void answerQuery(int partitionId, @Nullable IngestTarget target, String feed) {
-    if (target == null) {
+  void answerQuery(int partitionId, @Nullable IngestTarget target, String feed) { if (target == null) { announcer.addQuery(this, partitionId, feed);
       startReply(IngestMessage.NOT_OWNER, partitionId)
           .writeString(targets.getOwnerHint(partitionId));
       String stopMessage = targets.findStopMessage(partitionId);

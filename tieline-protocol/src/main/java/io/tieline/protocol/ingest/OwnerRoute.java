@@ -4,6 +4,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.ControlCharacters;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Finds and follows the owner of one partition.
  *
  * <p>The route starts at the directory's guess. When that node refuses, closes the connection or
- * makes no progress for 150 ms, every replica is queried every 25 ms, and the route moves to the
- * one that claims the partition. Batches stay with a slow owner until then, so a search resends
+ * makes no progress for 150 ms, every replica is queried, and the route moves to the one that claims the partition, at once or as soon as it takes over. Batches stay with a slow owner until then, so a search resends
  * nothing.
  *
  * <p>The route of an HTTP feed also sends at once to the successor that a former owner names, while
@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnerRoute {
   private static final long SEARCH_DELAY_NS = 150_000_000L;
-  private static final long QUERY_INTERVAL_NS = 25_000_000L;
-  private static final long STALLED_QUERY_INTERVAL_NS = 50_000_000L;
+  private static final long QUERY_INTERVAL_NS = 400_000_000L; private static final long MIN_SEARCH_INTERVAL_NS = 25_000_000L;
   static final long STALL_DELAY_NS = 600_000_000L;
   private static final long MIN_VERIFICATION_INTERVAL_NS = 100_000_000L;
 
@@ -32,7 +31,10 @@ final class OwnerRoute {
   private final IngestRouter router;
   private final int partitionId;
   private @Nullable NodeChannel channel;
-  private boolean usable = true;
+  /** Those that have had a query since {@link #lastQueryNs}. */
+private final Set<NodeChannel> queriedChannels = new HashSet<>();
+
+private boolean usable = true;
   private boolean followsHints;
 
   /** Whether {@link #channel} comes from a hint, and its node has not claimed the partition yet. */
@@ -40,7 +42,7 @@ final class OwnerRoute {
 
   private String ownerHint = "";
   private String stopMessage = "";
-  private long nextQueryNs;
+  private long nextQueryNs; private long lastQueryNs;
   private long nextVerificationNs;
 
   /** Since when an answer from the owner is due; 0 if none is. */
@@ -88,7 +90,7 @@ final class OwnerRoute {
     }
   }
 
-  void recordProgress(boolean moreExpected) {
+  void recordProgress(boolean moreExpected) { 
     waitingSinceNs = moreExpected ? router.loop.getNowNs() : 0;
   }
 
@@ -111,7 +113,7 @@ final class OwnerRoute {
   }
 
   /** Stops sending until a node claims the partition. */
-  void suspendRoute() {
+  void suspendRoute() { endSearch();
     usable = false;
   }
 
@@ -121,15 +123,9 @@ final class OwnerRoute {
       usable = false;
       router.directory.reportNotOwner(partitionId, source.node.name(), hint);
     }
-    if (!hint.isEmpty()) {
-      ownerHint = hint;
-    }
-    // A node that names itself has won the election, and serves after its first commits.
-    boolean takeoverPending = hint.equals(source.node.name()) && isSearching() && !isStalled();
-    if (takeoverPending) {
-      resetQueryDelay();
-    }
-    return takeoverPending || source == channel;
+    boolean hasNewHint = !hint.isEmpty() && !hint.equals(ownerHint);
+if (hasNewHint) { ownerHint = hint; }
+return hasNewHint || source == channel;
   }
 
   /** Moves a suspended route to the hinted node, once per search, and returns whether it did. */
@@ -158,7 +154,7 @@ final class OwnerRoute {
         router.directory.reportNotOwner(partitionId, channel.node.name(), source.node.name());
       }
       channel = source;
-      recordProgress(true);
+      recordProgress(true); endSearch();
     }
     usable |= source == channel;
     unconfirmed &= source != channel;
@@ -175,23 +171,19 @@ final class OwnerRoute {
    * @param feed a feed that waits for a token, which the owner's claim then carries; or empty
    */
   boolean searchOwner(String feed) {
-    long nowNs = router.loop.getNowNs();
-    if (!isSearching() || nowNs < nextQueryNs) {
-      return true;
-    }
+    if (!isSearching()) { endSearch(); return true; }
     ClusterMap map = router.directory.getMap();
     PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
     if (map == null || partition == null) {
       return false;
     }
-    long intervalNs = isStalled() ? STALLED_QUERY_INTERVAL_NS : QUERY_INTERVAL_NS;
-    nextQueryNs = nowNs + intervalNs - nowNs % intervalNs;
+    if (router.loop.getNowNs() >= nextQueryNs) { lastQueryNs = router.loop.getNowNs(); nextQueryNs = lastQueryNs + QUERY_INTERVAL_NS; queriedChannels.clear(); }
     Set<String> candidates = new LinkedHashSet<>(partition.replicas());
     candidates.add(ownerHint);
     for (String name : candidates) {
       NodeInfo node = map.findNode(name);
       NodeChannel candidate = node == null ? null : router.getChannel(node);
-      if (candidate != null && candidate.prepareSend()) {
+      if (candidate != null && candidate.prepareSend() && queriedChannels.add(candidate)) {
         candidate.sendQuery(partitionId, feed);
       }
     }
@@ -211,7 +203,10 @@ final class OwnerRoute {
     }
   }
 
-  /** Lets the next {@link #searchOwner} query at once. */
+  /** An earlier claim has used up its query, so a new search must ask again. */
+private void endSearch() { nextQueryNs = Math.min(nextQueryNs, lastQueryNs + MIN_SEARCH_INTERVAL_NS); }
+
+/** Lets the next {@link #searchOwner} query at once. */
   void resetQueryDelay() {
     nextQueryNs = 0;
   }

@@ -138,7 +138,7 @@ private boolean isOverloaded(boolean backfill) {
         backfill
             ? loop.varyConstant(MAX_PENDING_BACKFILL_BATCH_COUNT, 2, 8)
             : loop.varyConstant(MAX_PENDING_BATCH_COUNT, 4, 16);
-    return (backfill && backfillWindow.isFull())
+    return (backfill && (backfillWindow.isFull() || history.isBusy()))
         || replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
         || parts.size() >= maxBatchCount
         || graph.getSources().getHistory().isFull();
