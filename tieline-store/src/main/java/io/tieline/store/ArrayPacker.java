@@ -15,10 +15,10 @@ final class ArrayPacker {
   /** Outliers are sought if the range exceeds the mean distance from the centre by this factor. */
   private static final int OUTLIER_FACTOR = 7;
 
-  long minimum;
-  int width;
-  int exceptionCount;
-  int exceptionWidth;
+  private long minimum;
+  private int width;
+  private int exceptionCount;
+  private int exceptionWidth;
 
   private final int[] countsByWidth = new int[Long.SIZE + 1];
   private long[] values = new long[0];
@@ -29,7 +29,7 @@ final class ArrayPacker {
    * Chooses the parameters for a range of {@code newValues}, which must not change until it is
    * written.
    */
-  ArrayPacker fitValues(long[] newValues, int newStart, int newEnd) {
+  private void fitValues(long[] newValues, int newStart, int newEnd) {
     values = newValues;
     start = newStart;
     end = newEnd;
@@ -42,8 +42,8 @@ final class ArrayPacker {
       high = Math.max(high, newValues[index]);
       distanceSum += Math.abs(newValues[index] - centre);
     }
-    minimum = low;
-    width = BitWriter.computeWidth(high - low);
+    minimum = end == start ? 0 : low;
+    width = end == start ? 0 : BitWriter.computeWidth(high - low);
     exceptionCount = 0;
     exceptionWidth = 0;
     if (end - start >= MIN_PATCHED_LENGTH
@@ -51,7 +51,6 @@ final class ArrayPacker {
         && distanceSum * OUTLIER_FACTOR < (high - low) * (end - start)) {
       excludeOutliers(centre, selectDistanceWidth(centre));
     }
-    return this;
   }
 
   private long estimateMedian() {
@@ -113,12 +112,8 @@ final class ArrayPacker {
     return BitWriter.computeWidth(values[index] - minimum) > width;
   }
 
-  int countBits() {
-    return PackedArray.countBits(end - start, width, exceptionCount, exceptionWidth);
-  }
-
   /** Writes the values without the parameters. */
-  void writeBits(BitWriter output) {
+  private void writeBits(BitWriter output) {
     int runStart = start;
     for (int index = start; exceptionCount > 0 && index < end; index++) {
       if (isException(index)) {
@@ -136,21 +131,17 @@ final class ArrayPacker {
     }
   }
 
-  /**
-   * Writes the first {@code count} of {@code newValues} with their parameters, for {@link
-   * PackedArray#read}.
-   */
-  void writeArray(long[] newValues, int count, WireWriter output) {
-    fitValues(newValues, 0, count);
-    BitWriter bits =
-        new BitWriter(
-            output
-                .writeSignedVarLong(minimum)
-                .writeByte(width | (exceptionCount > 0 ? PackedArray.HAS_EXCEPTIONS : 0)));
+  /** Writes a range of {@code newValues} with their parameters, for {@link PackedArray#read}. */
+  void writeArray(long[] newValues, int newStart, int newEnd, WireWriter output) {
+    fitValues(newValues, newStart, newEnd);
+    output
+        .writeSignedVarLong(minimum)
+        .writeByte(width | (exceptionCount > 0 ? PackedArray.HAS_EXCEPTIONS : 0));
     if (exceptionCount > 0) {
       output.writeVarLong(exceptionCount).writeByte(exceptionWidth);
     }
-    writeBits(bits);
-    bits.flush();
+    writeBits(
+        new BitWriter(
+            output, PackedArray.countBits(end - start, width, exceptionCount, exceptionWidth)));
   }
 }

@@ -1,19 +1,32 @@
 package io.tieline.store;
 
 import io.tieline.runtime.wire.WireWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Appends values of any bit width to a {@link WireWriter}, least significant bit first. */
 final class BitWriter {
-  private final WireWriter output;
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** This many bits fit in a word behind an incomplete byte. */
+  private static final int MAX_STEP_WIDTH = Long.SIZE - Byte.SIZE;
+
+  private final byte[] bytes;
+  private int offset;
+
+  /** The incomplete byte at {@link #offset}. */
   private long pendingBits;
+
   private int pendingCount;
 
-  BitWriter(WireWriter output) {
-    this.output = output;
-  }
-
-  int getBitCount() {
-    return output.getLength() * Byte.SIZE + pendingCount;
+  /** Reserves the bytes for exactly {@code bitCount} bits. */
+  BitWriter(WireWriter output, int bitCount) {
+    int byteCount = Math.ceilDiv(bitCount, Byte.SIZE);
+    output.ensureCapacity(byteCount + Long.BYTES);
+    offset = output.skipBytes(byteCount);
+    bytes = output.getArray();
   }
 
   /** Returns the number of bits of the unsigned {@code value}. */
@@ -23,37 +36,33 @@ final class BitWriter {
 
   /** {@code value} must fit in {@code width} bits, which is from 0 to 64. */
   void writeBits(long value, int width) {
-    pendingBits |= value << pendingCount;
-    pendingCount += width;
-    if (pendingCount >= Long.SIZE) {
-      output.writeLong(pendingBits);
-      pendingCount -= Long.SIZE;
-      pendingBits = pendingCount == 0 ? 0 : value >>> (width - pendingCount);
+    if (width > MAX_STEP_WIDTH) {
+      writeStep(value & 0xFF, Byte.SIZE);
+      writeStep(value >>> Byte.SIZE, width - Byte.SIZE);
+    } else {
+      writeStep(value, width);
     }
+  }
+
+  private void writeStep(long value, int width) {
+    long bits = pendingBits | value << pendingCount;
+    int count = pendingCount + width;
+    LONG.set(bytes, offset, bits);
+    offset += count >>> 3;
+    pendingBits = bits >>> (count & ~7);
+    pendingCount = count & 7;
   }
 
   /** Writes each value of a range minus {@code minimum}. */
   void writeValues(long[] values, int start, int end, long minimum, int width) {
-    if (width == 0) {
-      return;
+    int index = start;
+    for (; width > 0 && 4 * width <= MAX_STEP_WIDTH && index + 3 < end; index += 4) {
+      long low = values[index] - minimum | (values[index + 1] - minimum) << width;
+      long high = values[index + 2] - minimum | (values[index + 3] - minimum) << width;
+      writeStep(low | high << 2 * width, 4 * width);
     }
-    int countPerWord = Long.SIZE / width;
-    for (int index = start; index < end; ) {
-      long word = 0;
-      int bitCount = 0;
-      for (int limit = Math.min(end, index + countPerWord);
-          index < limit;
-          index++, bitCount += width) {
-        word |= (values[index] - minimum) << bitCount;
-      }
-      writeBits(word, bitCount);
+    for (; width > 0 && index < end; index++) {
+      writeBits(values[index] - minimum, width);
     }
-  }
-
-  /** Pads to a whole byte. */
-  void flush() {
-    output.writeUnsigned(pendingBits, Math.ceilDiv(pendingCount, Byte.SIZE));
-    pendingBits = 0;
-    pendingCount = 0;
   }
 }

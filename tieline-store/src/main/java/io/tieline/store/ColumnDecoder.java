@@ -4,106 +4,146 @@ import io.tieline.runtime.wire.WireReader;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the blocks of one column of a page. */
+/** Decodes the blocks of one column of a page. It reads the column's header at its first use. */
 final class ColumnDecoder {
-  private final ByteBuffer bytes;
-  private final int column;
-  private final PackedArray blockLengths;
-  private final long timestampMask;
-  private final long scale;
-  private final PackedArray presences;
-  private final PackedArray predictors;
-  private final PackedArray widths;
-  private final PackedArray exceptionCounts;
-  private final PackedArray bases;
-  private final PackedArray steps;
-  private final long[] groupBitCounts;
-  private final int startBitOffset;
-  private int nextBlock;
-  private int bitOffset;
+  private record Presences(PackedArray blocks, PackedArray rows) {}
 
-  ColumnDecoder(ByteBuffer bytes, WireReader input, int column, PackedArray blockLengths) {
+  private final ByteBuffer bytes;
+  private final WireReader input;
+  private final int column;
+  private final int[] blockStarts;
+  private final int flags;
+
+  /** The value itself in a constant column. */
+  private long scale;
+
+  private @Nullable Presences presences;
+  private @Nullable PackedArray firstValues;
+  private PackedArray @Nullable [] groups;
+  private int groupedCount;
+
+  // What precedes nextBlock.
+  private int nextBlock;
+  private int firstValueCount;
+  private int valueCount;
+  private int rowPresenceCount;
+
+  /** {@code blockStarts} has the first row of each block, and then the row count. */
+  ColumnDecoder(ByteBuffer bytes, WireReader input, int column, int[] blockStarts) {
     this.bytes = bytes;
+    this.input = input;
     this.column = column;
-    this.blockLengths = blockLengths;
-    timestampMask = input.readBoolean() ? -1 : 0;
-    scale = input.readVarLong();
-    presences = PackedArray.read(input, bytes, blockLengths.count());
-    predictors = PackedArray.read(input, bytes, blockLengths.count());
-    widths = PackedArray.read(input, bytes, blockLengths.count());
-    exceptionCounts = PackedArray.read(input, bytes, blockLengths.count());
-    bases = PackedArray.read(input, bytes, blockLengths.count());
-    steps = PackedArray.read(input, bytes, blockLengths.count());
-    groupBitCounts = new long[(blockLengths.count() - 1) / PageFormat.BLOCKS_PER_GROUP];
-    if (groupBitCounts.length > 0) {
-      PackedArray.read(input, bytes, groupBitCounts.length).decodeValues(groupBitCounts, 0);
+    this.blockStarts = blockStarts;
+    flags = input.readByte();
+    scale = flags == PageFormat.CONSTANT ? input.readSignedVarLong() : 0;
+  }
+
+  private PackedArray[] readHeader() {
+    groupedCount = blockStarts[blockStarts.length - 1];
+    if ((flags & PageFormat.HAS_ABSENT) != 0) {
+      presences =
+          new Presences(
+              PackedArray.read(input, bytes, blockStarts.length - 1),
+              PackedArray.read(input, bytes, input.readVarInt()));
+      groupedCount = input.readVarInt();
     }
-    startBitOffset = input.getPosition() * Byte.SIZE;
-    bitOffset = startBitOffset;
+    scale = input.readVarLong();
+    if ((flags & PageFormat.DIFFERENCES) != 0) {
+      firstValues = PackedArray.read(input, bytes, input.readVarInt());
+      groupedCount -= firstValues.count();
+    }
+    return new PackedArray[Math.ceilDiv(groupedCount, PageFormat.GROUP_LENGTH)];
   }
 
   /**
-   * Sets the present values of the block's rows, which start at {@code firstRow} and have their
-   * timestamps.
+   * Sets the present values of the blocks from {@code startBlock} up to {@code endBlock}. Their
+   * rows start at {@code firstRow}, and have their timestamps. {@code buffer} has room for two
+   * groups more.
    */
-  void decodeBlock(int block, Rows output, int firstRow, long[] residuals) {
-    int group = block / PageFormat.BLOCKS_PER_GROUP;
-    if (block < nextBlock || group * PageFormat.BLOCKS_PER_GROUP > nextBlock) {
-      nextBlock = group * PageFormat.BLOCKS_PER_GROUP;
-      bitOffset = startBitOffset;
-      for (int index = 0; index < group; index++) {
-        bitOffset += (int) groupBitCounts[index];
-      }
-    }
-    for (; nextBlock < block; nextBlock++) {
-      readResiduals(readBitmap(), null);
-    }
-    long bitmap = readBitmap();
-    readResiduals(bitmap, residuals);
-    nextBlock++;
-    long deltaMask = predictors.get(block) == PageFormat.DELTA ? -1 : 0;
-    long step = steps.get(block);
-    long prediction = bases.get(block);
+  void decodeBlocks(int startBlock, int endBlock, Rows output, int firstRow, long[] buffer) {
     long[] table = output.values;
-    for (int index = 0; bitmap != 0; bitmap &= bitmap - 1, index++) {
-      int offset = (firstRow + Long.numberOfTrailingZeros(bitmap)) * output.stride + 1;
-      table[offset + column] =
-          (prediction + residuals[index]) * scale
-              + (table[offset + Rows.TIMESTAMP] & timestampMask);
-      prediction += (residuals[index] & deltaMask) + step;
-    }
-  }
-
-  private long readBitmap() {
-    int length = (int) blockLengths.get(nextBlock);
-    long presence = presences.get(nextBlock);
-    if (presence != PageFormat.SOME_PRESENT) {
-      return presence == PageFormat.ALL_PRESENT ? PackedArray.computeMask(length) : 0;
-    }
-    bitOffset += length;
-    return PackedArray.readBits(bytes, bitOffset - length, length);
-  }
-
-  /** Skips them if {@code residuals} is null. */
-  private void readResiduals(long bitmap, long @Nullable [] residuals) {
-    if (bitmap == 0) {
+    int stride = output.stride;
+    int rowCount = blockStarts[endBlock] - blockStarts[startBlock];
+    int offset = firstRow * stride + 1;
+    if (flags == PageFormat.CONSTANT) {
+      for (int row = 0; row < rowCount; row++) {
+        table[offset + row * stride + column] = scale;
+      }
       return;
     }
-    // The first value of a block of differences has no residual.
-    int first = predictors.get(nextBlock) == PageFormat.DELTA ? 1 : 0;
-    int count = Long.bitCount(bitmap) - first;
-    int width = (int) widths.get(nextBlock);
-    int exceptionCount = (int) exceptionCounts.get(nextBlock);
-    int exceptionWidth = 0;
-    if (exceptionCount > 0) {
-      exceptionWidth = (int) PackedArray.readBits(bytes, bitOffset, PageFormat.WIDTH_BITS);
-      bitOffset += PageFormat.WIDTH_BITS;
+    groups = groups == null ? readHeader() : groups;
+    skipBlocks(startBlock);
+    int index =
+        decodeGroups(
+            groups, valueCount - (firstValues == null ? 0 : firstValueCount), rowCount, buffer);
+    long timestampMask = (flags & PageFormat.RELATIVE) != 0 ? -1 : 0;
+    long differenceMask = firstValues == null ? 0 : -1;
+    for (; nextBlock < endBlock; nextBlock++) {
+      int length = blockStarts[nextBlock + 1] - blockStarts[nextBlock];
+      long presence =
+          presences == null ? PageFormat.ALL_PRESENT : presences.blocks().get(nextBlock);
+      int count = 0;
+      long value = 0;
+      for (int row = 0; row < length && presence != PageFormat.NONE_PRESENT; row++) {
+        if (presence == PageFormat.ALL_PRESENT || isPresent(rowPresenceCount++)) {
+          value =
+              count++ == 0 && firstValues != null
+                  ? firstValues.get(firstValueCount)
+                  : (value & differenceMask) + buffer[index++];
+          table[offset + row * stride + column] =
+              value * scale + (table[offset + row * stride + Rows.TIMESTAMP] & timestampMask);
+        }
+      }
+      offset += length * stride;
+      countBlock(count);
     }
-    if (residuals != null) {
-      residuals[0] = 0;
-      new PackedArray(bytes, bitOffset, count, 0, width, exceptionCount, exceptionWidth)
-          .decodeValues(residuals, first);
+  }
+
+  private boolean isPresent(int index) {
+    return presences != null && presences.rows().get(index) != 0;
+  }
+
+  private void countBlock(int presentCount) {
+    valueCount += presentCount;
+    firstValueCount += Math.min(1, presentCount);
+  }
+
+  private void skipBlocks(int endBlock) {
+    if (presences == null || endBlock < nextBlock) {
+      nextBlock = presences == null ? endBlock : 0;
+      firstValueCount = nextBlock;
+      valueCount = blockStarts[nextBlock];
+      rowPresenceCount = 0;
     }
-    bitOffset += PackedArray.countBits(count, width, exceptionCount, exceptionWidth);
+    for (; presences != null && nextBlock < endBlock; nextBlock++) {
+      int length = blockStarts[nextBlock + 1] - blockStarts[nextBlock];
+      long presence = presences.blocks().get(nextBlock);
+      int count = presence == PageFormat.ALL_PRESENT ? length : 0;
+      for (int row = 0; presence == PageFormat.SOME_PRESENT && row < length; row++) {
+        count += isPresent(rowPresenceCount++) ? 1 : 0;
+      }
+      countBlock(count);
+    }
+  }
+
+  /**
+   * Decodes up to {@code count} values from {@code start} on, and returns the index of the first.
+   */
+  private int decodeGroups(PackedArray[] arrays, int start, int count, long[] buffer) {
+    int firstGroup = start / PageFormat.GROUP_LENGTH;
+    int endGroup = Math.min(arrays.length, Math.ceilDiv(start + count, PageFormat.GROUP_LENGTH));
+    for (int group = 0; group < endGroup; group++) {
+      if (arrays[group] == null) {
+        arrays[group] =
+            PackedArray.read(
+                input,
+                bytes,
+                Math.min(PageFormat.GROUP_LENGTH, groupedCount - group * PageFormat.GROUP_LENGTH));
+      }
+      if (group >= firstGroup) {
+        arrays[group].decodeValues(buffer, (group - firstGroup) * PageFormat.GROUP_LENGTH);
+      }
+    }
+    return start % PageFormat.GROUP_LENGTH;
   }
 }

@@ -1,85 +1,81 @@
 package io.tieline.store;
 
 import io.tieline.runtime.wire.WireWriter;
-import java.util.List;
 
-/** Encodes one column of a page: a predictor for each block, and the bit-packed residuals. */
+/**
+ * Encodes one column of a page. A seal has only a few rows of each series, so the usual path does
+ * no work per block.
+ */
 final class ColumnEncoder {
-  /** A shorter block always uses differences, because the choice would cost more than it saves. */
-  private static final int MIN_LINEAR_LENGTH = 8;
-
   private static final int SAMPLE_STEP = 37;
 
+  private final int[] blockFlags;
+  private final int[] blockStarts;
   private final long[] values = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] differences = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] intercepts = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] groupBitCounts =
-      new long[PageFormat.MAX_ROW_COUNT / PageFormat.BLOCKS_PER_GROUP];
-  private final ArrayPacker differencePacker = new ArrayPacker();
-  private final ArrayPacker interceptPacker = new ArrayPacker();
-  private final ArrayPacker parameterPacker = new ArrayPacker();
-  private final WireWriter header = new WireWriter();
-  private final WireWriter residuals = new WireWriter();
-  private final BitWriter residualBits = new BitWriter(residuals);
 
-  // By block.
-  private final long[] bitmaps = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] presences = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] predictors = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] widths = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] exceptionCounts = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] bases = new long[PageFormat.MAX_ROW_COUNT];
-  private final long[] steps = new long[PageFormat.MAX_ROW_COUNT];
+  /** Like {@link #blockFlags}, for the present values of a column that has absent ones. */
+  private final int[] presentFlags = new int[PageFormat.MAX_ROW_COUNT];
+
+  private final long[] firstValues = new long[PageFormat.MAX_ROW_COUNT + 1];
+  private final long[] differences = new long[PageFormat.MAX_ROW_COUNT + 1];
+  private final long[] blockPresences = new long[PageFormat.MAX_ROW_COUNT];
+  private final long[] rowPresences = new long[PageFormat.MAX_ROW_COUNT];
+  private final ArrayPacker packer = new ArrayPacker();
+  private final WireWriter bytes = new WireWriter();
+
+  /** The arrays describe the blocks of each page; see {@link PageEncoder}. */
+  ColumnEncoder(int[] blockFlags, int[] blockStarts) {
+    this.blockFlags = blockFlags;
+    this.blockStarts = blockStarts;
+  }
 
   /** Returns false, and writes nothing, if every value is absent. */
-  boolean encodeColumn(
-      Rows rows, int column, long[] blockLengths, int blockCount, WireWriter output) {
-    boolean relative = column != Rows.TIMESTAMP && followsTimestamp(rows, column);
-    int valueCount = gatherValues(rows, column, relative, blockLengths, blockCount);
-    if (valueCount == 0) {
+  boolean encodeColumn(Rows rows, int column, int blockCount, WireWriter output) {
+    bytes.reset();
+    if (!isConstant(rows, column)) {
+      encodeValues(rows, column, blockCount);
+    } else if (rows.getCount() > 0 && rows.get(0, column) != Rows.ABSENT) {
+      bytes.writeByte(PageFormat.CONSTANT).writeSignedVarLong(rows.get(0, column));
+    } else {
       return false;
     }
-    long scale = divideByCommonFactor(valueCount);
-    residuals.reset();
-    int groupCount = 0;
-    for (int block = 0, start = 0, groupStartBit = 0; block < blockCount; block++) {
-      if (block == (groupCount + 1) * PageFormat.BLOCKS_PER_GROUP) {
-        groupBitCounts[groupCount++] = residualBits.getBitCount() - groupStartBit;
-        groupStartBit = residualBits.getBitCount();
-      }
-      int count = Long.bitCount(bitmaps[block]);
-      presences[block] =
-          count == blockLengths[block]
-              ? PageFormat.ALL_PRESENT
-              : count == 0 ? PageFormat.NONE_PRESENT : PageFormat.SOME_PRESENT;
-      if (presences[block] == PageFormat.SOME_PRESENT) {
-        residualBits.writeBits(bitmaps[block], (int) blockLengths[block]);
-      }
-      // A parameter that the block does not use repeats another, which widens no array.
-      predictors[block] = PageFormat.DELTA;
-      widths[block] = 0;
-      exceptionCounts[block] = 0;
-      bases[block] = values[Math.min(start, valueCount - 1)];
-      steps[block] = block == 0 ? 0 : steps[block - 1];
-      if (count > 1) {
-        encodeBlock(block, start, start + count);
-      }
-      start += count;
-    }
-    residualBits.flush();
-    header.reset().writeBoolean(relative).writeVarLong(scale);
-    for (long[] parameters :
-        List.of(presences, predictors, widths, exceptionCounts, bases, steps)) {
-      parameterPacker.writeArray(parameters, blockCount, header);
-    }
-    if (groupCount > 0) {
-      parameterPacker.writeArray(groupBitCounts, groupCount, header);
-    }
-    output
-        .writeVarLong((long) header.getLength() + residuals.getLength())
-        .writeRaw(header.toBuffer())
-        .writeRaw(residuals.toBuffer());
+    output.writeVarLong(bytes.getLength()).writeRaw(bytes.getArray(), 0, bytes.getLength());
     return true;
+  }
+
+  private static boolean isConstant(Rows rows, int column) {
+    long[] table = rows.values;
+    for (int offset = rows.stride + 1 + column, end = rows.getCount() * rows.stride;
+        offset < end;
+        offset += rows.stride) {
+      if (table[offset] != table[1 + column]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void encodeValues(Rows rows, int column, int blockCount) {
+    boolean relative = column != Rows.TIMESTAMP && followsTimestamp(rows, column);
+    boolean hasAbsent = gatherValues(rows, column, relative);
+    bytes.writeByte(0);
+    int count = hasAbsent ? removeAbsentValues(rows, column, blockCount) : rows.getCount();
+    int[] flags = hasAbsent ? presentFlags : blockFlags;
+    bytes.writeVarLong(divideByCommonFactor(count));
+    boolean usesDifferences = hasSmallDifferences(flags, count);
+    if (usesDifferences) {
+      int firstCount = computeDifferences(flags, count);
+      bytes.writeVarLong(firstCount);
+      packer.writeArray(firstValues, 0, firstCount, bytes);
+      writeGroups(differences, count - firstCount);
+    } else {
+      writeGroups(values, count);
+    }
+    bytes.getArray()[0] =
+        (byte)
+            ((relative ? PageFormat.RELATIVE : 0)
+                | (usesDifferences ? PageFormat.DIFFERENCES : 0)
+                | (hasAbsent ? PageFormat.HAS_ABSENT : 0));
   }
 
   /** Returns whether a sample of the column is smoother after the timestamp is subtracted. */
@@ -101,28 +97,47 @@ final class ColumnEncoder {
     return rows.get(row, column) - 2 * rows.get(row - 1, column) + rows.get(row - 2, column);
   }
 
-  /**
-   * Fills {@link #values} with the present values and sets {@link #bitmaps}. Returns their count.
-   */
-  private int gatherValues(
-      Rows rows, int column, boolean relative, long[] blockLengths, int blockCount) {
+  /** Fills {@link #values}, and returns whether any is absent. */
+  private boolean gatherValues(Rows rows, int column, boolean relative) {
     long[] table = rows.values;
+    int stride = rows.stride;
     long timestampMask = relative ? -1 : 0;
-    int valueCount = 0;
-    for (int block = 0, offset = 1; block < blockCount; block++) {
-      long bitmap = 0;
-      for (int index = 0, length = (int) blockLengths[block];
-          index < length;
-          index++, offset += rows.stride) {
-        long value = table[offset + column];
-        if (value != Rows.ABSENT) {
-          bitmap |= 1L << index;
-          values[valueCount++] = value - (table[offset + Rows.TIMESTAMP] & timestampMask);
-        }
-      }
-      bitmaps[block] = bitmap;
+    long absentBits = 0;
+    for (int row = 0, count = rows.getCount(); row < count; row++) {
+      long value = table[row * stride + 1 + column];
+      // Only the absent value and its negation are both negative.
+      absentBits |= value & -value;
+      values[row] = value - (table[row * stride + 1 + Rows.TIMESTAMP] & timestampMask);
     }
-    return valueCount;
+    return absentBits < 0;
+  }
+
+  /** Writes which rows have a value, and returns their number. */
+  private int removeAbsentValues(Rows rows, int column, int blockCount) {
+    int count = 0;
+    int rowPresenceCount = 0;
+    for (int block = 0; block < blockCount; block++) {
+      int startCount = count;
+      for (int row = blockStarts[block]; row < blockStarts[block + 1]; row++) {
+        long value = rows.get(row, column);
+        int presence = (int) (~(value & -value) >>> (Long.SIZE - 1));
+        values[count] = values[row];
+        presentFlags[count] = count == startCount ? 1 : 0;
+        rowPresences[rowPresenceCount + row - blockStarts[block]] = presence;
+        count += presence;
+      }
+      int length = blockStarts[block + 1] - blockStarts[block];
+      boolean isMixed = count != startCount && count - startCount != length;
+      rowPresenceCount += isMixed ? length : 0;
+      blockPresences[block] =
+          isMixed
+              ? PageFormat.SOME_PRESENT
+              : count == startCount ? PageFormat.NONE_PRESENT : PageFormat.ALL_PRESENT;
+    }
+    packer.writeArray(blockPresences, 0, blockCount, bytes);
+    packer.writeArray(rowPresences, 0, rowPresenceCount, bytes.writeVarLong(rowPresenceCount));
+    bytes.writeVarLong(count);
+    return count;
   }
 
   /** Returns the factor, such as 100 for millivolts that are measured in steps of 0.1 V. */
@@ -146,45 +161,42 @@ final class ColumnEncoder {
     return Math.max(1, factor);
   }
 
-  /** All arithmetic wraps around, so any values are restored exactly. */
-  private void encodeBlock(int block, int start, int end) {
-    for (int index = start + 1; index < end; index++) {
-      differences[index] = values[index] - values[index - 1];
-    }
-    ArrayPacker packer = differencePacker.fitValues(differences, start + 1, end);
-    steps[block] = packer.minimum;
-    if (end - start >= MIN_LINEAR_LENGTH && packer.width > 1) {
-      long slope = estimateSlope(start, end);
-      for (int index = start; index < end; index++) {
-        intercepts[index] = values[index] - slope * (index - start);
-      }
-      if (interceptPacker.fitValues(intercepts, start, end).countBits() < packer.countBits()) {
-        packer = interceptPacker;
-        predictors[block] = PageFormat.LINEAR;
-        bases[block] = packer.minimum;
-        steps[block] = slope;
+  /** Returns whether a sample of the differences within blocks varies less than the values do. */
+  private boolean hasSmallDifferences(int[] flags, int count) {
+    int savedBitCount = 0;
+    int previous = -1;
+    for (int index = 1; index < count; index += flags[index] == 0 ? 1 + count / SAMPLE_STEP : 1) {
+      if (flags[index] == 0) {
+        if (previous > 0) {
+          long change = values[index] - values[previous];
+          savedBitCount +=
+              BitWriter.computeWidth(Math.abs(change))
+                  - BitWriter.computeWidth(
+                      Math.abs(change - values[index - 1] + values[previous - 1]));
+        }
+        previous = index;
       }
     }
-    widths[block] = packer.width;
-    exceptionCounts[block] = packer.exceptionCount;
-    if (packer.exceptionCount > 0) {
-      residualBits.writeBits(packer.exceptionWidth, PageFormat.WIDTH_BITS);
-    }
-    packer.writeBits(residualBits);
+    return savedBitCount > 0;
   }
 
-  /**
-   * Returns 0 if the values often fall; otherwise the slope between the means of the two halves.
-   */
-  private long estimateSlope(int start, int end) {
-    if (differencePacker.minimum < 0) {
-      return 0;
+  /** Returns the number of first values. All arithmetic wraps around, so any value is restored. */
+  private int computeDifferences(int[] flags, int count) {
+    int firstCount = 0;
+    long previous = 0;
+    for (int index = 0; index < count; index++) {
+      long value = values[index];
+      firstValues[firstCount] = value;
+      differences[index - firstCount] = value - previous;
+      firstCount += flags[index];
+      previous = value;
     }
-    int halfLength = (end - start) / 2;
-    long rise = 0;
-    for (int index = start; index < start + halfLength; index++) {
-      rise += values[index + halfLength] - values[index];
+    return firstCount;
+  }
+
+  private void writeGroups(long[] source, int count) {
+    for (int start = 0; start < count; start += PageFormat.GROUP_LENGTH) {
+      packer.writeArray(source, start, Math.min(count, start + PageFormat.GROUP_LENGTH), bytes);
     }
-    return Math.round((double) rise / (halfLength * halfLength));
   }
 }

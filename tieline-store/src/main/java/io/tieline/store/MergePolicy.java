@@ -16,6 +16,9 @@ import java.util.function.Predicate;
  * @param maxSpanMs the limit on the time by which a merge postpones the expiry of a row
  */
 public record MergePolicy(int fanIn, long maxBytes, long maxSpanMs) {
+  /** Merging merged segments saves hardly any bytes, so it must save this many files. */
+  private static final int MIN_REMERGE_FACTOR = 4;
+
   /** Returns the inputs of the next merge, of the lowest level; empty if none is due. */
   public List<Segment> selectInputs(SegmentCatalog catalog, Predicate<Segment> availabilityCheck) {
     return selectInputs(catalog, Segment.Kind.ROWS, availabilityCheck);
@@ -28,7 +31,7 @@ public record MergePolicy(int fanIn, long maxBytes, long maxSpanMs) {
     Map<Integer, List<Segment>> tiers = new TreeMap<>();
     for (Segment segment : catalog.segments()) {
       if (segment.kind() == kind
-          && segment.byteCount() <= maxBytes / 2
+          && segment.byteCount() <= maxBytes / (segment.level() == 0 ? 2 : MIN_REMERGE_FACTOR)
           && !segment.lost()
           && availabilityCheck.test(segment)) {
         tiers

@@ -42,7 +42,7 @@ public final class PackedSet {
       }
     }
     WireWriter output = new WireWriter();
-    new ArrayPacker().writeArray(values, count, output);
+    new ArrayPacker().writeArray(values, 0, count, output);
     byte[] bytes = Arrays.copyOf(output.getArray(), output.getLength() + PackedArray.PADDING_BYTES);
     runs.add(
         PackedArray.read(

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Decodes any range of the blocks of a page whose checksum has been verified. */
@@ -13,8 +14,11 @@ final class PageDecoder {
   private final int blockCount;
   private final PackedArray seriesHighWords;
   private final PackedArray seriesLowWords;
-  private final PackedArray blockLengths;
-  private final long[] residuals = new long[PageFormat.MAX_BLOCK_LENGTH];
+
+  /** The first row of each block, and then the row count. */
+  private final int[] blockStarts;
+
+  private long[] buffer;
 
   /** The timestamp, to which the others may be relative, and any sequence. */
   private final List<ColumnDecoder> keyColumns = new ArrayList<>();
@@ -29,21 +33,24 @@ final class PageDecoder {
     blockCount = input.readIndex(PageFormat.MAX_ROW_COUNT + 1);
     seriesHighWords = PackedArray.read(input, bytes, blockCount);
     seriesLowWords = PackedArray.read(input, bytes, blockCount);
-    blockLengths = PackedArray.read(input, bytes, blockCount);
+    buffer = new long[blockCount];
+    PackedArray.read(input, bytes, blockCount).decodeValues(buffer, 0);
+    blockStarts = new int[blockCount + 1];
+    for (int block = 0; block < blockCount; block++) {
+      blockStarts[block + 1] = blockStarts[block] + (int) buffer[block];
+    }
     for (; input.hasRemaining(); columnCount++) {
       int columnLength = input.readVarInt();
       if (columnLength > 0) {
         WireReader column = new WireReader(page, input.skipBytes(columnLength), columnLength);
         (columnCount == Rows.TIMESTAMP || columnCount == Rows.SEQUENCE ? keyColumns : otherColumns)
-            .add(new ColumnDecoder(bytes, column, columnCount, blockLengths));
+            .add(new ColumnDecoder(bytes, column, columnCount, blockStarts));
       }
     }
   }
 
   void decodeAllRows(Rows output) {
-    for (int block = 0; block < blockCount; block++) {
-      decodeBlock(block, RowSelector.ALL, output);
-    }
+    decodeColumns(otherColumns, 0, blockCount, output, addKeys(0, blockCount, output));
   }
 
   void decodeSeries(long series, RowSelector selector, Rows output) {
@@ -56,8 +63,8 @@ final class PageDecoder {
         limit = middle;
       }
     }
-    for (int block = startBlock; block < blockCount && getSeries(block) == series; block++) {
-      decodeBlock(block, selector, output);
+    if (startBlock < blockCount && getSeries(startBlock) == series) {
+      decodeBlock(startBlock, selector, output);
     }
   }
 
@@ -66,30 +73,48 @@ final class PageDecoder {
   }
 
   private void decodeBlock(int block, RowSelector selector, Rows output) {
-    int length = (int) blockLengths.get(block);
-    int firstRow = output.ensureColumnCount(columnCount).addUnsetRows(length);
+    int firstRow = addKeys(block, block + 1, output);
+    BitSet selection = new BitSet();
+    for (int row = firstRow; row < output.getCount(); row++) {
+      if (selector.selectRow(output.get(row, Rows.TIMESTAMP), output.get(row, Rows.SEQUENCE))) {
+        selection.set(row - firstRow);
+      }
+    }
+    if (!selection.isEmpty()) {
+      decodeColumns(otherColumns, block, block + 1, output, firstRow);
+    }
+    int endRow = firstRow + selection.nextClearBit(0);
+    for (int index = endRow - firstRow; (index = selection.nextSetBit(index + 1)) >= 0; ) {
+      output.setRow(endRow++, output, firstRow + index);
+    }
+    output.truncate(endRow);
+  }
+
+  /**
+   * Appends the blocks' rows with only their series and keys, and returns the first one's index.
+   */
+  private int addKeys(int startBlock, int endBlock, Rows output) {
+    int rowCount = blockStarts[endBlock] - blockStarts[startBlock];
+    int firstRow = output.ensureColumnCount(columnCount).addUnsetRows(rowCount);
     Arrays.fill(
         output.values, firstRow * output.stride, output.getCount() * output.stride, Rows.ABSENT);
-    for (ColumnDecoder column : keyColumns) {
-      column.decodeBlock(block, output, firstRow, residuals);
-    }
-    long series = getSeries(block);
-    long selection = 0;
-    for (int row = firstRow; row < firstRow + length; row++) {
-      output.setSeries(row, series);
-      if (selector.selectRow(output.get(row, Rows.TIMESTAMP), output.get(row, Rows.SEQUENCE))) {
-        selection |= 1L << (row - firstRow);
+    for (int block = startBlock, row = firstRow; block < endBlock; block++) {
+      long series = getSeries(block);
+      for (int end = row + blockStarts[block + 1] - blockStarts[block]; row < end; row++) {
+        output.setSeries(row, series);
       }
     }
-    for (int index = 0; selection != 0 && index < otherColumns.size(); index++) {
-      otherColumns.get(index).decodeBlock(block, output, firstRow, residuals);
+    if (buffer.length < rowCount + 2 * PageFormat.GROUP_LENGTH) {
+      buffer = new long[rowCount + 2 * PageFormat.GROUP_LENGTH];
     }
-    if (Long.bitCount(selection) < length) {
-      int endRow = firstRow;
-      for (; selection != 0; selection &= selection - 1) {
-        output.setRow(endRow++, output, firstRow + Long.numberOfTrailingZeros(selection));
-      }
-      output.truncate(endRow);
+    decodeColumns(keyColumns, startBlock, endBlock, output, firstRow);
+    return firstRow;
+  }
+
+  private void decodeColumns(
+      List<ColumnDecoder> columns, int startBlock, int endBlock, Rows output, int firstRow) {
+    for (ColumnDecoder column : columns) {
+      column.decodeBlocks(startBlock, endBlock, output, firstRow, buffer);
     }
   }
 }

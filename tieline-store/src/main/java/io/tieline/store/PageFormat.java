@@ -2,28 +2,30 @@ package io.tieline.store;
 
 /**
  * The constants of a page, which is the unit of reading and of checksums. A page is divided into
- * blocks, each with successive rows of one series. See docs/formats/store.md.
+ * blocks, each with the successive rows of one series. See docs/formats/store.md.
  */
 final class PageFormat {
   static final int MAX_ROW_COUNT = 1024;
 
-  /** A block's presence bitmap fits in one word. */
-  static final int MAX_BLOCK_LENGTH = Long.SIZE;
+  /** A column packs its values in groups of this many, each in its own width. */
+  static final int GROUP_LENGTH = 64;
 
-  /** A column states the length of each group of this many blocks, so that a search can skip it. */
-  static final int BLOCKS_PER_GROUP = 16;
+  // The flags of a column.
+  /** The row's timestamp is added to each value. */
+  static final int RELATIVE = 1;
 
-  /** The bits in which a block states the width of its exceptions. */
-  static final int WIDTH_BITS = 7;
+  /** Each value but the first of a block is stored as the difference from the previous one. */
+  static final int DIFFERENCES = 2;
+
+  static final int HAS_ABSENT = 4;
+
+  /** Every row has the same value. */
+  static final int CONSTANT = 8;
 
   // Which rows of a block have a value in a column.
   static final int ALL_PRESENT = 0;
   static final int NONE_PRESENT = 1;
   static final int SOME_PRESENT = 2;
-
-  // How a block predicts its value at an index: base + step * index, or the previous value + step.
-  static final int LINEAR = 0;
-  static final int DELTA = 1;
 
   private PageFormat() {}
 }

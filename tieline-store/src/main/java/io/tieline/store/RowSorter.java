@@ -11,10 +11,14 @@ import java.util.stream.IntStream;
  */
 public final class RowSorter implements RowSource {
   private static final int MIN_DIGIT_BITS = 4;
-  private static final int MAX_DIGIT_BITS = 16;
+  private static final int MAX_DIGIT_BITS = 18;
 
-  private final List<Rows> chunks = new ArrayList<>();
+  private Rows[] chunks = {};
   private int nextChunk;
+
+  /** Keeps the compiler from removing the loads of {@link #copyRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
 
   public RowSorter(Rows rows) {
     copyRows(
@@ -65,6 +69,7 @@ public final class RowSorter implements RowSource {
    * returns that array.
    */
   private long[] assignDestinations(long[] series, int rowCount, int columnCount) {
+    List<Rows> newChunks = new ArrayList<>();
     int[] order = sortBySeries(series, rowCount);
     for (int start = 0; start < rowCount; ) {
       int end = Math.min(rowCount, start + PageFormat.MAX_ROW_COUNT);
@@ -72,19 +77,29 @@ public final class RowSorter implements RowSource {
         end++;
       }
       for (int index = start; index < end; index++) {
-        series[order[index]] = (long) chunks.size() << Integer.SIZE | (index - start);
+        series[order[index]] = (long) newChunks.size() << Integer.SIZE | (index - start);
       }
-      chunks.add(new Rows().ensureColumnCount(columnCount));
-      chunks.getLast().addUnsetRows(end - start);
+      newChunks.add(new Rows().ensureColumnCount(columnCount));
+      newChunks.getLast().addUnsetRows(end - start);
       start = end;
     }
+    chunks = newChunks.toArray(Rows[]::new);
     return series;
   }
 
   private void copyRows(Rows rows, long[] destinations, int firstRowNumber) {
+    // Loading the destinations first overlaps their cache misses.
+    long sum = 0;
     for (int row = 0; row < rows.getCount(); row++) {
       long destination = destinations[firstRowNumber + row];
-      chunks.get((int) (destination >>> Integer.SIZE)).setRow((int) destination, rows, row);
+      Rows chunk = chunks[(int) (destination >>> Integer.SIZE)];
+      int offset = (int) destination * chunk.stride;
+      sum += chunk.values[offset] + chunk.values[offset + chunk.stride - 1];
+    }
+    loadedSum = sum;
+    for (int row = 0; row < rows.getCount(); row++) {
+      long destination = destinations[firstRowNumber + row];
+      chunks[(int) (destination >>> Integer.SIZE)].setRow((int) destination, rows, row);
     }
   }
 
@@ -131,34 +146,37 @@ public final class RowSorter implements RowSource {
   /** Appends whole series. */
   @Override
   public boolean readRows(Rows output) {
-    if (nextChunk == chunks.size()) {
+    if (nextChunk == chunks.length) {
       return false;
     }
-    Rows chunk = chunks.get(nextChunk++);
-    for (int start = 0, end = 0; start < chunk.getCount(); start = end) {
-      while (end < chunk.getCount() && chunk.getSeries(end) == chunk.getSeries(start)) {
+    Rows chunk = chunks[nextChunk];
+    chunks[nextChunk++] = new Rows();
+    int start = 0;
+    while (start < chunk.getCount()) {
+      int unordered = chunk.findUnorderedRow(start + 1, chunk.getCount());
+      int seriesStart = unordered;
+      int end = unordered;
+      while (end < chunk.getCount() && chunk.getSeries(end) == chunk.getSeries(unordered)) {
         end++;
       }
-      output.addRows(chunk, start, end);
-      sortLastRows(output, output.getCount() - (end - start));
+      while (unordered < end
+          && seriesStart > start
+          && chunk.getSeries(seriesStart - 1) == chunk.getSeries(unordered)) {
+        seriesStart--;
+      }
+      output.addRows(chunk, start, seriesStart);
+      addSortedRows(chunk, seriesStart, end, output);
+      start = end;
     }
     return true;
   }
 
-  /** Sorts the rows from {@code firstRow} on, which usually are in order. */
-  private static void sortLastRows(Rows rows, int firstRow) {
-    int row = firstRow + 1;
-    while (row < rows.getCount() && rows.compareRow(row - 1, rows, row) <= 0) {
-      row++;
-    }
-    if (row < rows.getCount()) {
-      Rows copy = new Rows();
-      copy.addRows(rows, firstRow, rows.getCount());
-      rows.truncate(firstRow);
-      IntStream.range(0, copy.getCount())
-          .boxed()
-          .sorted((first, second) -> copy.compareRow(first, copy, second))
-          .forEachOrdered(index -> rows.addRows(copy, index, index + 1));
+  private static void addSortedRows(Rows rows, int start, int end, Rows output) {
+    Integer[] order = new Integer[end - start];
+    Arrays.setAll(order, index -> start + index);
+    Arrays.sort(order, (first, second) -> rows.compareRow(first, rows, second));
+    for (int row : order) {
+      output.addRows(rows, row, row + 1);
     }
   }
 }

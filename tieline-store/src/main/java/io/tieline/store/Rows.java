@@ -48,6 +48,13 @@ public final class Rows {
     values[row * stride + 1 + column] = value;
   }
 
+  /** Sets a column of {@code rowCount} rows to the first of {@code columnValues}. */
+  public void setColumn(int firstRow, int rowCount, int column, long[] columnValues) {
+    for (int row = 0; row < rowCount; row++) {
+      values[(firstRow + row) * stride + 1 + column] = columnValues[row];
+    }
+  }
+
   /** Returns the columns of {@code row}, without its series. */
   public long[] copyColumns(int row) {
     return Arrays.copyOfRange(values, row * stride + 1, (row + 1) * stride);
@@ -120,11 +127,39 @@ public final class Rows {
     }
   }
 
+  /**
+   * Returns the first row from {@code start} on that does not follow the one before it, or {@code
+   * end}.
+   */
+  int findUnorderedRow(int start, int end) {
+    for (int row = start; row < end; row++) {
+      int offset = row * stride;
+      long series = values[offset];
+      long previousSeries = values[offset - stride];
+      // Without a branch at each change of the series, which would be mispredicted.
+      int order =
+          2 * Integer.signum(Long.compare(series, previousSeries))
+              + Integer.signum(Long.compare(values[offset + 1], values[offset + 1 - stride]));
+      if (order <= 0 && compareRow(row - 1, this, row) >= 0) {
+        return row;
+      }
+    }
+    return end;
+  }
+
   /** Compares in the order of a segment: by series, and then column by column. */
   public int compareRow(int row, Rows other, int otherRow) {
-    int order = Long.compare(getSeries(row), other.getSeries(otherRow));
-    int columnCount = Math.max(stride, other.stride) - 1;
-    for (int column = 0; order == 0 && column < columnCount; column++) {
+    for (int index = 0; index < Math.min(stride, other.stride); index++) {
+      long value = values[row * stride + index];
+      long otherValue = other.values[otherRow * other.stride + index];
+      if (value != otherValue) {
+        return value < otherValue ? -1 : 1;
+      }
+    }
+    int order = 0;
+    for (int column = Math.min(stride, other.stride) - 1;
+        order == 0 && column < Math.max(stride, other.stride) - 1;
+        column++) {
       order = Long.compare(get(row, column), other.get(otherRow, column));
     }
     return order;

@@ -57,9 +57,7 @@ public final class SegmentWriter {
         }
         int limit =
             Math.min(rows.getCount(), start + PageFormat.MAX_ROW_COUNT - pageRows.getCount());
-        while (end < limit && rows.compareRow(end - 1, rows, end) < 0) {
-          end++;
-        }
+        end = rows.findUnorderedRow(end, limit);
         pageRows.addRows(rows, start, end);
       }
       start = end;
@@ -67,11 +65,7 @@ public final class SegmentWriter {
   }
 
   private void finishPage() {
-    for (int row = 0; row < pageRows.getCount(); row++) {
-      minSavedMs = Math.min(minSavedMs, pageRows.get(row, Rows.SAVED));
-      maxSavedMs = Math.max(maxSavedMs, pageRows.get(row, Rows.SAVED));
-      timestamps = timestamps.withTime(pageRows.get(row, Rows.TIMESTAMP));
-    }
+    addTimes();
     encoder.encodePage(pageRows, page.reset());
     unflushed.writeRaw(page.toBuffer());
     PageIndex.writeEntry(
@@ -83,6 +77,22 @@ public final class SegmentWriter {
     pageRows.clear();
     if (unflushed.getLength() >= FLUSH_BYTES) {
       flushBytes();
+    }
+  }
+
+  private void addTimes() {
+    long minMs = Long.MAX_VALUE;
+    long maxMs = Long.MIN_VALUE;
+    for (int row = 0; row < pageRows.getCount(); row++) {
+      minSavedMs = Math.min(minSavedMs, pageRows.get(row, Rows.SAVED));
+      maxSavedMs = Math.max(maxSavedMs, pageRows.get(row, Rows.SAVED));
+      minMs = Math.min(minMs, pageRows.get(row, Rows.TIMESTAMP));
+      maxMs = Math.max(maxMs, pageRows.get(row, Rows.TIMESTAMP));
+    }
+    if (!timestamps.containsRange(minMs, maxMs)) {
+      for (int row = 0; row < pageRows.getCount(); row++) {
+        timestamps = timestamps.withTime(pageRows.get(row, Rows.TIMESTAMP));
+      }
     }
   }
 

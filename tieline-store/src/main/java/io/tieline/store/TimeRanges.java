@@ -39,6 +39,10 @@ public record TimeRanges(List<Range> ranges) {
     return false;
   }
 
+  boolean containsRange(long fromMs, long toMs) {
+    return ranges.stream().anyMatch(range -> range.fromMs() <= fromMs && toMs <= range.toMs());
+  }
+
   public long getMaxMs() {
     return ranges.isEmpty() ? Long.MIN_VALUE : ranges.getLast().toMs();
   }

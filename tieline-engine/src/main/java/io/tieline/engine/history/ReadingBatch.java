@@ -10,12 +10,15 @@ import io.tieline.store.Rows;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The saved readings of one log entry: the batch as it was logged, and which events it refused. */
 final class ReadingBatch implements UnsealedBatch {
   private static final int DECODED_EVENT_COUNT = 256;
   private static final int OVERHEAD_BYTES = 100;
+  private static final long[] ABSENT_VALUES =
+      LongStream.generate(() -> Rows.ABSENT).limit(DECODED_EVENT_COUNT).toArray();
   private static final EventResult[] RESULTS = EventResult.values();
 
   private record Decoder(EventBatchReader reader, EventColumns events, EventStage stage) {}
@@ -130,38 +133,42 @@ final class ReadingBatch implements UnsealedBatch {
   public void readRows(int start, int end, Rows output) {
     Decoder decoder = DECODER.get();
     EventBatchReader reader = decoder.reader().openBatch(ByteBuffer.wrap(bytes));
-    for (int position = start; position < end; position += DECODED_EVENT_COUNT) {
-      reader.decodeEvents(
-          position, Math.min(end, position + DECODED_EVENT_COUNT), decoder.events());
-      addSavedRows(decoder.events(), position, output);
+    for (int position = refusedEvents.nextClearBit(start); position < end; ) {
+      int refusedPosition = refusedEvents.nextSetBit(position);
+      int runEnd =
+          Math.min(
+              Math.min(end, position + DECODED_EVENT_COUNT),
+              refusedPosition < 0 ? end : refusedPosition);
+      reader.decodeEvents(position, runEnd, decoder.events());
+      addRows(decoder.events(), output);
+      position = refusedEvents.nextClearBit(runEnd);
     }
     reader.closeBatch();
   }
 
-  private void addSavedRows(EventColumns events, int firstPosition, Rows output) {
-    int fieldCount =
+  private void addRows(EventColumns events, Rows output) {
+    int count = events.getCount();
+    int firstRow =
         output
-                .ensureColumnCount(ReadingColumns.FIRST_FIELD + events.getFieldCount())
-                .getColumnCount()
-            - ReadingColumns.FIRST_FIELD;
-    for (int index = 0; index < events.getCount(); index++) {
-      if (refusedEvents.get(firstPosition + index)) {
-        continue;
-      }
-      int row = output.addUnsetRows(1);
-      output.setSeries(row, incarnations.getSeries((int) events.getHandles()[index]));
-      output.set(row, ReadingColumns.SAVED, savedMs);
-      output.set(row, ReadingColumns.TIMESTAMP, events.getTimestampsMs()[index]);
+            .ensureColumnCount(ReadingColumns.FIRST_FIELD + events.getFieldCount())
+            .addUnsetRows(count);
+    for (int index = 0; index < count; index++) {
+      output.setSeries(firstRow + index, incarnations.getSeries((int) events.getHandles()[index]));
+      output.set(firstRow + index, ReadingColumns.SAVED, savedMs);
+      output.set(firstRow + index, ReadingColumns.TIMESTAMP, events.getTimestampsMs()[index]);
       // An absent generation is 0.
-      output.set(row, ReadingColumns.GENERATION, Math.max(0, events.getGenerations()[index]));
-      output.set(row, ReadingColumns.SEQUENCE, events.getSequences()[index]);
-      output.set(row, ReadingColumns.MEASURED, events.getMeasuredTimesMs()[index]);
-      for (int field = 0; field < fieldCount; field++) {
-        output.set(
-            row,
-            ReadingColumns.FIRST_FIELD + field,
-            field < events.getFieldCount() ? events.getField(field)[index] : Rows.ABSENT);
-      }
+      output.set(
+          firstRow + index, ReadingColumns.GENERATION, Math.max(0, events.getGenerations()[index]));
+      output.set(firstRow + index, ReadingColumns.SEQUENCE, events.getSequences()[index]);
+      output.set(firstRow + index, ReadingColumns.MEASURED, events.getMeasuredTimesMs()[index]);
+    }
+    for (int column = ReadingColumns.FIRST_FIELD; column < output.getColumnCount(); column++) {
+      int field = column - ReadingColumns.FIRST_FIELD;
+      output.setColumn(
+          firstRow,
+          count,
+          column,
+          field < events.getFieldCount() ? events.getField(field) : ABSENT_VALUES);
     }
   }
 

@@ -58,7 +58,7 @@ public final class EventBatchReader {
       throw new MalformedDataException(
           "batch has " + length + " bytes; expected 8 to " + MAX_BYTES);
     }
-    WireReader input = new WireReader(batchBytes.slice(0, length - PADDING_BYTES));
+    WireReader input = new WireReader(batchBytes);
     int firstByte = input.readByte();
     int version = firstByte & ~EventBatchCodec.INCOMPLETE;
     incomplete = version != firstByte;
@@ -71,8 +71,9 @@ public final class EventBatchReader {
     columnCount = EventColumns.FIRST_FIELD + input.readIndex(ActorSchema.MAX_FIELD_COUNT + 1);
     count = input.readIndex(EventBatchCodec.MAX_EVENT_COUNT + 1);
     readColumnHeaders(input, version);
-    if (input.hasRemaining()) {
-      throw new MalformedDataException("batch has " + input.getRemaining() + " trailing bytes");
+    if (input.getRemaining() != PADDING_BYTES) {
+      throw new MalformedDataException(
+          "batch has " + input.getRemaining() + " trailing bytes; expected " + PADDING_BYTES);
     }
     return this;
   }
@@ -171,7 +172,7 @@ public final class EventBatchReader {
     if (words != null) {
       widenWords(column, words, start, valueCount, values, valueOffset);
     } else {
-      if (start % PART_VALUE_COUNT == 0) {
+      if (start % PART_VALUE_COUNT == 0 && valueCount > 1) {
         loadValues(column, start, Math.min(count, start + PART_VALUE_COUNT));
       }
       unpackValues(column, start, valueCount, values, valueOffset);
