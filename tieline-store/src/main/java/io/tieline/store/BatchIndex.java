@@ -32,7 +32,10 @@ public final class BatchIndex {
 
   /** Makes the index cover {@code current}. That is incremental while batches are only appended. */
   public void updateBatches(List<? extends RowBatch> current) {
-    if (batches.size() > current.size() || !batches.equals(current.subList(0, batches.size()))) {
+    if (batches.size() > current.size()
+        || (!batches.isEmpty()
+            && (batches.getFirst() != current.getFirst()
+                || batches.getLast() != current.get(batches.size() - 1)))) {
       batches.clear();
       indexedBatches.clear();
       lastLinks.clear();

@@ -7,9 +7,7 @@ import io.tieline.store.Segment;
 import io.tieline.store.SeriesPage;
 import io.tieline.store.file.SegmentFiles;
 import io.tieline.store.file.SeriesRead;
-
 import java.util.List;
-
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -17,8 +15,6 @@ import java.util.function.Supplier;
 final class HistoryReader {
   /** About a millisecond, after which the other look-ups of the node have their turn. */
   private static final int MAX_STEP_ROW_COUNT = 16_384;
-
-  
 
   private final HistoryService service;
   private final SegmentFiles files;
@@ -51,13 +47,18 @@ final class HistoryReader {
     batchIndex = new BatchIndex();
   }
 
-BatchIndex getBatchIndex() { return batchIndex; }
+  BatchIndex getBatchIndex() {
+    return batchIndex;
+  }
 
-boolean lookUpReadings(ReadingLookup lookup, Runnable startListener, Runnable callback) {
+  boolean lookUpReadings(ReadingLookup lookup, Runnable startListener, Runnable callback) {
     return service.lookupQueue.submitLookup(
         lookup.getProbeCount(),
         releaser ->
-            new LookupRun(lookup, startListener, () -> {
+            new LookupRun(
+                    lookup,
+                    startListener,
+                    () -> {
                       releaser.run();
                       callback.run();
                     })
@@ -89,14 +90,15 @@ boolean lookUpReadings(ReadingLookup lookup, Runnable startListener, Runnable ca
   /** Searches the state as it is now. */
   private final class LookupRun {
     private final ReadingLookup lookup;
-    private final Runnable startListener; private final Runnable callback;
+    private final Runnable startListener;
+    private final Runnable callback;
     private final ReadingHistory state = stateSupplier.get();
     private final long importCount = state.getImportCount();
     private final int maxStepCost = service.loop.varyConstant(MAX_STEP_ROW_COUNT, 100, 1_000);
     private final SegmentSearch search;
-    
 
-    LookupRun(ReadingLookup lookup, Runnable startListener, Runnable callback) { this.startListener = startListener;
+    LookupRun(ReadingLookup lookup, Runnable startListener, Runnable callback) {
+      this.startListener = startListener;
       this.lookup = lookup;
       this.callback = callback;
       lookup.setFastClockCheck(state.fastClocks.shareSeries());
@@ -108,7 +110,8 @@ boolean lookUpReadings(ReadingLookup lookup, Runnable startListener, Runnable ca
               service.keyCache.new View(historyId, service.loop.getNowNs()));
     }
 
-    void start() { startListener.run();
+    void start() {
+      startListener.run();
       List<RowBatch> batches = state.listUnsealedBatches();
       BatchIndex index = batchIndex;
       files.runSearch(

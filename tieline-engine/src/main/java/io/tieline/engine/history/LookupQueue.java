@@ -11,10 +11,10 @@ import java.util.function.Consumer;
 final class LookupQueue {
   private static final int MAX_SMALL_PROBE_COUNT = 512;
   private static final int MAX_TOTAL_SMALL_WEIGHT = 1 << 16;
-  private static final int MAX_TOTAL_LARGE_WEIGHT = 1 << 19;
+  private static final int MAX_TOTAL_LARGE_WEIGHT = 1 << 17;
 
-/** Above this total weight, the search thread has work until a client has resent a batch. */
-private static final int BUSY_WEIGHT = 1 << 13;
+  /** Above this total weight, the search thread has work until a client has resent a batch. */
+  private static final int BUSY_WEIGHT = 1 << 13;
 
   private static final int MAX_RUNNING_LARGE_COUNT = 2;
 
@@ -27,9 +27,11 @@ private static final int BUSY_WEIGHT = 1 << 13;
   private int runningLargeCount;
 
   /** Returns whether backfill must wait, so that the look-ups of current events do not. */
-boolean isBusy() { return smallWeight + largeWeight >= BUSY_WEIGHT; }
+  boolean isBusy() {
+    return smallWeight + largeWeight >= BUSY_WEIGHT;
+  }
 
-/**
+  /**
    * Returns false if the queue is full. Otherwise {@code starter} gets what it must run at its end.
    */
   boolean submitLookup(int probeCount, Consumer<Runnable> starter) {

@@ -27,8 +27,8 @@ public final class PartitionHistory {
   /** Unsealed batches of up to this size delay no checkpoint. */
   private static final int MAX_COMPACT_BYTES = 128 << 10;
 
-/** Keeps the rest of the limit on unsealed batches for current readings. */
-private static final int BUSY_UNSEALED_BYTES = 16 << 20;
+  /** Keeps the rest of the limit on unsealed batches for current readings. */
+  private static final int BUSY_UNSEALED_BYTES = 16 << 20;
 
   /** What the history needs from its replica's state machine. */
   public interface Host {
@@ -93,17 +93,20 @@ private static final int BUSY_UNSEALED_BYTES = 16 << 20;
   }
 
   /**
-   * Searches the stored readings outside the loop, or returns false if too many look-ups wait.
-   * The facts cover every entry that was applied when {@code startListener} last ran. {@code callback} runs later.
+   * Searches the stored readings outside the loop, or returns false if too many look-ups wait. The
+   * facts cover every entry that was applied when {@code startListener} last ran. {@code callback}
+   * runs later.
    */
   public boolean lookUpReadings(ReadingLookup lookup, Runnable startListener, Runnable callback) {
     return reader.lookUpReadings(lookup, startListener, callback);
   }
 
   /** Returns whether the node has enough look-ups or unsealed readings to refuse backfill. */
-public boolean isBusy() { return service.lookupQueue.isBusy() || getState().getUnsealedBytes() >= BUSY_UNSEALED_BYTES; }
+  public boolean isBusy() {
+    return service.lookupQueue.isBusy() || getState().getUnsealedBytes() >= BUSY_UNSEALED_BYTES;
+  }
 
-/**
+  /**
    * Reads up to {@code limit} readings of a series that were saved from {@code fromMs} to {@code
    * toMs}, both included. {@code cursor} is empty for the first page. {@code callback} runs later.
    */

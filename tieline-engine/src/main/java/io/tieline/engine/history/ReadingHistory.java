@@ -8,7 +8,8 @@ import io.tieline.store.RowBatch;
 import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadingHistory {
   private static final long MAX_UNSEALED_BYTES = 64 << 20;
 
-  
-
   final PendingImports imports = new PendingImports();
   final FreezeIds freezeIds = new FreezeIds();
   final SealLog seals = new SealLog();
@@ -34,7 +33,10 @@ public final class ReadingHistory {
   /** The log index of the last applied {@link ImportProgress}. It is not part of a snapshot. */
   long lastProgressIndex;
 
-  private final List<UnsealedBatch> unsealedBatches = new ArrayList<>();
+  /** An element never changes once it is set, so each look-up shares the array without a copy. */
+  private UnsealedBatch[] batchArray = {};
+
+  private int batchCount;
   private SegmentCatalog catalog = SegmentCatalog.EMPTY;
   private Incarnations incarnations = new Incarnations();
   private @Nullable RowBatch lastLoggedBatch;
@@ -60,7 +62,7 @@ public final class ReadingHistory {
     long maxSavedMs =
         LongStream.concat(
                 catalog.listPrimarySegments().stream().mapToLong(Segment::maxSavedMs),
-                unsealedBatches.stream().mapToLong(UnsealedBatch::getSavedMs))
+                listBatches().stream().mapToLong(UnsealedBatch::getSavedMs))
             .max()
             .orElse(0);
     freezeIds.addFreeze(getLastBatch(), wallClockMs, maxSavedMs);
@@ -87,7 +89,7 @@ public final class ReadingHistory {
 
   /** Returns the first saved time of the unsealed readings that this partition has saved itself. */
   long findUnsealedFromMs() {
-    return findMinSavedMs(unsealedBatches);
+    return findMinSavedMs(listBatches());
   }
 
   private static long findMinSavedMs(List<UnsealedBatch> batches) {
@@ -145,7 +147,8 @@ public final class ReadingHistory {
    */
   public void recordBatch(ByteBuffer batchBytes, long wallClockMs, byte @Nullable [] results) {
     ReadingBatch batch = ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
-    lastLoggedBatch = batch; if (batch != null) {
+    lastLoggedBatch = batch;
+    if (batch != null) {
       batch.findFastClocks(fastClocks);
       if (takeoverBounds.isExpired(wallClockMs)) {
         takeoverBounds = TakeoverBounds.NONE;
@@ -154,20 +157,26 @@ public final class ReadingHistory {
     }
   }
 
-  /** Returns what the last call of {@link #recordBatch} has recorded; null if no event was saved. */
-public @Nullable RowBatch getLastLoggedBatch() { return lastLoggedBatch; }
+  /**
+   * Returns what the last call of {@link #recordBatch} has recorded; null if no event was saved.
+   */
+  public @Nullable RowBatch getLastLoggedBatch() {
+    return lastLoggedBatch;
+  }
 
-/** Returns what {@link #recordBatch} would record; null if no event was saved. */
+  /** Returns what {@link #recordBatch} would record; null if no event was saved. */
   public @Nullable RowBatch createBatch(
       ByteBuffer batchBytes, long wallClockMs, byte @Nullable [] results) {
     return ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
   }
 
   private void addBatch(UnsealedBatch batch) {
-    unsealedBatches.add(batch);
+    if (batchCount == batchArray.length) {
+      batchArray = Arrays.copyOf(batchArray, 2 * batchCount + 1);
+    }
+    batchArray[batchCount++] = batch;
     unsealedBytes += batch.getByteCount();
     unsealedReadingCount += batch.getReadingCount();
-    
   }
 
   /** Applies a logged edit. One that was prepared for another state has no effect. */
@@ -177,7 +186,7 @@ public @Nullable RowBatch getLastLoggedBatch() { return lastLoggedBatch; }
       return;
     }
     List<UnsealedBatch> sealed =
-        unsealedBatches.subList(0, (int) (edited.lastSealedBatch() - catalog.lastSealedBatch()));
+        listBatches().subList(0, (int) (edited.lastSealedBatch() - catalog.lastSealedBatch()));
     boolean primary = edit.addedSegments().stream().allMatch(added -> added.kind().isPrimary());
     importCount += primary && sealed.isEmpty() && edit.removedIds().isEmpty() ? 1 : 0;
     if (!sealed.isEmpty()) {
@@ -187,7 +196,8 @@ public @Nullable RowBatch getLastLoggedBatch() { return lastLoggedBatch; }
       unsealedBytes -= batch.getByteCount();
       unsealedReadingCount -= batch.getReadingCount();
     }
-    sealed.clear();
+    batchArray = Arrays.copyOfRange(batchArray, sealed.size(), batchCount);
+    batchCount = batchArray.length;
     catalog = edited;
   }
 
@@ -209,7 +219,11 @@ public @Nullable RowBatch getLastLoggedBatch() { return lastLoggedBatch; }
    * result.
    */
   public List<RowBatch> listUnsealedBatches() {
-    return List.copyOf(unsealedBatches);
+    return Collections.unmodifiableList(listBatches());
+  }
+
+  private List<UnsealedBatch> listBatches() {
+    return Arrays.asList(batchArray).subList(0, batchCount);
   }
 
   public long getUnsealedBytes() {
@@ -230,14 +244,12 @@ public @Nullable RowBatch getLastLoggedBatch() { return lastLoggedBatch; }
    * indexes.
    */
   public long getLastBatch() {
-    return catalog.lastSealedBatch() + unsealedBatches.size();
+    return catalog.lastSealedBatch() + batchCount;
   }
 
   Incarnations shareIncarnations() {
     return incarnations.share();
   }
-
-  
 
   long getImportCount() {
     return importCount;
@@ -245,9 +257,9 @@ public @Nullable RowBatch getLastLoggedBatch() { return lastLoggedBatch; }
 
   public void writeSnapshot(WireWriter output) {
     catalogOffset = output.getLength();
-    catalog.write(output).writeVarLong(unsealedBatches.size());
+    catalog.write(output).writeVarLong(batchCount);
     Incarnations previous = new Incarnations();
-    for (UnsealedBatch batch : unsealedBatches) {
+    for (UnsealedBatch batch : listBatches()) {
       switch (batch) {
         case MovedBatch moved -> moved.write(output.writeBoolean(true));
         case ReadingBatch logged -> {

@@ -1,6 +1,5 @@
 package io.tieline.engine.history;
 
-
 import io.tieline.store.RowSorter;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
@@ -59,7 +58,7 @@ public final class ReadingLookup {
 
     @Nullable SeriesGap gap;
 
-// The state of the SegmentSearch.
+    // The state of the SegmentSearch.
     @Nullable SeriesKeys cachedKeys;
     int checkedSegmentCount;
     boolean mayMatchCachedKeys;
@@ -88,7 +87,8 @@ public final class ReadingLookup {
   private TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
   private boolean searchesAllKeys;
   private final LongHashSet fullySearchedSeries = new LongHashSet();
-  private final LongHashSet gapSeries = new LongHashSet(); private boolean indexed;
+  private final LongHashSet gapSeries = new LongHashSet();
+  private boolean indexed;
 
   /** The probes by series, key and values. */
   private int[] keyOrder = new int[0];
@@ -138,15 +138,17 @@ public final class ReadingLookup {
   }
 
   /** Also seeks the free keys above the highest probe of {@code series}, unless all are stored. */
-public void seekGap(long series) { gapSeries.add(series); }
+  public void seekGap(long series) {
+    gapSeries.add(series);
+  }
 
-/** Returns null unless {@link #seekGap} has led to a search. The gap can be empty. */
-public @Nullable SeriesGap findGap(long series) {
-  SeriesProbes group = findSeries(series);
-  return group == null || group.openCount == 0 ? null : group.gap;
-}
+  /** Returns null unless {@link #seekGap} has led to a search. The gap can be empty. */
+  public @Nullable SeriesGap findGap(long series) {
+    SeriesProbes group = findSeries(series);
+    return group == null || group.openCount == 0 ? null : group.gap;
+  }
 
-public int getProbeCount() {
+  public int getProbeCount() {
     return probes.getCount();
   }
 
@@ -170,12 +172,14 @@ public int getProbeCount() {
   }
 
   /** Like {@link #addStoredReading}. */
-public void addStoredRow(Rows rows, int row) {
-  SeriesProbes group = findSeries(rows.getSeries(row));
-  if (group != null) { addStoredRow(group, rows, row); }
-}
+  public void addStoredRow(Rows rows, int row) {
+    SeriesProbes group = findSeries(rows.getSeries(row));
+    if (group != null) {
+      addStoredRow(group, rows, row);
+    }
+  }
 
-public boolean hasFact(int probe, Fact fact) {
+  public boolean hasFact(int probe, Fact fact) {
     indexProbes();
     long keyTimestampMs = keyTimestampsMs[firstProbesOfKey[probe]];
     return switch (fact) {
@@ -262,7 +266,9 @@ public boolean hasFact(int probe, Fact fact) {
           index > group.start && compareKey(probe, probes, keyOrder[index - 1]) == 0;
       firstProbesOfKey[probe] = repeatsKey ? firstProbesOfKey[keyOrder[index - 1]] : probe;
     }
-if (gapSeries.contains(group.series)) { group.gap = new SeriesGap(probes, keyOrder[group.end - 1]); }
+    if (gapSeries.contains(group.series)) {
+      group.gap = new SeriesGap(probes, keyOrder[group.end - 1]);
+    }
   }
 
   private static void sortRange(int[] order, SeriesProbes group, IntBinaryOperator comparator) {
@@ -331,12 +337,15 @@ if (gapSeries.contains(group.series)) { group.gap = new SeriesGap(probes, keyOrd
     return mayHaveTimestamps(segment, group.series, getTimestampMs(timeOrder[group.start]), toMs);
   }
 
-  /** Returns whether {@code segment} may have a reading that is near the gap's first one, or later. */
-boolean mayBoundGap(long series, SeriesGap gap, Segment segment) {
-  return mayHaveTimestamps(segment, series, subtractSkew(gap.getMinTimestampMs()), Long.MAX_VALUE);
-}
+  /**
+   * Returns whether {@code segment} may have a reading that is near the gap's first one, or later.
+   */
+  boolean mayBoundGap(long series, SeriesGap gap, Segment segment) {
+    return mayHaveTimestamps(
+        segment, series, subtractSkew(gap.getMinTimestampMs()), Long.MAX_VALUE);
+  }
 
-private boolean mayHaveTimestamps(Segment segment, long series, long fromMs, long toMs) {
+  private boolean mayHaveTimestamps(Segment segment, long series, long fromMs, long toMs) {
     return (segment.kind() != Segment.Kind.ROWS
             || fromMs <= segment.maxSavedMs() + FastClocks.MAX_LEAD_MS
             || fastClockCheck.test(series))
@@ -359,8 +368,11 @@ private boolean mayHaveTimestamps(Segment segment, long series, long fromMs, lon
     }
   }
 
-  private void addStoredRow(SeriesProbes group, Rows rows, int row) { long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
-if (group.gap != null) { group.gap.addStoredKey(storedMs, rows.get(row, ReadingColumns.SEQUENCE)); }
+  private void addStoredRow(SeriesProbes group, Rows rows, int row) {
+    long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
+    if (group.gap != null) {
+      group.gap.addStoredKey(storedMs, rows.get(row, ReadingColumns.SEQUENCE));
+    }
     addStoredTimestamp(group, storedMs);
     int keyStart =
         findFirstIndex(
@@ -394,8 +406,10 @@ if (group.gap != null) { group.gap.addStoredKey(storedMs, rows.get(row, ReadingC
 
   /** Adds the key of a stored reading, and returns whether its other columns can matter. */
   boolean addStoredKey(SeriesProbes group, long storedMs, long sequence) {
-    if (group.gap != null) { group.gap.addStoredKey(storedMs, sequence); }
-boolean hasTimestamp = group.hasTimestampKeys && addStoredTimestamp(group, storedMs);
+    if (group.gap != null) {
+      group.gap.addStoredKey(storedMs, sequence);
+    }
+    boolean hasTimestamp = group.hasTimestampKeys && addStoredTimestamp(group, storedMs);
     return group.openCount > 0
         && (sequence == Rows.ABSENT
             ? hasTimestamp
@@ -503,7 +517,10 @@ boolean hasTimestamp = group.hasTimestampKeys && addStoredTimestamp(group, store
       return;
     }
     for (SeriesProbes group : listSeries()) {
-      for (HistoryReference.Part part : imports.listParts(group.series)) { if (group.gap != null) { group.gap.discardKeys(); }
+      for (HistoryReference.Part part : imports.listParts(group.series)) {
+        if (group.gap != null) {
+          group.gap.discardKeys();
+        }
         for (int index = group.start; index < group.end; index++) {
           if (mayMatchPart(timeOrder[index], part)) {
             addFact(timeOrder[index], Fact.UNAVAILABLE);

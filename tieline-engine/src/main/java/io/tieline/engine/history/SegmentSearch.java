@@ -16,7 +16,8 @@ import java.util.Objects;
  *
  * <p>The first pass visits the segments that have a probe's own timestamp, which settles
  * duplicates. The second visits those with near timestamps, the recent ones for used keys, and the
- * deleted ranges. Both skip a segment whose keys in the {@link KeyCache} match no probe. The third bounds each {@link SeriesGap}.
+ * deleted ranges. Both skip a segment whose keys in the {@link KeyCache} match no probe. The third
+ * bounds each {@link SeriesGap}.
  */
 final class SegmentSearch {
   /**
@@ -31,9 +32,13 @@ final class SegmentSearch {
   /** A series gets a cache entry after this much work for a reading that is not stored. */
   private static final int MIN_CACHED_COST = 2 * SERIES_COST;
 
-  private enum Pass { OWN_TIMESTAMPS, NEAR_TIMESTAMPS, GAPS }
+  private enum Pass {
+    OWN_TIMESTAMPS,
+    NEAR_TIMESTAMPS,
+    GAPS
+  }
 
-private final ReadingLookup lookup;
+  private final ReadingLookup lookup;
   private final List<Segment> segments;
   private final Rows rows = new Rows();
   private final KeyCache.View cache;
@@ -73,7 +78,8 @@ private final ReadingLookup lookup;
       if (groups.isEmpty()) {
         segmentIndex = 0;
       } else if (segment.lost()) {
-        addUnreadableSegment(segment); continue;
+        addUnreadableSegment(segment);
+        continue;
       }
       SegmentReader reader = null;
       for (; seriesIndex < groups.size(); seriesIndex++) {
@@ -81,7 +87,9 @@ private final ReadingLookup lookup;
           return;
         }
         ReadingLookup.SeriesProbes group = groups.get(seriesIndex);
-        if (pass == Pass.GAPS ? needsSegmentForGap(group, segment) : needsSegment(group, segment) && !isSettledByCache(group, segment)) {
+        if (pass == Pass.GAPS
+            ? needsSegmentForGap(group, segment)
+            : needsSegment(group, segment) && !isSettledByCache(group, segment)) {
           reader = reader == null ? opener.openSegment(segment) : reader;
           long formerCost = group.searchCost;
           readSeries(reader, segment, group);
@@ -115,29 +123,32 @@ private final ReadingLookup lookup;
   }
 
   private boolean needsSegmentForGap(ReadingLookup.SeriesProbes group, Segment segment) {
-  SeriesGap gap = Objects.requireNonNull(group.gap);
-  if (segment.kind() == Segment.Kind.DELETED_RANGES && lookup.mayBoundGap(group.series, gap, segment)) {
-    gap.discardKeys();
+    SeriesGap gap = Objects.requireNonNull(group.gap);
+    if (segment.kind() == Segment.Kind.DELETED_RANGES
+        && lookup.mayBoundGap(group.series, gap, segment)) {
+      gap.discardKeys();
+    }
+    return segment.kind() == Segment.Kind.ROWS
+        && (seeksKeys(group) || lookup.mayBoundGap(group.series, gap, segment))
+        && gap.tryStartSegment();
   }
-  return segment.kind() == Segment.Kind.ROWS
-      && (seeksKeys(group) || lookup.mayBoundGap(group.series, gap, segment))
-      && gap.tryStartSegment();
-}
 
-private void addUnreadableSegment(Segment segment) {
-  if (pass != Pass.GAPS) {
-    lookup.addUnreadableSegment(segment);
-    return;
-  }
-  for (ReadingLookup.SeriesProbes group : groups) {
-    if (group.gap != null && lookup.mayBoundGap(group.series, group.gap, segment)) {
-      group.gap.discardKeys();
+  private void addUnreadableSegment(Segment segment) {
+    if (pass != Pass.GAPS) {
+      lookup.addUnreadableSegment(segment);
+      return;
+    }
+    for (ReadingLookup.SeriesProbes group : groups) {
+      if (group.gap != null && lookup.mayBoundGap(group.series, group.gap, segment)) {
+        group.gap.discardKeys();
+      }
     }
   }
-}
 
-private boolean needsSegmentOrOlder(ReadingLookup.SeriesProbes group, Segment segment) {
-if (pass == Pass.GAPS) { return group.openCount > 0 && group.gap != null && !group.gap.isEmpty(); }
+  private boolean needsSegmentOrOlder(ReadingLookup.SeriesProbes group, Segment segment) {
+    if (pass == Pass.GAPS) {
+      return group.openCount > 0 && group.gap != null && !group.gap.isEmpty();
+    }
     return group.openCount > 0
         && (segment.kind() != Segment.Kind.ROWS
             || seeksKeys(group)
@@ -145,11 +156,14 @@ if (pass == Pass.GAPS) { return group.openCount > 0 && group.gap != null && !gro
   }
 
   private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
-return pass != Pass.OWN_TIMESTAMPS && group.hasSequences && (lookup.searchesAllKeys(group) || newerSegmentCount < RECENT_SEGMENT_COUNT);
+    return pass != Pass.OWN_TIMESTAMPS
+        && group.hasSequences
+        && (lookup.searchesAllKeys(group) || newerSegmentCount < RECENT_SEGMENT_COUNT);
   }
 
   private boolean needsSegment(ReadingLookup.SeriesProbes group, Segment segment) {
-    boolean hasTimestamp = lookup.overlapsSegment(group, segment, false); boolean secondPass = pass == Pass.NEAR_TIMESTAMPS;
+    boolean hasTimestamp = lookup.overlapsSegment(group, segment, false);
+    boolean secondPass = pass == Pass.NEAR_TIMESTAMPS;
     if (segment.kind() == Segment.Kind.DELETED_RANGES) {
       return secondPass && hasTimestamp;
     }
@@ -168,7 +182,9 @@ return pass != Pass.OWN_TIMESTAMPS && group.hasSequences && (lookup.searchesAllK
       for (RowSource source = reader.openSeries(group.series); source.readRows(rows.clear()); ) {
         lookup.addDeletedRanges(group, rows);
       }
-    } else if (pass == Pass.GAPS || group.cachedKeys == null || !readIntoCache(reader, segment, group)) {
+    } else if (pass == Pass.GAPS
+        || group.cachedKeys == null
+        || !readIntoCache(reader, segment, group)) {
       RowSource source =
           reader.openSeries(
               group.series,
@@ -200,14 +216,16 @@ return pass != Pass.OWN_TIMESTAMPS && group.hasSequences && (lookup.searchesAllK
   /** Records that the present segment is unavailable, and returns it. */
   Segment skipUnreadableSegment() {
     Segment segment = segments.get(segmentIndex);
-    addUnreadableSegment(segment); moveToNextSegment();
+    addUnreadableSegment(segment);
+    moveToNextSegment();
     return segment;
   }
 
   private void moveToNextSegment() {
     newerSegmentCount += segments.get(segmentIndex).kind() == Segment.Kind.ROWS ? 1 : 0;
     seriesIndex = 0;
-    if (--segmentIndex < 0 && pass != Pass.GAPS) { pass = pass == Pass.OWN_TIMESTAMPS ? Pass.NEAR_TIMESTAMPS : Pass.GAPS;
+    if (--segmentIndex < 0 && pass != Pass.GAPS) {
+      pass = pass == Pass.OWN_TIMESTAMPS ? Pass.NEAR_TIMESTAMPS : Pass.GAPS;
       segmentIndex = segments.size() - 1;
       newerSegmentCount = 0;
     }

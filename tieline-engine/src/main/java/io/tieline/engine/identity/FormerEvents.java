@@ -11,9 +11,9 @@ public interface FormerEvents {
   Verdict judgeEvent(int handle, Event event, int fieldCount, boolean backfill);
 
   /** Returns whether the source has any such event. */
-boolean hasSource(int handle);
+  boolean hasSource(int handle);
 
-/**
+  /**
    * Call this for each entry with verdicts, with the wall-clock time before which stored events are
    * deleted.
    */

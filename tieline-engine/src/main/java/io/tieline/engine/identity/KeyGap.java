@@ -48,7 +48,8 @@ final class KeyGap {
   }
 
   static boolean isWorthKeeping(long[] gap, int offset, long nowMs) {
-    return gap[offset + START] < gap[offset + END] && nowMs - gap[offset + USE_MS] < IDLE_TIMEOUT_MS;
+    return gap[offset + START] < gap[offset + END]
+        && nowMs - gap[offset + USE_MS] < IDLE_TIMEOUT_MS;
   }
 
   /** Returns the distance from an event's key to the end of the gap; 0 if it is outside. */
@@ -64,7 +65,8 @@ final class KeyGap {
   }
 
   /** Offers the free keys from {@code start} up to {@code end}. */
-  static void openGap(long[] gap, int offset, long start, long end, long minTimestampMs, long nowMs) {
+  static void openGap(
+      long[] gap, int offset, long start, long end, long minTimestampMs, long nowMs) {
     long length = gap[offset + END] - gap[offset + START];
     // The usual step of a slow source must not replace the gap of its backlog.
     if (end - start >= length - length / 4 || nowMs - gap[offset + USE_MS] > REPLACEMENT_DELAY_MS) {

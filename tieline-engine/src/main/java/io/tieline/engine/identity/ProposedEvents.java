@@ -97,7 +97,8 @@ public final class ProposedEvents {
       // Without a branch, because one batch can have sources of both kinds.
       long unnumbered = sequence >> (Long.SIZE - 1);
       long skippedCount =
-          ((timestampMs - timestampMarkMs) & unnumbered | (sequence - sequenceMark) & ~unnumbered) - 1;
+          ((timestampMs - timestampMarkMs) & unnumbered | (sequence - sequenceMark) & ~unnumbered)
+              - 1;
       long maxSkippedCount =
           KeyGap.MAX_USUAL_STEP_MS & unnumbered | KeyGap.MAX_USUAL_SEQUENCE_STEP & ~unnumbered;
       if ((header & STATUS_MASK) != status
@@ -153,10 +154,15 @@ public final class ProposedEvents {
     handle = source;
     int offset = source * ROW_LENGTH;
     if ((rows[offset + HEADER] & EXTENDED) != 0) {
-      System.arraycopy(extensions.getPage(source), extensions.getOffset(source), state, 0, EXTENSION_LENGTH);
+      System.arraycopy(
+          extensions.getPage(source), extensions.getOffset(source), state, 0, EXTENSION_LENGTH);
     } else {
       Marks.resetMarks(
-          state, 0, rows[offset + Marks.GENERATION], rows[offset + Marks.SEQUENCE], rows[offset + Marks.TIMESTAMP_MS]);
+          state,
+          0,
+          rows[offset + Marks.GENERATION],
+          rows[offset + Marks.SEQUENCE],
+          rows[offset + Marks.TIMESTAMP_MS]);
       state[LAST_ARRIVAL] = getLastPosition();
       state[NEXT_SEARCH_MS] = 0;
       KeyGap.clearGap(state, GAP);
@@ -170,14 +176,22 @@ public final class ProposedEvents {
         state[LAST_ARRIVAL] != lastPosition
             || state[NEXT_SEARCH_MS] > nowMs
             || KeyGap.isWorthKeeping(state, GAP, nowMs)
-            || !Marks.matchesEvent(state, 0, state[Marks.GENERATION], state[Marks.SEQUENCE], state[Marks.TIMESTAMP_MS]);
+            || !Marks.matchesEvent(
+                state,
+                0,
+                state[Marks.GENERATION],
+                state[Marks.SEQUENCE],
+                state[Marks.TIMESTAMP_MS]);
     if (extended) {
-      System.arraycopy(state, 0, extensions.getPage(handle), extensions.getOffset(handle), EXTENSION_LENGTH);
+      System.arraycopy(
+          state, 0, extensions.getPage(handle), extensions.getOffset(handle), EXTENSION_LENGTH);
     } else {
       System.arraycopy(state, 0, rows, offset, HEADER);
     }
     rows[offset + HEADER] =
-        lastPosition << POSITION_SHIFT | rows[offset + HEADER] & STATUS_MASK & ~EXTENDED | (extended ? EXTENDED : 0);
+        lastPosition << POSITION_SHIFT
+            | rows[offset + HEADER] & STATUS_MASK & ~EXTENDED
+            | (extended ? EXTENDED : 0);
   }
 
   private long getLastPosition() {
@@ -185,7 +199,8 @@ public final class ProposedEvents {
   }
 
   /** Returns whether an event gets {@link Verdict#NEW} by the marks alone. */
-  public boolean isCertainlyNew(long generation, long sequence, long timestampMs, boolean allowsRestarts) {
+  public boolean isCertainlyNew(
+      long generation, long sequence, long timestampMs, boolean allowsRestarts) {
     // Until the restart is shown, the display needs the look-up's evidence of it.
     return Marks.isAboveMarks(state, 0, generation, sequence, timestampMs)
         || (allowsRestarts
@@ -219,7 +234,9 @@ public final class ProposedEvents {
     long sequence = stage.values[EventStage.SEQUENCES + index];
     long timestampMs = stage.values[EventStage.TIMESTAMPS + index];
     long key = KeyGap.encodeKey(sequence, timestampMs);
-    long mark = KeyGap.encodeKey(sequence == NULL ? NULL : state[Marks.SEQUENCE], state[Marks.TIMESTAMP_MS]);
+    long mark =
+        KeyGap.encodeKey(
+            sequence == NULL ? NULL : state[Marks.SEQUENCE], state[Marks.TIMESTAMP_MS]);
     long distance = mark - key;
     EventChain.Cursor cursor = chain.cursor.moveTo(getLastPosition());
     for (int step = 0; step < MAX_CHAIN_STEP_COUNT && cursor.readNextEvent(1); step++) {
@@ -243,7 +260,8 @@ public final class ProposedEvents {
   }
 
   private static boolean isEqual(Rows row, EventStage stage, int index, int fieldCount) {
-    boolean equal = row.get(0, ReadingColumns.TIMESTAMP) == stage.values[EventStage.TIMESTAMPS + index];
+    boolean equal =
+        row.get(0, ReadingColumns.TIMESTAMP) == stage.values[EventStage.TIMESTAMPS + index];
     for (int field = 0; equal && field < fieldCount; field++) {
       equal =
           row.get(0, ReadingColumns.FIRST_FIELD + field)
@@ -254,26 +272,41 @@ public final class ProposedEvents {
 
   /** {@code distance} is that to the next saved key. */
   private Verdict judgeFreeKey(long sequence, long timestampMs, long distance, long silentAfterMs) {
-    return sequence != NULL || VerdictRules.fillsGap(identities, handle, timestampMs, distance, silentAfterMs)
+    return sequence != NULL
+            || VerdictRules.fillsGap(identities, handle, timestampMs, distance, silentAfterMs)
         ? Verdict.NEW
         : Verdict.POSSIBLE_RESTART;
   }
 
-  /** Records that the event at {@code position}, which first had {@code arrivalPosition}, is saved. */
+  /**
+   * Records that the event at {@code position}, which first had {@code arrivalPosition}, is saved.
+   */
   public void saveEvent(
-      long generation, long sequence, long timestampMs, long position, long arrivalPosition, long nowMs) {
+      long generation,
+      long sequence,
+      long timestampMs,
+      long position,
+      long arrivalPosition,
+      long nowMs) {
     long key = KeyGap.encodeKey(sequence, timestampMs);
     long skippedCount =
-        (sequence == NULL ? timestampMs - state[Marks.TIMESTAMP_MS] : sequence - state[Marks.SEQUENCE]) - 1;
+        (sequence == NULL
+                ? timestampMs - state[Marks.TIMESTAMP_MS]
+                : sequence - state[Marks.SEQUENCE])
+            - 1;
     if (generation > state[Marks.GENERATION]) {
       KeyGap.clearGap(state, GAP);
     } else if (generation == state[Marks.GENERATION] && skippedCount < 0) {
       KeyGap.splitGap(state, GAP, key, nowMs);
     } else if (generation == state[Marks.GENERATION]
-        && skippedCount > (sequence == NULL ? KeyGap.MAX_USUAL_STEP_MS : KeyGap.MAX_USUAL_SEQUENCE_STEP)) {
+        && skippedCount
+            > (sequence == NULL ? KeyGap.MAX_USUAL_STEP_MS : KeyGap.MAX_USUAL_SEQUENCE_STEP)) {
       KeyGap.openGap(state, GAP, key - skippedCount, key, 0, nowMs);
     }
-    chain.linkEvent(position, getLastPosition(), Marks.isAboveMarks(state, 0, generation, sequence, timestampMs));
+    chain.linkEvent(
+        position,
+        getLastPosition(),
+        Marks.isAboveMarks(state, 0, generation, sequence, timestampMs));
     Marks.addEvent(state, 0, generation, sequence, timestampMs);
     state[LAST_ARRIVAL] = Math.max(state[LAST_ARRIVAL], arrivalPosition);
     storeSource(position, nowMs);
@@ -290,7 +323,8 @@ public final class ProposedEvents {
     long endKey = Math.min(gap.getEndKey(), mark);
     if (gap.getGeneration() == state[Marks.GENERATION] && endKey > gap.getStartKey()) {
       long shift = gap.isNumbered() ? 0 : Long.MIN_VALUE;
-      KeyGap.openGap(state, GAP, gap.getStartKey() + shift, endKey + shift, gap.getMinTimestampMs(), nowMs);
+      KeyGap.openGap(
+          state, GAP, gap.getStartKey() + shift, endKey + shift, gap.getMinTimestampMs(), nowMs);
     }
     state[NEXT_SEARCH_MS] = nowMs + GAP_SEARCH_INTERVAL_MS;
     storeSource(getLastPosition(), nowMs);

@@ -3,7 +3,6 @@ package io.tieline.engine.identity;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Event;
 import io.tieline.engine.history.ReadingLookup;
-
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventStage;
 import java.util.Arrays;
@@ -11,9 +10,9 @@ import java.util.Arrays;
 /** Events of one batch that wait for a look-up. Each is the probe with its own index. */
 public final class UndecidedEvents {
   /** Bounds the task that judges them, and fits in a batch with any number of fields. */
-private static final int MAX_COUNT = 2_048;
+  private static final int MAX_COUNT = 2_048;
 
-private static final int HANDLE = 0;
+  private static final int HANDLE = 0;
   private static final int SERIES = 1;
   private static final int BATCH_INDEX = 2;
   private static final int ARRIVAL_POSITION = 3;
@@ -123,8 +122,8 @@ private static final int HANDLE = 0;
   private long[] rows = new long[0];
   private int count;
 
-/** The look-up lacks the events from this position on. */
-private long firstUnsearchedPosition;
+  /** The look-up lacks the events from this position on. */
+  private long firstUnsearchedPosition;
 
   public UndecidedEvents(int typeIndex, int fieldCount, boolean backfill, boolean allowsRestarts) {
     this.typeIndex = typeIndex;
@@ -140,7 +139,7 @@ private long firstUnsearchedPosition;
   public void addEvent(
       EventStage stage, int index, long series, long position, Verdict verdictIfNew) {
     stage.decodeColumns(EventStage.HANDLES, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
-int offset = count++ * (FIRST_FIELD + fieldCount);
+    int offset = count++ * (FIRST_FIELD + fieldCount);
     if (offset == rows.length) {
       rows = Arrays.copyOf(rows, 2 * count * (FIRST_FIELD + fieldCount));
     }
@@ -166,7 +165,9 @@ int offset = count++ * (FIRST_FIELD + fieldCount);
   }
 
   /** Returns whether further events need a look-up of their own. */
-public boolean isFull() { return count >= MAX_COUNT; }
+  public boolean isFull() {
+    return count >= MAX_COUNT;
+  }
 
   public Cursor getEvent(int index) {
     return new Cursor(index);
@@ -188,11 +189,15 @@ public boolean isFull() { return count >= MAX_COUNT; }
     return backfill;
   }
 
-  public long getFirstUnsearchedPosition() { return firstUnsearchedPosition; }
+  public long getFirstUnsearchedPosition() {
+    return firstUnsearchedPosition;
+  }
 
-public void setFirstUnsearchedPosition(long position) { firstUnsearchedPosition = position; }
+  public void setFirstUnsearchedPosition(long position) {
+    firstUnsearchedPosition = position;
+  }
 
-public ReadingLookup getLookup() {
+  public ReadingLookup getLookup() {
     return lookup;
   }
 }

@@ -4,6 +4,7 @@ import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventStage;
 import io.tieline.protocol.ingest.HandleChecksum;
 import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +14,22 @@ final class HandleVerifier {
   private final EventBatchReader reader = new EventBatchReader();
   private final EventStage stage = new EventStage();
 
-  /** Returns their sum, and writes each to {@code output} unless that is null. */
-  long sumChecksums(IngestTarget target, ByteBuffer batch, @Nullable WireWriter output) {
-    long sum = 0;
+  /** Returns the number of events, or throws {@link MalformedDataException}. */
+  int openBatch(ByteBuffer batch) {
     stage.openBatch(reader.openBatch(batch));
+    return reader.getCount();
+  }
+
+  void closeBatch() {
+    reader.closeBatch();
+  }
+
+  /**
+   * Returns the sum for the open batch, and writes each value to {@code output} unless that is
+   * null.
+   */
+  long sumChecksums(IngestTarget target, @Nullable WireWriter output) {
+    long sum = 0;
     for (int start = 0; start < reader.getCount(); start += EventStage.CAPACITY) {
       stage.selectEvents(start, EventStage.CAPACITY);
       stage.decodeColumns(EventStage.HANDLES, EventStage.HANDLES + EventStage.CAPACITY);
@@ -28,7 +41,6 @@ final class HandleVerifier {
         }
       }
     }
-    reader.closeBatch();
     return sum;
   }
 }

@@ -16,7 +16,8 @@ public final class IngestService {
   public IngestService(EventLoop loop, IngestTargets targets) {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
     backfillPacer = new BackfillPacer(loop);
-    HandleVerifier handles = new HandleVerifier(); OwnerAnnouncer announcer = new OwnerAnnouncer(loop, targets);
+    HandleVerifier handles = new HandleVerifier();
+    OwnerAnnouncer announcer = new OwnerAnnouncer(loop, targets);
     loop.listen(
         Service.INGEST,
         connection ->

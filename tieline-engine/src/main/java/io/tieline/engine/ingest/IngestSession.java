@@ -1,7 +1,6 @@
 package io.tieline.engine.ingest;
 
 import io.tieline.protocol.cluster.EditVersions;
-import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedPresence;
@@ -41,7 +40,8 @@ final class IngestSession implements ConnectionListener {
   private final Int2ObjectHashMap<EditVersions> announcedVersions = new Int2ObjectHashMap<>();
   private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
-  private final HandleVerifier handles; private final OwnerAnnouncer announcer;
+  private final HandleVerifier handles;
+  private final OwnerAnnouncer announcer;
   private int announcedIntervalMs;
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
@@ -53,7 +53,9 @@ final class IngestSession implements ConnectionListener {
       long[] eventCounts,
       BatchPacer pacer,
       BackfillPacer backfillPacer,
-      HandleVerifier handles, OwnerAnnouncer announcer) { this.announcer = announcer;
+      HandleVerifier handles,
+      OwnerAnnouncer announcer) {
+    this.announcer = announcer;
     this.handles = handles;
     this.backfillPacer = backfillPacer;
     this.pacer = pacer;
@@ -104,7 +106,7 @@ final class IngestSession implements ConnectionListener {
     boolean backfill = frame.readBoolean();
     long checksumSum = frame.readLong();
     ByteBuffer batch = frame.readBuffer(frame.readVarInt());
-    int eventCount = EventBatchCodec.validate(batch);
+    int eventCount = handles.openBatch(batch);
     BatchReply reply = new BatchReply(partitionId, number, eventCount, target, feed);
     int intervalMs = pacer.recordBatch(loop.getNowNs());
     if (intervalMs != announcedIntervalMs) {
@@ -118,10 +120,9 @@ final class IngestSession implements ConnectionListener {
       reply.onRefused(EventResult.OWNER_UNREACHABLE);
     } else if (pendingCount > MAX_PENDING_BATCHES) {
       reply.onRefused(EventResult.OVERLOADED);
-    } else if (handles.sumChecksums(target, batch, null) != checksumSum) {
+    } else if (handles.sumChecksums(target, null) != checksumSum) {
       handles.sumChecksums(
           target,
-          batch,
           reply
               .startRefusal(IngestMessage.HANDLES_DIFFER, EventResult.DEPARTED)
               .writeVarLong(eventCount));
@@ -133,9 +134,12 @@ final class IngestSession implements ConnectionListener {
         target.submit(feed, false, batch, reply);
       }
     }
+    handles.closeBatch();
   }
 
-  void answerQuery(int partitionId, @Nullable IngestTarget target, String feed) { if (target == null) { announcer.addQuery(this, partitionId, feed);
+  void answerQuery(int partitionId, @Nullable IngestTarget target, String feed) {
+    if (target == null) {
+      announcer.addQuery(this, partitionId, feed);
       startReply(IngestMessage.NOT_OWNER, partitionId)
           .writeString(targets.getOwnerHint(partitionId));
       String stopMessage = targets.findStopMessage(partitionId);

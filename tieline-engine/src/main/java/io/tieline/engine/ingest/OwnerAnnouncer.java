@@ -29,7 +29,8 @@ final class OwnerAnnouncer {
   private final Timer timer;
 
   /** Each session's last query, oldest first. */
-  private final Map<Integer, SequencedMap<IngestSession, Query>> queriesByPartition = new LinkedHashMap<>();
+  private final Map<Integer, SequencedMap<IngestSession, Query>> queriesByPartition =
+      new LinkedHashMap<>();
 
   OwnerAnnouncer(EventLoop loop, IngestTargets targets) {
     this.loop = loop;
@@ -38,7 +39,8 @@ final class OwnerAnnouncer {
   }
 
   void addQuery(IngestSession session, int partitionId, String feed) {
-    if (queriesByPartition.size() < MAX_PARTITION_COUNT || queriesByPartition.containsKey(partitionId)) {
+    if (queriesByPartition.size() < MAX_PARTITION_COUNT
+        || queriesByPartition.containsKey(partitionId)) {
       queriesByPartition
           .computeIfAbsent(partitionId, _ -> new LinkedHashMap<>())
           .putLast(session, new Query(feed, loop.getNowNs()));

@@ -75,7 +75,8 @@ public final class LegacySources implements FormerEvents {
     return SequenceTracker.getHeadTimestampMs(rows, handle * ROW_LENGTH);
   }
 
-  @Override public boolean hasSource(int handle) {
+  @Override
+  public boolean hasSource(int handle) {
     return handle < handleLimit && SequenceTracker.hasEvents(rows, handle * ROW_LENGTH);
   }
 

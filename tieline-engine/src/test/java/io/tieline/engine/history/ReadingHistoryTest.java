@@ -50,7 +50,9 @@ class ReadingHistoryTest {
     ReadingLookup lookup = new ReadingLookup(1);
     int probe = lookup.addProbe(history.getSeries(0), 0, 1, 1_000, new long[] {5}, 0, 1);
 
-    Rows rows = new Rows(); history.listUnsealedBatches().getFirst().readRows(0, 1, rows); lookup.addStoredRow(rows, 0);
+    Rows rows = new Rows();
+    history.listUnsealedBatches().getFirst().readRows(0, 1, rows);
+    lookup.addStoredRow(rows, 0);
 
     assertThat(lookup.hasFact(probe, ReadingLookup.Fact.EQUAL)).isTrue();
   }

@@ -66,6 +66,18 @@ final class Lane {
     }
   }
 
+  /**
+   * Seals the batch being filled and leaves the queue's list, or returns false. Backfill keeps
+   * filling behind an unanswered batch, because a busy owner can least afford many small ones.
+   */
+  boolean trySealForSending() {
+    listed = stream.isBackfill() && builder != null && !batches.isEmpty();
+    if (!listed) {
+      sealBatch();
+    }
+    return !listed;
+  }
+
   /** Encodes the batch being filled, if there is one, and queues it. */
   void sealBatch() {
     if (builder != null) {

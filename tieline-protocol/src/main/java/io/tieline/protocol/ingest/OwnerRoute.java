@@ -13,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  * Finds and follows the owner of one partition.
  *
  * <p>The route starts at the directory's guess. When that node refuses, closes the connection or
- * makes no progress for 150 ms, every replica is queried, and the route moves to the one that claims the partition, at once or as soon as it takes over. Batches stay with a slow owner until then, so a search resends
- * nothing.
+ * makes no progress for 150 ms, every replica is queried, and the route moves to the one that
+ * claims the partition, at once or as soon as it takes over. Batches stay with a slow owner until
+ * then, so a search resends nothing.
  *
  * <p>The route of an HTTP feed also sends at once to the successor that a former owner names, while
  * the search goes on. Across sites that saves the feed's proof a round trip.
  */
 final class OwnerRoute {
   private static final long SEARCH_DELAY_NS = 150_000_000L;
-  private static final long QUERY_INTERVAL_NS = 400_000_000L; private static final long MIN_SEARCH_INTERVAL_NS = 25_000_000L;
+  private static final long QUERY_INTERVAL_NS = 400_000_000L;
+  private static final long MIN_SEARCH_INTERVAL_NS = 25_000_000L;
   static final long STALL_DELAY_NS = 600_000_000L;
   private static final long MIN_VERIFICATION_INTERVAL_NS = 100_000_000L;
 
@@ -31,10 +33,11 @@ final class OwnerRoute {
   private final IngestRouter router;
   private final int partitionId;
   private @Nullable NodeChannel channel;
-  /** Those that have had a query since {@link #lastQueryNs}. */
-private final Set<NodeChannel> queriedChannels = new HashSet<>();
 
-private boolean usable = true;
+  /** Those that have had a query since {@link #lastQueryNs}. */
+  private final Set<NodeChannel> queriedChannels = new HashSet<>();
+
+  private boolean usable = true;
   private boolean followsHints;
 
   /** Whether {@link #channel} comes from a hint, and its node has not claimed the partition yet. */
@@ -42,7 +45,8 @@ private boolean usable = true;
 
   private String ownerHint = "";
   private String stopMessage = "";
-  private long nextQueryNs; private long lastQueryNs;
+  private long nextQueryNs;
+  private long lastQueryNs;
   private long nextVerificationNs;
 
   /** Since when an answer from the owner is due; 0 if none is. */
@@ -90,7 +94,7 @@ private boolean usable = true;
     }
   }
 
-  void recordProgress(boolean moreExpected) { 
+  void recordProgress(boolean moreExpected) {
     waitingSinceNs = moreExpected ? router.loop.getNowNs() : 0;
   }
 
@@ -113,7 +117,8 @@ private boolean usable = true;
   }
 
   /** Stops sending until a node claims the partition. */
-  void suspendRoute() { endSearch();
+  void suspendRoute() {
+    endSearch();
     usable = false;
   }
 
@@ -124,8 +129,10 @@ private boolean usable = true;
       router.directory.reportNotOwner(partitionId, source.node.name(), hint);
     }
     boolean hasNewHint = !hint.isEmpty() && !hint.equals(ownerHint);
-if (hasNewHint) { ownerHint = hint; }
-return hasNewHint || source == channel;
+    if (hasNewHint) {
+      ownerHint = hint;
+    }
+    return hasNewHint || source == channel;
   }
 
   /** Moves a suspended route to the hinted node, once per search, and returns whether it did. */
@@ -154,7 +161,8 @@ return hasNewHint || source == channel;
         router.directory.reportNotOwner(partitionId, channel.node.name(), source.node.name());
       }
       channel = source;
-      recordProgress(true); endSearch();
+      recordProgress(true);
+      endSearch();
     }
     usable |= source == channel;
     unconfirmed &= source != channel;
@@ -171,13 +179,20 @@ return hasNewHint || source == channel;
    * @param feed a feed that waits for a token, which the owner's claim then carries; or empty
    */
   boolean searchOwner(String feed) {
-    if (!isSearching()) { endSearch(); return true; }
+    if (!isSearching()) {
+      endSearch();
+      return true;
+    }
     ClusterMap map = router.directory.getMap();
     PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
     if (map == null || partition == null) {
       return false;
     }
-    if (router.loop.getNowNs() >= nextQueryNs) { lastQueryNs = router.loop.getNowNs(); nextQueryNs = lastQueryNs + QUERY_INTERVAL_NS; queriedChannels.clear(); }
+    if (router.loop.getNowNs() >= nextQueryNs) {
+      lastQueryNs = router.loop.getNowNs();
+      nextQueryNs = lastQueryNs + QUERY_INTERVAL_NS;
+      queriedChannels.clear();
+    }
     Set<String> candidates = new LinkedHashSet<>(partition.replicas());
     candidates.add(ownerHint);
     for (String name : candidates) {
@@ -204,9 +219,11 @@ return hasNewHint || source == channel;
   }
 
   /** An earlier claim has used up its query, so a new search must ask again. */
-private void endSearch() { nextQueryNs = Math.min(nextQueryNs, lastQueryNs + MIN_SEARCH_INTERVAL_NS); }
+  private void endSearch() {
+    nextQueryNs = Math.min(nextQueryNs, lastQueryNs + MIN_SEARCH_INTERVAL_NS);
+  }
 
-/** Lets the next {@link #searchOwner} query at once. */
+  /** Lets the next {@link #searchOwner} query at once. */
   void resetQueryDelay() {
     nextQueryNs = 0;
   }

@@ -32,6 +32,12 @@ final class PartitionQueue {
 
   private static final long REFUSAL_PAUSE_NS = 20_000_000L;
 
+  /**
+   * Hundreds of clients can have a backlog at once, and each refusal costs the owner a batch's
+   * transfer.
+   */
+  private static final long MAX_BACKFILL_PAUSE_NS = 320_000_000L;
+
   /** How long the search for an owner continues after the last use. */
   private static final long ACTIVE_NS = 2_000_000_000L;
 
@@ -69,6 +75,7 @@ final class PartitionQueue {
   private long nextPosition;
   private long currentResumeNs;
   private long backfillResumeNs;
+  private long backfillPauseNs;
   private long activeUntilNs;
   private long nextSealNs;
 
@@ -272,7 +279,7 @@ final class PartitionQueue {
         && nowNs >= currentResumeNs
         && channel.prepareSend()) {
       if (nowNs >= nextSealNs) {
-        sealBatches();
+        openLanes.removeIf(Lane::trySealForSending);
         nextSealNs = nowNs + channel.batchIntervalNs;
       } else if (!openLanes.isEmpty()) {
         router.scheduleFlush(this);
@@ -376,6 +383,7 @@ final class PartitionQueue {
     if (batch != null) {
       sentBatches.remove(number);
       window.onApplied(batch.getCount(), bufferedCount, router.loop.getNowNs());
+      backfillPauseNs /= batch.isBackfill() ? 2 : 1;
       if (!waitingBatches.isEmpty() || !openLanes.isEmpty()) {
         router.scheduleFlush(this);
       }
@@ -408,9 +416,18 @@ final class PartitionQueue {
     } else if (batch.isBackfill()) {
       // The owner is working on other backfill, so the route has not stalled.
       route.recordProgress(true);
-      backfillResumeNs = router.loop.getNowNs() + REFUSAL_PAUSE_NS;
+      pauseBackfill();
     } else {
       currentResumeNs = router.loop.getNowNs() + REFUSAL_PAUSE_NS;
+    }
+  }
+
+  private void pauseBackfill() {
+    long nowNs = router.loop.getNowNs();
+    if (nowNs >= backfillResumeNs) {
+      backfillPauseNs = Math.clamp(2 * backfillPauseNs, REFUSAL_PAUSE_NS, MAX_BACKFILL_PAUSE_NS);
+      backfillResumeNs =
+          nowNs + router.loop.getRandom().nextLong(backfillPauseNs / 2, backfillPauseNs);
     }
   }
 

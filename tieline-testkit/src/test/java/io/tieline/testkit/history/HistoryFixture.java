@@ -269,7 +269,8 @@ final class HistoryFixture {
             0,
             1));
     CompletableFuture<ReadingLookup> result = new CompletableFuture<>();
-    assertThat(getHistory(owner).lookUpReadings(lookup, () -> {}, () -> result.complete(lookup))).isTrue();
+    assertThat(getHistory(owner).lookUpReadings(lookup, () -> {}, () -> result.complete(lookup)))
+        .isTrue();
     return result;
   }
 

@@ -54,6 +54,37 @@ class IngestRouterTest {
     assertThat(client.getSentFrameCount()).isLessThan(260);
   }
 
+  @Test
+  void findsASuccessorWithoutPollingTheReplicas() {
+    gateway.writeFor(200, "a1");
+    cluster.getNode("a-1").pause();
+    gateway.writeEvent("a1");
+    gateway.writeFor(300);
+    long frameCount = client.getSentFrameCount();
+    gateway.writeFor(1_000);
+    assertThat(client.getSentFrameCount() - frameCount).isLessThan(12);
+
+    local.owner = "a-3";
+    gateway.writeFor(20);
+
+    assertThat(gateway.writes).allMatch(write -> write.result == SAVED);
+  }
+
+  @Test
+  void backsOffFromAnOwnerThatRefusesBackfill() {
+    ScriptedGateway backlog = new ScriptedGateway(cluster, router, "", true);
+    local.refusesBackfill = true;
+    backlog.writeFor(1_000, "a1");
+    long frameCount = client.getSentFrameCount();
+    backlog.writeFor(2_000, "a1");
+    assertThat(client.getSentFrameCount() - frameCount).isLessThan(50);
+
+    local.refusesBackfill = false;
+    backlog.writeFor(400);
+
+    assertThat(backlog.writes).allMatch(write -> write.result == SAVED);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"kill", "power loss", "pause"})
   void followsAFailoverInOrder(String fault) {

@@ -77,6 +77,45 @@ final class VerdictOrderTest {
   }
 
   @Test
+  void recentResendsAndLateReadingsNeedNoLookup() {
+    Reading first = cluster.createCurrentReading("M1", 1, 10);
+    Reading third = cluster.createCurrentReading("M1", 3, 10);
+    cluster.save(first, third);
+    Reading late = cluster.createCurrentReading("M1", 2, 20);
+    partition.stalled = true;
+    List<EventResult> results = submitReadings(third, late, first, late);
+
+    partition.commitProposals();
+
+    assertThat(results).containsExactly(DUPLICATE, SAVED_NOT_SHOWN, DUPLICATE, DUPLICATE);
+  }
+
+  @Test
+  void oneLookupFindsTheGapThatAFailoverHasLost() {
+    Reading[] readings =
+        LongStream.range(0, 100)
+            .mapToObj(sequence -> cluster.createCurrentReading("M1", sequence, 10))
+            .toArray(Reading[]::new);
+    cluster.save(readings[0], readings[50], readings[99]);
+    // The readings are then in a segment.
+    cluster.runForMs(10_000);
+    partition.failOver();
+    cluster.runForMs(300);
+    assertThat(cluster.save(readings[1])).containsExactly(SAVED_NOT_SHOWN);
+    partition.stalled = true;
+    List<EventResult> results = submitReadings(readings[2], readings[49]);
+
+    partition.commitProposals();
+
+    assertThat(results).containsExactly(SAVED_NOT_SHOWN, SAVED_NOT_SHOWN);
+    partition.stalled = false;
+    assertThat(
+            cluster.save(
+                readings[0], readings[1], readings[2], readings[49], readings[50], readings[99]))
+        .containsOnly(DUPLICATE);
+  }
+
+  @Test
   void aNewTermDiscardsLookupsAndUncommittedOriginals() {
     partition.stalled = true;
     submitReadings(createReading("M1", 1, 10));

@@ -93,7 +93,8 @@ final class StoredReadings {
     lookup.addProbe(
         location.series(), 0, sequence, timestampMs, MeterGateway.createFields(meter), 0, 1);
     CompletableFuture<Boolean> done = new CompletableFuture<>();
-    assertThat(location.history().lookUpReadings(lookup, () -> {}, () -> done.complete(true))).isTrue();
+    assertThat(location.history().lookUpReadings(lookup, () -> {}, () -> done.complete(true)))
+        .isTrue();
     cluster.waitForResult(done);
     return Stream.of(
             ReadingLookup.Fact.EQUAL, ReadingLookup.Fact.DELETED, ReadingLookup.Fact.UNAVAILABLE)

@@ -40,10 +40,10 @@ final class BatchProposer {
   private static final int MAX_PENDING_BATCH_COUNT = 16_384;
   private static final int MAX_PENDING_BACKFILL_BATCH_COUNT = 2_048;
 
-/** Covers the resends of a gateway, and a reading that its successor has overtaken. */
-private static final int CHAIN_RETENTION_MS = 8_000;
+  /** Covers the resends of a gateway, and a reading that its successor has overtaken. */
+  private static final int CHAIN_RETENTION_MS = 8_000;
 
-private static final int MAX_CHAIN_EVENT_COUNT = 1 << 20;
+  private static final int MAX_CHAIN_EVENT_COUNT = 1 << 20;
 
   /**
    * A submission that waits for the entry at {@code index}.
@@ -52,12 +52,15 @@ private static final int MAX_CHAIN_EVENT_COUNT = 1 << 20;
    * @param events the submission's events in the entry, after their look-up; null for its batch
    */
   private record Part(
-      long index, EventChain.@Nullable Entry batch, Submission submission, @Nullable List<Cursor> events) {}
+      long index,
+      EventChain.@Nullable Entry batch,
+      Submission submission,
+      @Nullable List<Cursor> events) {}
 
   /** The chain keeps the events from {@code appliedPosition} on until the look-up ends. */
-private record Lookup(Submission submission, long appliedPosition) {}
+  private record Lookup(Submission submission, long appliedPosition) {}
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final Replica replica;
   private final ActorGraph graph;
   private final OwnerLog log;
@@ -88,7 +91,7 @@ private final EventLoop loop;
     this.log = log;
     this.history = history;
     chain = new EventChain(loop.varyConstant(CHAIN_RETENTION_MS, 0, 4_000), MAX_CHAIN_EVENT_COUNT);
-judge = new EventJudge(graph, chain, () -> doubtfulPartCount = parts.size());
+    judge = new EventJudge(graph, chain, () -> doubtfulPartCount = parts.size());
   }
 
   /** Implements {@link io.tieline.protocol.ingest.IngestTarget#submit}. */
@@ -104,7 +107,7 @@ judge = new EventJudge(graph, chain, () -> doubtfulPartCount = parts.size());
       codes = new byte[2 * Integer.highestOneBit(eventCount)];
     }
     EventChain.Entry entry = addToChain(batch);
-if (!graph.runGuarded(
+    if (!graph.runGuarded(
         () ->
             undecided =
                 judge.judgeBatch(reader, backfill, replica.getMedianWallClockMs(), codes))) {
@@ -112,7 +115,9 @@ if (!graph.runGuarded(
       return;
     }
     if (hasEffectiveEvent(eventCount)) {
-      proposeEvents(submission, batch, entry, null); } else { chain.removeLastBatch();
+      proposeEvents(submission, batch, entry, null);
+    } else {
+      chain.removeLastBatch();
       for (int index = 0; index < eventCount; index++) {
         submission.setResult(index, Verdict.fromCode(codes[index]).getResult().ordinal());
       }
@@ -129,11 +134,12 @@ if (!graph.runGuarded(
   }
 
   private EventChain.Entry addToChain(ByteBuffer batch) {
-  return chain.addBatch(
-      Objects.requireNonNull(graph.getSources().getHistory().createBatch(batch, 0, null)), log.getTimeMs());
-}
+    return chain.addBatch(
+        Objects.requireNonNull(graph.getSources().getHistory().createBatch(batch, 0, null)),
+        log.getTimeMs());
+  }
 
-private boolean isOverloaded(boolean backfill) {
+  private boolean isOverloaded(boolean backfill) {
     int maxBatchCount =
         backfill
             ? loop.varyConstant(MAX_PENDING_BACKFILL_BATCH_COUNT, 2, 8)
@@ -157,7 +163,9 @@ private boolean isOverloaded(boolean backfill) {
   private boolean startLookup(Submission submission, UndecidedEvents events) {
     boolean started =
         history.lookUpReadings(
-            events.getLookup(), () -> events.setFirstUnsearchedPosition(chain.getAppliedPosition()), () -> {
+            events.getLookup(),
+            () -> events.setFirstUnsearchedPosition(chain.getAppliedPosition()),
+            () -> {
               if (lookups.remove(events) != null) {
                 completeLookup(submission, events);
                 submission.completePart();
@@ -194,14 +202,18 @@ private boolean isOverloaded(boolean backfill) {
     WireWriter batch = new WireWriter();
     EventBatchCodec.encode(columns, batch);
     EventChain.Entry entry = addToChain(batch.toBuffer());
-judge.recordLoggedEvents(effectiveEvents, codes, submission.backfill, replica.getMedianWallClockMs());
-reader.openBatch(batch.toBuffer());
-proposeEvents(submission, batch.toBuffer(), entry, effectiveEvents);
+    judge.recordLoggedEvents(
+        effectiveEvents, codes, submission.backfill, replica.getMedianWallClockMs());
+    reader.openBatch(batch.toBuffer());
+    proposeEvents(submission, batch.toBuffer(), entry, effectiveEvents);
     reader.closeBatch();
   }
 
   private void proposeEvents(
-      Submission submission, ByteBuffer batch, EventChain.Entry entry, @Nullable List<Cursor> events) {
+      Submission submission,
+      ByteBuffer batch,
+      EventChain.Entry entry,
+      @Nullable List<Cursor> events) {
     VerdictCodec.writeVerdicts(encodedVerdicts.reset(), codes, reader.getCount());
     log.startEntry(EntryType.EVENTS)
         .writeString(submission.feed)
@@ -224,7 +236,11 @@ proposeEvents(submission, batch.toBuffer(), entry, effectiveEvents);
     }
   }
 
-  private void addPart(long index, EventChain.@Nullable Entry batch, Submission submission, @Nullable List<Cursor> events) {
+  private void addPart(
+      long index,
+      EventChain.@Nullable Entry batch,
+      Submission submission,
+      @Nullable List<Cursor> events) {
     submission.logged = true;
     if (index < 0) {
       submission.abandon();
@@ -239,12 +255,15 @@ proposeEvents(submission, batch.toBuffer(), entry, effectiveEvents);
     backfillWindow.onApplied(index, loop.getNowNs());
     while (!parts.isEmpty() && parts.element().index() == index) {
       Part part = parts.element();
-      if (part.batch() != null) { copyResults(part, graph.getEventApplier());
-part.batch().setStoredRows(graph.getSources().getHistory().getLastLoggedBatch());
-chain.onApplied(part.batch(), lookups.isEmpty() ? Long.MAX_VALUE : lookups.firstEntry().getValue().appliedPosition());
+      if (part.batch() != null) {
+        copyResults(part, graph.getEventApplier());
+        part.batch().setStoredRows(graph.getSources().getHistory().getLastLoggedBatch());
+        chain.onApplied(
+            part.batch(),
+            lookups.isEmpty() ? Long.MAX_VALUE : lookups.firstEntry().getValue().appliedPosition());
       }
       parts.remove();
-      
+
       if (doubtfulPartCount > 0) {
         doubtfulPartCount--;
         part.submission().withdrawComparisons();
@@ -279,7 +298,8 @@ chain.onApplied(part.batch(), lookups.isEmpty() ? Long.MAX_VALUE : lookups.first
   /** Refuses the batches whose outcome is unknown, and discards their look-ups. */
   void close() {
     judge.close();
-    List<Submission> submissions = new ArrayList<>(); lookups.values().forEach(lookup -> submissions.add(lookup.submission()));
+    List<Submission> submissions = new ArrayList<>();
+    lookups.values().forEach(lookup -> submissions.add(lookup.submission()));
     parts.forEach(part -> submissions.add(part.submission()));
     parts.clear();
     lookups.clear();

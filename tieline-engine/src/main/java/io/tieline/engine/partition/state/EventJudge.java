@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class EventJudge {
   private final ActorGraph graph;
   private final SourceTable sources;
-  private final EventChain chain; private final ProposedEvents proposed;
+  private final EventChain chain;
+  private final ProposedEvents proposed;
   private final PlausibilityFilter plausibility;
   private final BitSet implausibleEvents = new BitSet();
   private final List<UndecidedEvents> undecided = new ArrayList<>();
@@ -34,10 +34,12 @@ public final class EventJudge {
   private int typeIndex;
   private int fieldCount;
   private boolean backfill;
-  private boolean allowsRestarts; private long wallClockMs;
+  private boolean allowsRestarts;
+  private long wallClockMs;
 
   /** {@code removalListener} runs when a source is removed. */
-  public EventJudge(ActorGraph graph, EventChain chain, Runnable removalListener) { this.chain = chain;
+  public EventJudge(ActorGraph graph, EventChain chain, Runnable removalListener) {
+    this.chain = chain;
     this.graph = graph;
     sources = graph.getSources();
     plausibility = new PlausibilityFilter(graph);
@@ -53,10 +55,9 @@ public final class EventJudge {
     sources.removalListener = handle -> {};
   }
 
-  
-
   /**
-   * Sets the {@link Verdict} code of each event, and returns the undecided ones. The batch must be the chain's last, and the caller must log it if any event is saved.
+   * Sets the {@link Verdict} code of each event, and returns the undecided ones. The batch must be
+   * the chain's last, and the caller must log it if any event is saved.
    */
   public List<UndecidedEvents> judgeBatch(
       EventBatchReader batch, boolean backfill, long wallClockMs, byte[] codes) {
@@ -66,7 +67,8 @@ public final class EventJudge {
       Arrays.fill(codes, 0, batch.getCount(), Verdict.INVALID_FIELD.getCode());
       return List.of();
     }
-    this.backfill = backfill; this.wallClockMs = wallClockMs;
+    this.backfill = backfill;
+    this.wallClockMs = wallClockMs;
     typeIndex = batch.getTypeIndex();
     fieldCount = graph.types.getEventFieldCount(typeIndex);
     allowsRestarts = graph.types.getSourceType(typeIndex).allowsRestarts();
@@ -78,15 +80,18 @@ public final class EventJudge {
     for (int start = 0; start < batch.getCount(); start += EventStage.CAPACITY) {
       buffers.stage.selectEvents(start, EventStage.CAPACITY);
       buffers.stage.decodeColumns(EventStage.HANDLES, EventStage.MEASURED_TIMES);
-      boolean valid = validator.validateStage(buffers.stage, unprovenColumns, wallClockMs, buffers.stageCodes);
-      judgeStage(buffers.stage, valid && implausibleEvents.isEmpty(), buffers.stageCodes, start, codes);
+      boolean valid =
+          validator.validateStage(buffers.stage, unprovenColumns, wallClockMs, buffers.stageCodes);
+      judgeStage(
+          buffers.stage, valid && implausibleEvents.isEmpty(), buffers.stageCodes, start, codes);
     }
     List<UndecidedEvents> result = List.copyOf(undecided);
     undecided.clear();
     return result;
   }
 
-  private void judgeStage(EventStage stage, boolean allValid, byte[] validations, int start, byte[] codes) {
+  private void judgeStage(
+      EventStage stage, boolean allValid, byte[] validations, int start, byte[] codes) {
     int count = stage.getCount();
     long position = chain.getBatchPosition() + start;
     Arrays.fill(codes, start, start + count, Verdict.NEW.getCode());
@@ -97,7 +102,9 @@ public final class EventJudge {
       }
       if (index < count) {
         Verdict verdict =
-            implausibleEvents.get(start + index) ? Verdict.IMPLAUSIBLE_VALUE : Verdict.fromValidation(validations[index]);
+            implausibleEvents.get(start + index)
+                ? Verdict.IMPLAUSIBLE_VALUE
+                : Verdict.fromValidation(validations[index]);
         codes[start + index] = judgeEvent(stage, index, position + index, verdict).getCode();
       }
     }
@@ -119,11 +126,14 @@ public final class EventJudge {
     long sequence = values[EventStage.SEQUENCES + index];
     long timestampMs = values[EventStage.TIMESTAMPS + index];
     boolean aboveMarks =
-        proposed.openSource(handle).isCertainlyNew(generation, sequence, timestampMs, allowsRestarts);
+        proposed
+            .openSource(handle)
+            .isCertainlyNew(generation, sequence, timestampMs, allowsRestarts);
     Verdict verdict =
         aboveMarks
             ? Verdict.NEW
-            : proposed.judgeBelowMarks(stage, index, fieldCount, graph.getSettings().silentAfterMs());
+            : proposed.judgeBelowMarks(
+                stage, index, fieldCount, graph.getSettings().silentAfterMs());
     if (verdict == Verdict.UNDECIDED) {
       if (undecided.isEmpty() || undecided.getLast().isFull()) {
         undecided.add(new UndecidedEvents(typeIndex, fieldCount, backfill, allowsRestarts));
@@ -140,21 +150,28 @@ public final class EventJudge {
     if (!verdict.isSaved() || verdictIfNew != Verdict.NEW) {
       return verdict.isSaved() ? verdictIfNew : verdict;
     }
-    proposed.saveEvent(generation, sequence, timestampMs, position, aboveMarks || !backfill ? position : 0, wallClockMs);
+    proposed.saveEvent(
+        generation,
+        sequence,
+        timestampMs,
+        position,
+        aboveMarks || !backfill ? position : 0,
+        wallClockMs);
     return verdict;
   }
 
   /** Returns null once the source is loaded, and otherwise the verdict of its events. */
   private @Nullable Verdict loadSource(long handle) {
     Verdict refusal = sources.findRefusal(handle, typeIndex);
-    return refusal != null || proposed.loadSource((int) handle, typeIndex, sources.getCount(), wallClockMs)
+    return refusal != null
+            || proposed.loadSource((int) handle, typeIndex, sources.getCount(), wallClockMs)
         ? refusal
         : Verdict.MOVED;
   }
 
   /**
-   * Returns the verdicts of {@code events}, whose look-up is complete. The caller
-   * must at once pass the saved ones to {@link #recordLoggedEvents}.
+   * Returns the verdicts of {@code events}, whose look-up is complete. The caller must at once pass
+   * the saved ones to {@link #recordLoggedEvents}.
    */
   public Verdict[] judgeUndecidedEvents(UndecidedEvents events, long wallClockMs) {
     VerdictRules rules =
@@ -187,7 +204,8 @@ public final class EventJudge {
       verdicts[index] = rules.judgeEvent(event);
       if (verdicts[index].isSaved()) {
         event.addToLookup();
-if (verdicts[index] != Verdict.STORED_ONLY && proposed.isOvertaken(event.getArrivalPosition())) {
+        if (verdicts[index] != Verdict.STORED_ONLY
+            && proposed.isOvertaken(event.getArrivalPosition())) {
           verdicts[index] = Verdict.OVERTAKEN;
         }
       }
@@ -196,13 +214,22 @@ if (verdicts[index] != Verdict.STORED_ONLY && proposed.isOvertaken(event.getArri
   }
 
   /** Records the saved ones of {@code events}, which are the chain's last batch, as proposed. */
-  public void recordLoggedEvents(List<Cursor> events, byte[] codes, boolean backfill, long wallClockMs) {
+  public void recordLoggedEvents(
+      List<Cursor> events, byte[] codes, boolean backfill, long wallClockMs) {
     long position = chain.getBatchPosition();
     for (int index = 0; index < events.size(); index++) {
       if (Verdict.fromCode(codes[index]).isSaved()) {
         // Backfill below the marks overtakes nothing.
         Cursor event = events.get(index);
-        proposed.openSource(event.getHandle()).saveEvent(event.getGeneration(), event.getOptionalSequence(), event.getTimestampMs(), position + index, backfill ? 0 : event.getArrivalPosition(), wallClockMs);
+        proposed
+            .openSource(event.getHandle())
+            .saveEvent(
+                event.getGeneration(),
+                event.getOptionalSequence(),
+                event.getTimestampMs(),
+                position + index,
+                backfill ? 0 : event.getArrivalPosition(),
+                wallClockMs);
       }
     }
   }
