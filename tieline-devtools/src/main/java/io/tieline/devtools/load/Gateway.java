@@ -292,7 +292,9 @@ final class Gateway implements AutoCloseable {
     return false;
   }
 
-  ReplayBuffer getReplayBuffer() {
+  void setReportingShare(double share) { generator.setReportingShare(share); }
+
+ReplayBuffer getReplayBuffer() {
     return replayBuffer;
   }
 

@@ -89,7 +89,14 @@ public final class LoadDriver implements AutoCloseable {
     startTraffic(System.nanoTime());
   }
 
-  private void startTraffic(long scheduleStartNs) {
+  /** Like {@link #changeRate}, with only {@code reportingShare} of the meters from now on. */
+public void changeRate(double readingsPerSecond, double reportingShare) throws IOException, InterruptedException {
+  joinTasks();
+  gateways.forEach(gateway -> gateway.setReportingShare(reportingShare));
+  changeRate(readingsPerSecond);
+}
+
+private void startTraffic(long scheduleStartNs) {
     long cycleNs = options.getCycleNs();
     long spreadNs = options.burst() ? Math.min(cycleNs, LoadOptions.BURST_SPREAD_NS) : cycleNs;
     startTasks(gateway ->

@@ -82,6 +82,10 @@ final class ReadingGenerator {
   private final long[] lateTimestampsMs;
   private int lateIndex;
   private int rotationIndex;
+
+/** The rotation ends after this many meters. */
+private int reportingCount;
+
   private int repeatedMeter;
   private long timestampMs;
   private long startMs;
@@ -102,7 +106,7 @@ final class ReadingGenerator {
     numbered = sequenceMode == SequenceMode.COUNTER;
     skippedTurns = new boolean[states.count];
     rotation = IntStream.range(0, states.count).filter(meter -> !markerMeters.get(meter)).toArray();
-    lateMeters = new int[Math.max(1, states.count / (PROBABILITY_SCALE / (LATE_END - HOT_END)))];
+    reportingCount = rotation.length; lateMeters = new int[Math.max(1, states.count / (PROBABILITY_SCALE / (LATE_END - HOT_END)))];
     lateSequences = new long[lateMeters.length];
     lateTimestampsMs = new long[lateMeters.length];
     Arrays.fill(lateMeters, -1);
@@ -119,7 +123,10 @@ final class ReadingGenerator {
     noiseSeed = random.nextLong();
   }
 
-  /** Returns an index above every hot meter. */
+  /** Lets only {@code share} of the meters report, from 0 to 1. The others fall silent. */
+void setReportingShare(double share) { reportingCount = (int) Math.ceil(share * rotation.length); }
+
+/** Returns an index above every hot meter. */
   int getHotMeterLimit() {
     return rotation.length == 0 ? 0 : rotation[Math.min(HOT_METER_COUNT, rotation.length) - 1] + 1;
   }
@@ -174,7 +181,7 @@ final class ReadingGenerator {
   }
 
   private void advanceRotation() {
-    rotationIndex = rotationIndex + 1 == rotation.length ? 0 : rotationIndex + 1;
+    rotationIndex = rotationIndex + 1 >= reportingCount ? 0 : rotationIndex + 1;
   }
 
   /** Queues a skipped reading of {@code meter}, and sends the oldest queued one, twice. */

@@ -14,7 +14,7 @@ import java.util.Locale;
 
 /**
  * Finds the highest rate whose p99 lag is under a second. Short steps raise the rate and then
- * bisect it; the result is a full window at that rate, or at the first lower one that passes.
+ * bisect it; the result is a full window at that rate, or at the first lower one that passes. A step adds meters that report every 2 s, and shortens that interval only when the grid has no more.
  */
 final class CapacityScenario implements Scenario {
   private static final double MAX_LAG_P99_MS = 1_000;
@@ -25,7 +25,9 @@ final class CapacityScenario implements Scenario {
   private static final double GROWTH_FACTOR = 1.25;
 
   private static final double BACKOFF_FACTOR = 0.93;
-  private static final int MAX_STEP_COUNT = 24;
+  private static final double METER_INTERVAL_S = 2;
+private static final double MAX_INITIAL_RATE = 1_000_000;
+private static final int MAX_STEP_COUNT = 24;
   private static final int MAX_WINDOW_COUNT = 10;
   private static final int GATEWAY_COUNT = 6;
   private static final Duration STEP_DURATION = Duration.ofSeconds(3);
@@ -36,7 +38,7 @@ final class CapacityScenario implements Scenario {
       Measurement measurement, HistorySample firstHistory, HistorySample lastHistory) {}
 
   @Override
-  public Report run(BenchOptions options) throws IOException, InterruptedException {
+  public Report run(BenchOptions given) throws IOException, InterruptedException { BenchOptions options = given.withGrid(given.shape(), Math.min(MAX_INITIAL_RATE, given.readingsPerSecond()));
     try (Harness harness = startHarness(options, "capacity")) {
       double rate = searchRate(harness, options);
       Step step = measureRate(harness, options, rate, options.duration());
@@ -50,7 +52,7 @@ final class CapacityScenario implements Scenario {
       Measurement measurement = step.measurement();
       return step.lastHistory()
           .addFigures(step.firstHistory(), harness.finish(measurement))
-          .putNumber("offered_readings_per_s", rate)
+          .putNumber("offered_readings_per_s", rate).putNumber("meter_interval_ms", 1_000 * computeReportingShare(options, rate) * options.shape().meterCount() / rate)
           .addErrors(
               isSustained(measurement, rate)
                   ? List.of()
@@ -113,7 +115,7 @@ final class CapacityScenario implements Scenario {
     long drainStartNs = System.nanoTime();
     Polling.waitUntil(
         () -> harness.getObservers().hasSeenMarkers(drainStartNs), Harness.MARKER_TIMEOUT);
-    harness.getDriver().changeRate(rate);
+    harness.getDriver().changeRate(rate, computeReportingShare(options, rate));
     Thread.sleep(SETTLE_DURATION);
     HistorySample firstHistory = harness.readHistory();
     Window window = harness.openWindow();
@@ -134,7 +136,9 @@ final class CapacityScenario implements Scenario {
     return new Step(measurement, firstHistory, lastHistory);
   }
 
-  private static boolean isSustained(Measurement measurement, double rate) {
+  private static double computeReportingShare(BenchOptions options, double rate) { return Math.min(1, rate * METER_INTERVAL_S / options.shape().meterCount()); }
+
+private static boolean isSustained(Measurement measurement, double rate) {
     return measurement.getLagMs(99) < MAX_LAG_P99_MS
         && measurement.readingsPerSecond() >= MIN_SAVED_SHARE * rate;
   }
