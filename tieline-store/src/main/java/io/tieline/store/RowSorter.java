@@ -1,54 +1,59 @@
 package io.tieline.store;
 
-
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-
+import java.util.stream.IntStream;
 
 /**
  * Brings rows into the order of a segment. It sorts only their series and indexes, and then copies
- * each row once, to its position.
+ * each row once, into a chunk of whole series.
  */
 public final class RowSorter implements RowSource {
   private static final int MIN_DIGIT_BITS = 4;
   private static final int MAX_DIGIT_BITS = 18;
 
-/** This many rows stay in the first-level cache. */
-private static final int STEP_ROW_COUNT = 256;
+  private Rows[] chunks = {};
+  private int nextChunk;
 
-
-  private final int rowCount;
-  private final Rows unsorted = new Rows();
-  private CompactRows table = new CompactRows(0, 0);
-  private int nextRow;
+  /** Keeps the compiler from removing the loads of {@link #copyRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
 
   public RowSorter(Rows rows) {
-    rowCount = rows.getCount();
-    table = new CompactRows(rowCount, rows.getColumnCount());
-    table.setRows(rows, invertOrder(sortBySeries(rows)), 0);
+    copyRows(
+        rows,
+        assignDestinations(
+            IntStream.range(0, rows.getCount()).mapToLong(rows::getSeries).toArray(),
+            rows.getCount(),
+            rows.getColumnCount()),
+        0);
   }
 
   private RowSorter(List<? extends RowBatch> batches) {
     long[] series = new long[batches.stream().mapToInt(RowBatch::getPositionCount).sum()];
-    int count = 0;
+    int rowCount = 0;
     for (RowBatch batch : batches) {
       for (long value : batch.listSeries()) {
-        series[count] = value;
-        count += value == RowBatch.NO_SERIES ? 0 : 1;
+        series[rowCount] = value;
+        rowCount += value == RowBatch.NO_SERIES ? 0 : 1;
       }
     }
-    rowCount = count;
-    int[] destinations = invertOrder(sortBySeries(series, rowCount));
     Rows rows = new Rows();
+    long[] destinations = null;
     int rowNumber = 0;
     for (RowBatch batch : batches) {
-      for (int start = 0; start < batch.getPositionCount(); start += STEP_ROW_COUNT) {
-        batch.readRows(start, Math.min(batch.getPositionCount(), start + STEP_ROW_COUNT), rows.clear());
-        if (rowNumber == 0 && rows.getCount() > 0) {
-          // The first rows show how wide the others will probably be.
-          table = new CompactRows(rowCount, rows.getColumnCount());
-        }
-        table.setRows(rows, destinations, rowNumber);
+      for (int start = 0; start < batch.getPositionCount(); start += PageFormat.MAX_ROW_COUNT) {
+        batch.readRows(
+            start,
+            Math.min(batch.getPositionCount(), start + PageFormat.MAX_ROW_COUNT),
+            rows.clear());
+        // The first rows show how wide the chunks will probably be.
+        destinations =
+            destinations == null
+                ? assignDestinations(series, rowCount, rows.getColumnCount())
+                : destinations;
+        copyRows(rows, destinations, rowNumber);
         rowNumber += rows.getCount();
       }
     }
@@ -59,13 +64,46 @@ private static final int STEP_ROW_COUNT = 256;
     return new RowSorter(batches);
   }
 
-  private static int[] invertOrder(int[] order) {
-  int[] destinations = new int[order.length];
-  for (int index = 0; index < order.length; index++) { destinations[order[index]] = index; }
-  return destinations;
-}
+  /**
+   * Creates the chunks. Replaces each row's series by its chunk's index above its index there, and
+   * returns that array.
+   */
+  private long[] assignDestinations(long[] series, int rowCount, int columnCount) {
+    List<Rows> newChunks = new ArrayList<>();
+    int[] order = sortBySeries(series, rowCount);
+    for (int start = 0; start < rowCount; ) {
+      int end = Math.min(rowCount, start + PageFormat.MAX_ROW_COUNT);
+      while (end < rowCount && series[order[end]] == series[order[end - 1]]) {
+        end++;
+      }
+      for (int index = start; index < end; index++) {
+        series[order[index]] = (long) newChunks.size() << Integer.SIZE | (index - start);
+      }
+      newChunks.add(new Rows().ensureColumnCount(columnCount));
+      newChunks.getLast().addUnsetRows(end - start);
+      start = end;
+    }
+    chunks = newChunks.toArray(Rows[]::new);
+    return series;
+  }
 
-/** Returns the indexes of {@code rows} by ascending series, and otherwise in their order. */
+  private void copyRows(Rows rows, long[] destinations, int firstRowNumber) {
+    // Loading the destinations first overlaps their cache misses.
+    long sum = 0;
+    for (int row = 0; row < rows.getCount(); row++) {
+      long destination = destinations[firstRowNumber + row];
+      Rows chunk = chunks[(int) (destination >>> Integer.SIZE)];
+      int offset = (int) destination * chunk.stride;
+      sum += chunk.values[offset] + chunk.values[offset + chunk.stride - 1];
+    }
+    loadedSum = sum;
+    for (int row = 0; row < rows.getCount(); row++) {
+      long destination = destinations[firstRowNumber + row];
+      chunks[(int) (destination >>> Integer.SIZE)].setRow((int) destination, rows, row);
+    }
+  }
+
+  /** Returns the indexes of {@code rows} by ascending series, and otherwise in their order. */
   public static int[] sortBySeries(Rows rows) {
     long[] series = new long[rows.getCount()];
     Arrays.setAll(series, rows::getSeries);
@@ -108,12 +146,11 @@ private static final int STEP_ROW_COUNT = 256;
   /** Appends whole series. */
   @Override
   public boolean readRows(Rows output) {
-    if (nextRow == rowCount) { return false; }
-int endRow = Math.min(rowCount, nextRow + STEP_ROW_COUNT);
-while (endRow < rowCount && table.getSeries(endRow) == table.getSeries(endRow - 1)) { endRow++; }
-Rows chunk = unsorted.clear();
-table.readRows(nextRow, endRow, chunk);
-nextRow = endRow;
+    if (nextChunk == chunks.length) {
+      return false;
+    }
+    Rows chunk = chunks[nextChunk];
+    chunks[nextChunk++] = new Rows();
     int start = 0;
     while (start < chunk.getCount()) {
       int unordered = chunk.findUnorderedRow(start + 1, chunk.getCount());
