@@ -292,9 +292,11 @@ final class Gateway implements AutoCloseable {
     return false;
   }
 
-  void setReportingShare(double share) { generator.setReportingShare(share); }
+  void setReportingShare(double share) {
+    generator.setReportingShare(share);
+  }
 
-ReplayBuffer getReplayBuffer() {
+  ReplayBuffer getReplayBuffer() {
     return replayBuffer;
   }
 

@@ -90,13 +90,14 @@ public final class LoadDriver implements AutoCloseable {
   }
 
   /** Like {@link #changeRate}, with only {@code reportingShare} of the meters from now on. */
-public void changeRate(double readingsPerSecond, double reportingShare) throws IOException, InterruptedException {
-  joinTasks();
-  gateways.forEach(gateway -> gateway.setReportingShare(reportingShare));
-  changeRate(readingsPerSecond);
-}
+  public void changeRate(double readingsPerSecond, double reportingShare)
+      throws IOException, InterruptedException {
+    joinTasks();
+    gateways.forEach(gateway -> gateway.setReportingShare(reportingShare));
+    changeRate(readingsPerSecond);
+  }
 
-private void startTraffic(long scheduleStartNs) {
+  private void startTraffic(long scheduleStartNs) {
     long cycleNs = options.getCycleNs();
     long spreadNs = options.burst() ? Math.min(cycleNs, LoadOptions.BURST_SPREAD_NS) : cycleNs;
     startTasks(gateway ->

@@ -83,8 +83,8 @@ final class ReadingGenerator {
   private int lateIndex;
   private int rotationIndex;
 
-/** The rotation ends after this many meters. */
-private int reportingCount;
+  /** The rotation ends after this many meters. */
+  private int reportingCount;
 
   private int repeatedMeter;
   private long timestampMs;
@@ -106,7 +106,8 @@ private int reportingCount;
     numbered = sequenceMode == SequenceMode.COUNTER;
     skippedTurns = new boolean[states.count];
     rotation = IntStream.range(0, states.count).filter(meter -> !markerMeters.get(meter)).toArray();
-    reportingCount = rotation.length; lateMeters = new int[Math.max(1, states.count / (PROBABILITY_SCALE / (LATE_END - HOT_END)))];
+    reportingCount = rotation.length;
+    lateMeters = new int[Math.max(1, states.count / (PROBABILITY_SCALE / (LATE_END - HOT_END)))];
     lateSequences = new long[lateMeters.length];
     lateTimestampsMs = new long[lateMeters.length];
     Arrays.fill(lateMeters, -1);
@@ -124,9 +125,11 @@ private int reportingCount;
   }
 
   /** Lets only {@code share} of the meters report, from 0 to 1. The others fall silent. */
-void setReportingShare(double share) { reportingCount = (int) Math.ceil(share * rotation.length); }
+  void setReportingShare(double share) {
+    reportingCount = (int) Math.ceil(share * rotation.length);
+  }
 
-/** Returns an index above every hot meter. */
+  /** Returns an index above every hot meter. */
   int getHotMeterLimit() {
     return rotation.length == 0 ? 0 : rotation[Math.min(HOT_METER_COUNT, rotation.length) - 1] + 1;
   }

@@ -138,6 +138,34 @@ class SegmentSearchTest {
     assertThat(searchSegments(readings.subList(0, 1), cache).hasFact(0, Fact.EQUAL)).isTrue();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SHUFFLED_TIMESTAMPS", "SHUFFLED_SEQUENCES"})
+  void aGapEndsAtTheNextStoredKeyOfAnySegment(Traffic traffic) {
+    // The bound is in the oldest of 30 segments, and far from the probe's timestamp.
+    IntStream.range(500, 500 + 30 * ROWS_PER_SEGMENT)
+        .mapToObj(traffic::createReading)
+        .forEach(this::saveReading);
+    Reading next = traffic.createReading(500);
+
+    assertThat(findGap(traffic.createReading(1)).getEndKey())
+        .isEqualTo(traffic.numbered ? next.sequence : next.timestampMs);
+
+    Segment oldest = catalog.segments().getFirst();
+    catalog =
+        Objects.requireNonNull(
+            catalog.applyEdit(
+                CatalogEdit.createReplacement(List.of(oldest), oldest.withLost(true))));
+    assertThat(findGap(traffic.createReading(1)).isEmpty()).isTrue();
+  }
+
+  private SeriesGap findGap(Reading probe) {
+    ReadingLookup lookup = createLookup(List.of(probe));
+    lookup.seekGap(0);
+    new SegmentSearch(lookup, catalog, new KeyCache(0).new View(0, 0))
+        .runStep(opener, Integer.MAX_VALUE);
+    return Objects.requireNonNull(lookup.findGap(0));
+  }
+
   private static Reading createRandomReading(SplittableRandom random, int keyCount) {
     return new Reading(
         random.nextInt(2),

@@ -97,8 +97,7 @@ final class VerdictOrderTest {
             .mapToObj(sequence -> cluster.createCurrentReading("M1", sequence, 10))
             .toArray(Reading[]::new);
     cluster.save(readings[0], readings[50], readings[99]);
-    // The readings are then in a segment.
-    cluster.runForMs(10_000);
+
     partition.failOver();
     cluster.runForMs(300);
     assertThat(cluster.save(readings[1])).containsExactly(SAVED_NOT_SHOWN);

@@ -14,7 +14,9 @@ import java.util.Locale;
 
 /**
  * Finds the highest rate whose p99 lag is under a second. Short steps raise the rate and then
- * bisect it; the result is a full window at that rate, or at the first lower one that passes. A step adds meters that report every 2 s, and shortens that interval only when the grid has no more.
+ * bisect it; the result is a full window at that rate, or at the first lower one that passes. A
+ * step adds meters that report every 2 s, and shortens that interval only when the grid has no
+ * more.
  */
 final class CapacityScenario implements Scenario {
   private static final double MAX_LAG_P99_MS = 1_000;
@@ -26,8 +28,8 @@ final class CapacityScenario implements Scenario {
 
   private static final double BACKOFF_FACTOR = 0.93;
   private static final double METER_INTERVAL_S = 2;
-private static final double MAX_INITIAL_RATE = 1_000_000;
-private static final int MAX_STEP_COUNT = 24;
+  private static final double MAX_INITIAL_RATE = 1_000_000;
+  private static final int MAX_STEP_COUNT = 24;
   private static final int MAX_WINDOW_COUNT = 10;
   private static final int GATEWAY_COUNT = 6;
   private static final Duration STEP_DURATION = Duration.ofSeconds(3);
@@ -38,7 +40,9 @@ private static final int MAX_STEP_COUNT = 24;
       Measurement measurement, HistorySample firstHistory, HistorySample lastHistory) {}
 
   @Override
-  public Report run(BenchOptions given) throws IOException, InterruptedException { BenchOptions options = given.withGrid(given.shape(), Math.min(MAX_INITIAL_RATE, given.readingsPerSecond()));
+  public Report run(BenchOptions given) throws IOException, InterruptedException {
+    BenchOptions options =
+        given.withGrid(given.shape(), Math.min(MAX_INITIAL_RATE, given.readingsPerSecond()));
     try (Harness harness = startHarness(options, "capacity")) {
       double rate = searchRate(harness, options);
       Step step = measureRate(harness, options, rate, options.duration());
@@ -52,7 +56,10 @@ private static final int MAX_STEP_COUNT = 24;
       Measurement measurement = step.measurement();
       return step.lastHistory()
           .addFigures(step.firstHistory(), harness.finish(measurement))
-          .putNumber("offered_readings_per_s", rate).putNumber("meter_interval_ms", 1_000 * computeReportingShare(options, rate) * options.shape().meterCount() / rate)
+          .putNumber("offered_readings_per_s", rate)
+          .putNumber(
+              "meter_interval_ms",
+              1_000 * computeReportingShare(options, rate) * options.shape().meterCount() / rate)
           .addErrors(
               isSustained(measurement, rate)
                   ? List.of()
@@ -136,9 +143,11 @@ private static final int MAX_STEP_COUNT = 24;
     return new Step(measurement, firstHistory, lastHistory);
   }
 
-  private static double computeReportingShare(BenchOptions options, double rate) { return Math.min(1, rate * METER_INTERVAL_S / options.shape().meterCount()); }
+  private static double computeReportingShare(BenchOptions options, double rate) {
+    return Math.min(1, rate * METER_INTERVAL_S / options.shape().meterCount());
+  }
 
-private static boolean isSustained(Measurement measurement, double rate) {
+  private static boolean isSustained(Measurement measurement, double rate) {
     return measurement.getLagMs(99) < MAX_LAG_P99_MS
         && measurement.readingsPerSecond() >= MIN_SAVED_SHARE * rate;
   }
