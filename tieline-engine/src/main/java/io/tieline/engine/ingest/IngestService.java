@@ -3,6 +3,7 @@ package io.tieline.engine.ingest;
 import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.ingest.IngestTargets;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Service;
@@ -13,7 +14,7 @@ public final class IngestService {
   private final BackfillPacer backfillPacer;
   private final long[] eventCounts = new long[EventResult.values().length];
 
-  public IngestService(EventLoop loop, IngestTargets targets) {
+  public IngestService(EventLoop loop, IngestTargets targets, IngestRouter router) {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
     backfillPacer = new BackfillPacer(loop);
     HandleVerifier handles = new HandleVerifier();
@@ -22,7 +23,7 @@ public final class IngestService {
         Service.INGEST,
         connection ->
             new IngestSession(
-                loop, targets, connection, eventCounts, pacer, backfillPacer, handles, announcer));
+                loop, targets, connection, eventCounts, pacer, backfillPacer, handles, announcer, router));
   }
 
   /** Paces and submits a batch of backfill that this node has encoded, and that has no feed. */

@@ -6,6 +6,7 @@ import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedPresence;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestMessage;
+import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTargets;
 import io.tieline.runtime.Connection;
@@ -17,6 +18,8 @@ import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class IngestSession implements ConnectionListener {
   private static final int MAX_PENDING_BATCHES = 16_384;
   private static final long MAX_QUEUED_BYTES = 16 << 20;
-  private static final int FRAME_BYTES = 256 << 10;
+  private static final int MAX_RELAYED_QUERY_COUNT = 4_096;
+private static final int FRAME_BYTES = 256 << 10;
   private static final long KEEP_ALIVE_NS = 400_000_000L;
   private static final EventResult[] RESULTS = EventResult.values();
 
-  private final EventLoop loop;
+  private record RelayedQuery(int partitionId, String feed) {}
+
+private final EventLoop loop;
   private final IngestTargets targets;
   private final Connection connection;
   private final Timer timer;
@@ -41,7 +47,11 @@ final class IngestSession implements ConnectionListener {
   private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
   private final HandleVerifier handles;
-  private final OwnerAnnouncer announcer;
+  private final OwnerAnnouncer announcer; private final IngestRouter router;
+
+/** The actions that cancel the unanswered queries. */
+private final SequencedMap<RelayedQuery, Runnable> relayedQueries = new LinkedHashMap<>();
+
   private int announcedIntervalMs;
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
@@ -54,7 +64,7 @@ final class IngestSession implements ConnectionListener {
       BatchPacer pacer,
       BackfillPacer backfillPacer,
       HandleVerifier handles,
-      OwnerAnnouncer announcer) {
+      OwnerAnnouncer announcer, IngestRouter router) { this.router = router;
     this.announcer = announcer;
     this.handles = handles;
     this.backfillPacer = backfillPacer;
@@ -80,7 +90,8 @@ final class IngestSession implements ConnectionListener {
       switch (type) {
         case BATCH -> submitBatch(partitionId, target, frame);
         case QUERY -> answerQuery(partitionId, target, readFeed(frame));
-        case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
+        case RELAY_QUERY -> relayQuery(new RelayedQuery(partitionId, readFeed(frame)));
+case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
         case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
@@ -159,7 +170,19 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private static void confirmFeed(@Nullable IngestTarget target, String feed, long token) {
+  private void relayQuery(RelayedQuery query) {
+  Runnable formerCancellation =
+      relayedQueries.size() >= MAX_RELAYED_QUERY_COUNT && !relayedQueries.containsKey(query)
+          ? relayedQueries.pollFirstEntry().getValue()
+          : relayedQueries.remove(query);
+  if (formerCancellation != null) { formerCancellation.run(); }
+  relayedQueries.put(query, router.relayQuery(query.partitionId(), query.feed(), presence -> {
+    relayedQueries.remove(query);
+    startReply(IngestMessage.RELAYED_PRESENCE, query.partitionId()).writeString(query.feed()).writeByte(presence.ordinal());
+  }));
+}
+
+private static void confirmFeed(@Nullable IngestTarget target, String feed, long token) {
     if (target != null && !feed.isEmpty()) {
       target.confirmFeed(feed, token);
     }
@@ -203,7 +226,7 @@ final class IngestSession implements ConnectionListener {
 
   @Override
   public void onClose(Connection source, String reason) {
-    timer.cancel();
+    timer.cancel(); relayedQueries.values().forEach(Runnable::run);
   }
 
   private static boolean hasRetryableResult(byte @Nullable [] results, int eventCount) {

@@ -164,8 +164,7 @@ public final class Node {
             partitionHost,
             catalogService,
             replicationHost);
-    ingestService = new IngestService(loop, partitionHost);
-    ingestRouter = new IngestRouter(loop, directory);
+    ingestRouter = new IngestRouter(loop, directory); ingestService = new IngestService(loop, partitionHost, ingestRouter);
     AdminClient salvageAdmin =
         new AdminClient(loop, controlClient, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
     getHistoryService()

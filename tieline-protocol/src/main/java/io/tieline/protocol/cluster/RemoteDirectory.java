@@ -114,7 +114,9 @@ public final class RemoteDirectory extends AbstractDirectory {
     }
   }
 
-  private void pollNextSite(ClusterMap map, Endpoint polledEndpoint) {
+  @Override public String getSiteName() { return homeSite; }
+
+private void pollNextSite(ClusterMap map, Endpoint polledEndpoint) {
     nodeOffsetsBySite = Arrays.copyOf(nodeOffsetsBySite, map.getSites().size());
     int siteIndex = Math.floorMod(pollCount++, map.getSites().size());
     List<Endpoint> endpoints =

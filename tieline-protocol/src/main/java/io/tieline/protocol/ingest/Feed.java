@@ -1,11 +1,10 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.protocol.cluster.SiteMap;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,31 +22,12 @@ import org.jspecify.annotations.Nullable;
  * from before the barrier gets its result. A gateway that is cut off or behind cannot finish these
  * steps.
  *
- * <p>A restarted gateway does not know what it wrote before, so the feed starts by asking every
- * partition, and drops those that have none of its sources until it writes to them or a topology
- * changes. Asking connects to every owner, so other changes of the map must not repeat it.
+ * <p>The feed drops a partition that has none of its sources, until it writes there or its {@link FeedDiscovery} finds some.
  */
 final class Feed implements PartitionQueue.TokenListener {
   private static final long TOKEN_INTERVAL_NS = 100_000_000L;
   private static final long RECENT_WRITE_NS = 2_000_000_000L;
   private static final int MAX_TOKEN_COUNT = 32;
-
-  /**
-   * Asking costs a connection, so a large cluster's further partitions are asked at 40 a second.
-   */
-  private static final int FIRST_DISCOVERY_COUNT = 64;
-
-  private static final int DISCOVERY_COUNT_PER_INTERVAL = 4;
-
-  /** The part of a site's map that changes when sources move. Moves of replicas leave it equal. */
-  private record SiteTopology(long version, boolean stable, List<Integer> partitionIds) {
-    static SiteTopology create(SiteMap site) {
-      return new SiteTopology(
-          site.topologyVersion(),
-          site.topologyStable(),
-          site.partitions().stream().map(PartitionInfo::id).toList());
-    }
-  }
 
   private static final class Token {
     final long value;
@@ -73,25 +53,22 @@ final class Feed implements PartitionQueue.TokenListener {
   private final boolean unnamed;
   private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
   private @Nullable ClusterMap checkedMap;
-  private List<SiteTopology> discoveredTopologies = List.of();
-  private ArrayDeque<PartitionQueue> unaskedQueues = new ArrayDeque<>();
+  private final FeedDiscovery discovery;
   private long nextRequestNs;
 
   Feed(IngestRouter router, String name, boolean unnamed) {
     this.router = router;
     this.name = name;
     this.unnamed = unnamed;
-    key = createKey();
+    discovery = new FeedDiscovery(router, id -> addPartition(router.getQueue(id))); key = createKey();
     ClusterMap map = router.directory.getMap();
     if (unnamed && map != null) {
       // No partition has a feed whose name is new.
-      discoveredTopologies = listTopologies(map);
+      discovery.updateTopologies(map);
     }
   }
 
-  private static List<SiteTopology> listTopologies(ClusterMap map) {
-    return map.getSites().stream().map(SiteTopology::create).toList();
-  }
+  
 
   private String createKey() {
     return FeedKey.createKey(name, FeedKey.createInstanceId(router.loop.getRandom()));
@@ -151,21 +128,12 @@ final class Feed implements PartitionQueue.TokenListener {
     ClusterMap map = router.directory.getMap();
     if (map != null && map != checkedMap) {
       checkedMap = map;
-      // Moved sources bring their feed along, and their views wait for its confirmation.
-      List<SiteTopology> topologies = listTopologies(map);
-      if (!topologies.equals(discoveredTopologies)) {
-        discoveredTopologies = topologies;
-        tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
-        List<PartitionQueue> queues = new ArrayList<>(router.listQueues(map));
-        if (queues.size() > FIRST_DISCOVERY_COUNT) {
-          // Feeds that start together begin with different owners.
-          Collections.rotate(queues, router.loop.getRandom().nextInt(queues.size()));
-        }
-        unaskedQueues = new ArrayDeque<>(queues);
-        askPartitions(FIRST_DISCOVERY_COUNT);
-      }
-    }
-    askPartitions(DISCOVERY_COUNT_PER_INTERVAL);
+      if (discovery.updateTopologies(map)) {
+  tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
+  discovery.startDiscovery(map);
+}
+}
+discovery.runStep(key);
     for (IngestStream stream : streams) {
       for (Lane lane : stream.getLanes()) {
         if (lane.appliedNs > nowNs - RECENT_WRITE_NS) {
@@ -175,11 +143,11 @@ final class Feed implements PartitionQueue.TokenListener {
     }
   }
 
-  private void askPartitions(int maxCount) {
-    for (int count = 0; count < maxCount && !unaskedQueues.isEmpty(); count++) {
-      addPartition(unaskedQueues.remove());
-    }
+  void onRelayedPresence(int partitionId, FeedPresence presence) {
+  if (discovery.onRelayedAnswer(partitionId) && presence != FeedPresence.ABSENT) {
+    onLaneOpened(router.getQueue(partitionId));
   }
+}
 
   private void confirmTokens(PartitionQueue queue, ArrayDeque<Token> pending) {
     while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {
@@ -230,7 +198,7 @@ final class Feed implements PartitionQueue.TokenListener {
     tokens.keySet().forEach(queue -> queue.removeTokenListener(key, this));
     if (unnamed) {
       Set<PartitionQueue> queues = new LinkedHashSet<>(tokens.keySet());
-      queues.addAll(unaskedQueues);
+      discovery.listOpenIds().forEach(id -> queues.add(router.getQueue(id)));
       lastStream.getLanes().forEach(lane -> queues.add(lane.queue));
       router.feedClosers.add(new FeedCloser(router, key, queues));
     }

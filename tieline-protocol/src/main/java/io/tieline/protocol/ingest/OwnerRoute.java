@@ -169,7 +169,10 @@ final class OwnerRoute {
     return moved;
   }
 
-  boolean isSearching() {
+  /** Returns whether to call {@link #searchOwner}, which also notices the end of a search. */
+boolean needsSearch() { return isSearching() || nextQueryNs > lastQueryNs + MIN_SEARCH_INTERVAL_NS; }
+
+boolean isSearching() {
     return !usable || unconfirmed || channel == null || hasWaited(SEARCH_DELAY_NS);
   }
 

@@ -219,7 +219,12 @@ final class PartitionQueue {
     router.scheduleFlush(this);
   }
 
-  boolean isActive() {
+  /** Returns whether {@link #sendMessages} may have anything to do. */
+boolean hasWork() {
+  return !waitingBatches.isEmpty() || !openLanes.isEmpty() || !unsentQueries.isEmpty() || !unsentConfirmations.isEmpty() || !unsentClosures.isEmpty() || route.needsSearch();
+}
+
+boolean isActive() {
     return bufferedCount > 0 || router.loop.getNowNs() < activeUntilNs;
   }
 

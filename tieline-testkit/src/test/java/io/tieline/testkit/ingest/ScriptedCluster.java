@@ -117,9 +117,7 @@ final class ScriptedCluster {
 
           @Override
           public String getOwnerHint(int partitionId) {
-            return partition.owner;
-          }
-        });
+            return partition.owner; } }, createRouter(node, RouterOptions.DEFAULT));
   }
 
   /** A moved source takes the handle of the site's own source with its number. */
@@ -152,6 +150,8 @@ final class ScriptedCluster {
 
     @Override
     public void addMapListener(Runnable listener) {}
+
+@Override public String getSiteName() { return "a"; }
 
     @Override
     public void locate(int typeIndex, List<String> ids, LocationListener listener) {
