@@ -28,12 +28,12 @@ With `bench steady --sites 1 --meters 500000 --sequences mixed --gateways-per-si
 | 0.2.0 | 14.4 | 56 | 1.00, 0.37 | 1,641 |
 | With the cache and gaps | 14.5 | 50 | 1.53, 0.63 | 2,054 |
 
-## Floods and replays, which fail
+## Floods and replays, which failed
 
 | Run | Result |
 |---|---|
 | `bench flood`, 100,000 meters, 250,000 readings/s, 10 cores | 9M new readings took 70 s. Their repetition timed out after 2.3M. Regions were stale repeatedly, for up to 11 s |
 | `bench replay`, 500,000 meters, 40 s, 6 partly shared cores | About 50,000 duplicates/s, with fresh regions for 87 s. Then a stall ended the run at 4.3M of 10.1M, with 178 stale reads. No view counted a reading twice |
 
-Neither is traced. From the code: a client locates a source again for each reading that gets `retry`; a large look-up searches the unsealed batches in one job and is
+[The chain](verdict-chain.md) and [admission](admission.md) have the fixes. The guesses from the code were: a client locates a source again for each reading that gets `retry`; a large look-up searches the unsealed batches in one job and is
 judged in one task; undeclared backlog bypasses the pacer; and each duplicate reads and verifies a page on the node's one search thread.

@@ -48,10 +48,20 @@ against 146,000 before look-ups, and ended with 38% unsaved. Decoding only times
 With 100,000 meters, beside another cluster, it had not finished after four minutes. The work per
 reading still grows with the meter's stored readings in that range; backfill in order of time overlaps few segments.
 
-## What remains
+## Groups instead of blocks
 
-Sealing and both merges take about 550 ns per reading, against the prototype's 37. Most of it is per block and column, which blocks of four readings multiply. Column-wise
-tables, one width per page for short blocks, and merges that copy full blocks without decoding them are untried.
+Sealing and both merges took about 550 ns per reading, against the prototype's 37. Most of it was per block and column, which blocks of four readings multiply. A column now has one
+array of first values, and packs the differences in groups of 64 whatever their series. The machine was busier than for the tables above, so compare only within this one.
+
+| `SegmentBenchmark`, usual values | Seal 8 s | Merge to 64 s | Merge to 512 s | Bytes after each; with noisy values |
+|---|---|---|---|---|
+| Parameters per block | 332 ns | 270 | 150 | 5.93, 3.53, 3.44; 8.24, 5.57, 5.42 |
+| **Groups, and a prefetch in the sort** | 192 | 133 | 78 | 4.93, 3.72, 3.61; 6.77, 5.71, 5.56 |
+| Also sorting in 32 bits per value (commit "Try sorting a seal's rows in 32 bits per value") | 217 | | | The packing cost what the smaller table saved |
+
+Merged segments lose 0.17 B without the linear predictor. A merged segment is now merged again only if that joins four; a busy partition used to rewrite everything to join two.
+
+What remains is memory traffic: half of a seal is the scatter of 72 B rows. Columns that stay packed until the page is encoded, and merges that copy groups, are untried.
 
 ## A small limit
 

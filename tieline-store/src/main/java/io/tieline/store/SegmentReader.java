@@ -10,10 +10,21 @@ import org.jspecify.annotations.Nullable;
  * open.
  */
 public final class SegmentReader {
+  /** Opening the file costs as much as copying several pages. */
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  private static final int MAX_SEQUENTIAL_STEP = 2;
+
   private final FileOperations files;
   private final String fileName;
   private final PageIndex index;
   private byte[] buffer = new byte[0];
+
+  /** Unverified bytes of the file, from {@link #readAheadStart} up to {@link #readAheadEnd}. */
+  private byte[] readAheadBytes = new byte[0];
+
+  private int readAheadStart;
+  private int readAheadEnd;
   private @Nullable PageDecoder decoder;
   private int decodedPage;
 
@@ -127,14 +138,37 @@ public final class SegmentReader {
     };
   }
 
+  private void readPageBytes(int start, int length, boolean isSequential) {
+    if (start < readAheadStart || start + length > readAheadEnd) {
+      if (!isSequential || length > READ_AHEAD_BYTES) {
+        readRange(files, fileName, start, buffer, length);
+        return;
+      }
+      int count = Math.min(READ_AHEAD_BYTES, index.getStartOffset(index.getPageCount()) - start);
+      readAheadEnd = 0;
+      readAheadBytes =
+          readRange(
+              files,
+              fileName,
+              start,
+              count > readAheadBytes.length ? new byte[count] : readAheadBytes,
+              count);
+      readAheadStart = start;
+      readAheadEnd = start + count;
+    }
+    System.arraycopy(readAheadBytes, start - readAheadStart, buffer, 0, length);
+  }
+
   private PageDecoder readPage(int page) {
     if (decoder == null || decodedPage != page) {
+      boolean isSequential =
+          decoder != null && page > decodedPage && page <= decodedPage + MAX_SEQUENTIAL_STEP;
       decoder = null;
       int length = index.getStartOffset(page + 1) - index.getStartOffset(page);
       if (length + PackedArray.PADDING_BYTES > buffer.length) {
         buffer = new byte[length + length / 4 + PackedArray.PADDING_BYTES];
       }
-      readRange(files, fileName, index.getStartOffset(page), buffer, length);
+      readPageBytes(index.getStartOffset(page), length, isSequential);
       if (PageIndex.computeChecksum(buffer, length) != index.getChecksum(page)) {
         throw new CorruptSegmentException(fileName, "page " + page + " fails the checksum");
       }

@@ -2,8 +2,8 @@ package io.tieline.engine.ingest;
 
 import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventResult;
-import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTargets;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Service;
@@ -23,7 +23,15 @@ public final class IngestService {
         Service.INGEST,
         connection ->
             new IngestSession(
-                loop, targets, connection, eventCounts, pacer, backfillPacer, handles, announcer, router));
+                loop,
+                targets,
+                connection,
+                eventCounts,
+                pacer,
+                backfillPacer,
+                handles,
+                announcer,
+                router));
   }
 
   /** Paces and submits a batch of backfill that this node has encoded, and that has no feed. */

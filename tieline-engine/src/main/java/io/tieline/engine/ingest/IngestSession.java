@@ -31,13 +31,13 @@ final class IngestSession implements ConnectionListener {
   private static final int MAX_PENDING_BATCHES = 16_384;
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int MAX_RELAYED_QUERY_COUNT = 4_096;
-private static final int FRAME_BYTES = 256 << 10;
+  private static final int FRAME_BYTES = 256 << 10;
   private static final long KEEP_ALIVE_NS = 400_000_000L;
   private static final EventResult[] RESULTS = EventResult.values();
 
   private record RelayedQuery(int partitionId, String feed) {}
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final IngestTargets targets;
   private final Connection connection;
   private final Timer timer;
@@ -47,10 +47,11 @@ private final EventLoop loop;
   private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
   private final HandleVerifier handles;
-  private final OwnerAnnouncer announcer; private final IngestRouter router;
+  private final OwnerAnnouncer announcer;
+  private final IngestRouter router;
 
-/** The actions that cancel the unanswered queries. */
-private final SequencedMap<RelayedQuery, Runnable> relayedQueries = new LinkedHashMap<>();
+  /** The actions that cancel the unanswered queries. */
+  private final SequencedMap<RelayedQuery, Runnable> relayedQueries = new LinkedHashMap<>();
 
   private int announcedIntervalMs;
   private int pendingCount;
@@ -64,7 +65,9 @@ private final SequencedMap<RelayedQuery, Runnable> relayedQueries = new LinkedHa
       BatchPacer pacer,
       BackfillPacer backfillPacer,
       HandleVerifier handles,
-      OwnerAnnouncer announcer, IngestRouter router) { this.router = router;
+      OwnerAnnouncer announcer,
+      IngestRouter router) {
+    this.router = router;
     this.announcer = announcer;
     this.handles = handles;
     this.backfillPacer = backfillPacer;
@@ -91,7 +94,7 @@ private final SequencedMap<RelayedQuery, Runnable> relayedQueries = new LinkedHa
         case BATCH -> submitBatch(partitionId, target, frame);
         case QUERY -> answerQuery(partitionId, target, readFeed(frame));
         case RELAY_QUERY -> relayQuery(new RelayedQuery(partitionId, readFeed(frame)));
-case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
+        case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
         case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
@@ -171,18 +174,27 @@ case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
   }
 
   private void relayQuery(RelayedQuery query) {
-  Runnable formerCancellation =
-      relayedQueries.size() >= MAX_RELAYED_QUERY_COUNT && !relayedQueries.containsKey(query)
-          ? relayedQueries.pollFirstEntry().getValue()
-          : relayedQueries.remove(query);
-  if (formerCancellation != null) { formerCancellation.run(); }
-  relayedQueries.put(query, router.relayQuery(query.partitionId(), query.feed(), presence -> {
-    relayedQueries.remove(query);
-    startReply(IngestMessage.RELAYED_PRESENCE, query.partitionId()).writeString(query.feed()).writeByte(presence.ordinal());
-  }));
-}
+    Runnable formerCancellation =
+        relayedQueries.size() >= MAX_RELAYED_QUERY_COUNT && !relayedQueries.containsKey(query)
+            ? relayedQueries.pollFirstEntry().getValue()
+            : relayedQueries.remove(query);
+    if (formerCancellation != null) {
+      formerCancellation.run();
+    }
+    relayedQueries.put(
+        query,
+        router.relayQuery(
+            query.partitionId(),
+            query.feed(),
+            presence -> {
+              relayedQueries.remove(query);
+              startReply(IngestMessage.RELAYED_PRESENCE, query.partitionId())
+                  .writeString(query.feed())
+                  .writeByte(presence.ordinal());
+            }));
+  }
 
-private static void confirmFeed(@Nullable IngestTarget target, String feed, long token) {
+  private static void confirmFeed(@Nullable IngestTarget target, String feed, long token) {
     if (target != null && !feed.isEmpty()) {
       target.confirmFeed(feed, token);
     }
@@ -226,7 +238,8 @@ private static void confirmFeed(@Nullable IngestTarget target, String feed, long
 
   @Override
   public void onClose(Connection source, String reason) {
-    timer.cancel(); relayedQueries.values().forEach(Runnable::run);
+    timer.cancel();
+    relayedQueries.values().forEach(Runnable::run);
   }
 
   private static boolean hasRetryableResult(byte @Nullable [] results, int eventCount) {

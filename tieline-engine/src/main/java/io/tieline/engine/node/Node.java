@@ -164,7 +164,8 @@ public final class Node {
             partitionHost,
             catalogService,
             replicationHost);
-    ingestRouter = new IngestRouter(loop, directory); ingestService = new IngestService(loop, partitionHost, ingestRouter);
+    ingestRouter = new IngestRouter(loop, directory);
+    ingestService = new IngestService(loop, partitionHost, ingestRouter);
     AdminClient salvageAdmin =
         new AdminClient(loop, controlClient, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
     getHistoryService()

@@ -36,8 +36,10 @@ public interface Directory {
   /** Calls {@code listener} after each change of the map. */
   void addMapListener(Runnable listener);
 
-/** Returns the site of a client, whose nodes relay its feeds' queries; empty if unknown. */
-default String getSiteName() { return ""; }
+  /** Returns the site of a client, whose nodes relay its feeds' queries; empty if unknown. */
+  default String getSiteName() {
+    return "";
+  }
 
   /**
    * Finds actors of one type, without caching. {@code listener} is called once for each id, as soon

@@ -114,9 +114,12 @@ public final class RemoteDirectory extends AbstractDirectory {
     }
   }
 
-  @Override public String getSiteName() { return homeSite; }
+  @Override
+  public String getSiteName() {
+    return homeSite;
+  }
 
-private void pollNextSite(ClusterMap map, Endpoint polledEndpoint) {
+  private void pollNextSite(ClusterMap map, Endpoint polledEndpoint) {
     nodeOffsetsBySite = Arrays.copyOf(nodeOffsetsBySite, map.getSites().size());
     int siteIndex = Math.floorMod(pollCount++, map.getSites().size());
     List<Endpoint> endpoints =

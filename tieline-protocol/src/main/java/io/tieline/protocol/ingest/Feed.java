@@ -1,10 +1,8 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * from before the barrier gets its result. A gateway that is cut off or behind cannot finish these
  * steps.
  *
- * <p>The feed drops a partition that has none of its sources, until it writes there or its {@link FeedDiscovery} finds some.
+ * <p>The feed drops a partition that has none of its sources, until it writes there or its {@link
+ * FeedDiscovery} finds some.
  */
 final class Feed implements PartitionQueue.TokenListener {
   private static final long TOKEN_INTERVAL_NS = 100_000_000L;
@@ -60,15 +59,14 @@ final class Feed implements PartitionQueue.TokenListener {
     this.router = router;
     this.name = name;
     this.unnamed = unnamed;
-    discovery = new FeedDiscovery(router, id -> addPartition(router.getQueue(id))); key = createKey();
+    discovery = new FeedDiscovery(router, id -> addPartition(router.getQueue(id)));
+    key = createKey();
     ClusterMap map = router.directory.getMap();
     if (unnamed && map != null) {
       // No partition has a feed whose name is new.
       discovery.updateTopologies(map);
     }
   }
-
-  
 
   private String createKey() {
     return FeedKey.createKey(name, FeedKey.createInstanceId(router.loop.getRandom()));
@@ -129,11 +127,11 @@ final class Feed implements PartitionQueue.TokenListener {
     if (map != null && map != checkedMap) {
       checkedMap = map;
       if (discovery.updateTopologies(map)) {
-  tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
-  discovery.startDiscovery(map);
-}
-}
-discovery.runStep(key);
+        tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
+        discovery.startDiscovery(map);
+      }
+    }
+    discovery.runStep(key);
     for (IngestStream stream : streams) {
       for (Lane lane : stream.getLanes()) {
         if (lane.appliedNs > nowNs - RECENT_WRITE_NS) {
@@ -144,10 +142,10 @@ discovery.runStep(key);
   }
 
   void onRelayedPresence(int partitionId, FeedPresence presence) {
-  if (discovery.onRelayedAnswer(partitionId) && presence != FeedPresence.ABSENT) {
-    onLaneOpened(router.getQueue(partitionId));
+    if (discovery.onRelayedAnswer(partitionId) && presence != FeedPresence.ABSENT) {
+      onLaneOpened(router.getQueue(partitionId));
+    }
   }
-}
 
   private void confirmTokens(PartitionQueue queue, ArrayDeque<Token> pending) {
     while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {

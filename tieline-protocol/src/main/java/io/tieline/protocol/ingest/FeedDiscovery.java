@@ -34,7 +34,9 @@ final class FeedDiscovery {
   private record SiteTopology(long version, boolean stable, List<Integer> partitionIds) {
     static SiteTopology create(SiteMap site) {
       return new SiteTopology(
-          site.topologyVersion(), site.topologyStable(), site.partitions().stream().map(PartitionInfo::id).toList());
+          site.topologyVersion(),
+          site.topologyStable(),
+          site.partitions().stream().map(PartitionInfo::id).toList());
     }
   }
 
@@ -61,11 +63,15 @@ final class FeedDiscovery {
 
   void startDiscovery(ClusterMap map) {
     String siteName = router.directory.getSiteName();
-    boolean hasRelay = map.getSites().stream().anyMatch(site -> site.name().equals(siteName) && !site.partitions().isEmpty());
+    boolean hasRelay =
+        map.getSites().stream()
+            .anyMatch(site -> site.name().equals(siteName) && !site.partitions().isEmpty());
     List<Integer> ids = new ArrayList<>();
     relayedIds.clear();
     for (SiteMap site : map.getSites()) {
-      site.partitions().forEach(partition -> (hasRelay && !site.name().equals(siteName) ? relayedIds : ids).add(partition.id()));
+      site.partitions()
+          .forEach(partition ->
+              (hasRelay && !site.name().equals(siteName) ? relayedIds : ids).add(partition.id()));
     }
     if (ids.size() > FIRST_DIRECT_COUNT) {
       // Feeds that start together begin with different owners.
@@ -89,7 +95,8 @@ final class FeedDiscovery {
     NodeChannel relay = relayedIds.isEmpty() || nowNs < nextRelayNs ? null : router.selectRelay();
     if (relay != null) {
       nextRelayNs = nowNs + RELAY_RETRY_NS;
-      relayedIds.forEach(id -> relay.startMessage(IngestMessage.RELAY_QUERY, id).writeString(feedKey));
+      relayedIds.forEach(
+          id -> relay.startMessage(IngestMessage.RELAY_QUERY, id).writeString(feedKey));
       relay.flushFrame();
     }
   }

@@ -48,11 +48,12 @@ public enum IngestMessage {
    * HandleChecksum} for each event.
    */
   HANDLES_DIFFER,
-  /** To a client: the feed of a {@link #CLOSE_FEED}, which the partition does not have. */ FEED_CLOSED,
-/** To a node: a feed about which to ask the partition's owner. It may get no reply. */
-RELAY_QUERY,
-/** To a client: the feed of a {@link #RELAY_QUERY}, and its {@link FeedPresence}. */
-RELAYED_PRESENCE;
+  /** To a client: the feed of a {@link #CLOSE_FEED}, which the partition does not have. */
+  FEED_CLOSED,
+  /** To a node: a feed about which to ask the partition's owner. It may get no reply. */
+  RELAY_QUERY,
+  /** To a client: the feed of a {@link #RELAY_QUERY}, and its {@link FeedPresence}. */
+  RELAYED_PRESENCE;
 
   private static final IngestMessage[] VALUES = values();
 

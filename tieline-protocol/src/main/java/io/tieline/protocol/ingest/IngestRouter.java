@@ -149,33 +149,43 @@ public final class IngestRouter {
   }
 
   /**
- * Asks a partition's owner about a client's feed, and returns the action that cancels the query. It is not repeated if it is lost.
- */
-public Runnable relayQuery(int partitionId, String feedKey, Consumer<FeedPresence> callback) {
-  ClusterMap map = directory.getMap();
-  if (map == null || map.findPartition(partitionId) == null) { return () -> {}; }
-  PartitionQueue queue = getQueue(partitionId);
-  PartitionQueue.TokenListener listener = (_, presence, _) -> callback.accept(presence);
-  queue.requestToken(feedKey, listener);
-  return () -> queue.removeTokenListener(feedKey, listener);
-}
+   * Asks a partition's owner about a client's feed, and returns the action that cancels the query.
+   * It is not repeated if it is lost.
+   */
+  public Runnable relayQuery(int partitionId, String feedKey, Consumer<FeedPresence> callback) {
+    ClusterMap map = directory.getMap();
+    if (map == null || map.findPartition(partitionId) == null) {
+      return () -> {};
+    }
+    PartitionQueue queue = getQueue(partitionId);
+    PartitionQueue.TokenListener listener = (_, presence, _) -> callback.accept(presence);
+    queue.requestToken(feedKey, listener);
+    return () -> queue.removeTokenListener(feedKey, listener);
+  }
 
-/** Returns a channel to a responsive owner in the client's site, if there is one. */
-@Nullable NodeChannel selectRelay() {
-  ClusterMap map = getMap();
-  List<PartitionQueue> candidates =
-      queues.stream()
-          .filter(queue -> map.findPartition(queue.partitionId) != null && map.getHomeSite(queue.partitionId).name().equals(directory.getSiteName()) && !queue.route.isSearching())
-          .toList();
-  return candidates.isEmpty() ? null : candidates.get(loop.getRandom().nextInt(candidates.size())).route.findOpenChannel();
-}
+  /** Returns a channel to a responsive owner in the client's site, if there is one. */
+  @Nullable NodeChannel selectRelay() {
+    ClusterMap map = getMap();
+    List<PartitionQueue> candidates =
+        queues.stream()
+            .filter(queue ->
+                map.findPartition(queue.partitionId) != null
+                    && map.getHomeSite(queue.partitionId).name().equals(directory.getSiteName())
+                    && !queue.route.isSearching())
+            .toList();
+    return candidates.isEmpty()
+        ? null
+        : candidates.get(loop.getRandom().nextInt(candidates.size())).route.findOpenChannel();
+  }
 
-void onRelayedPresence(int partitionId, String feedKey, FeedPresence presence) {
-  Feed feed = feeds.get(FeedKey.extractName(feedKey));
-  if (feed != null) { feed.onRelayedPresence(partitionId, presence); }
-}
+  void onRelayedPresence(int partitionId, String feedKey, FeedPresence presence) {
+    Feed feed = feeds.get(FeedKey.extractName(feedKey));
+    if (feed != null) {
+      feed.onRelayedPresence(partitionId, presence);
+    }
+  }
 
-/** Runs {@code task} just before the next round of frames; the events that it offers join it. */
+  /** Runs {@code task} just before the next round of frames; the events that it offers join it. */
   public void runBeforeRound(Runnable task) {
     roundTasks.add(task);
     flushTimer.scheduleBy(nextFlushNs);
@@ -256,7 +266,10 @@ void onRelayedPresence(int partitionId, String feedKey, FeedPresence presence) {
     boolean active = !feeds.isEmpty();
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
-        queue.verifyRoutes(false); if (queue.hasWork()) { scheduleFlush(queue); }
+        queue.verifyRoutes(false);
+        if (queue.hasWork()) {
+          scheduleFlush(queue);
+        }
         active = true;
       }
     }

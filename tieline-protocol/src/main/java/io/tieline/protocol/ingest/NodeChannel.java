@@ -66,7 +66,9 @@ final class NodeChannel implements ConnectionListener {
     if (frame.getLength() >= loop.varyConstant(FRAME_BYTES, 1, 256)) {
       flushFrame();
     }
-    if (type != IngestMessage.CONFIRM_FEED && type != IngestMessage.RELAY_QUERY && silentSinceNs == 0) {
+    if (type != IngestMessage.CONFIRM_FEED
+        && type != IngestMessage.RELAY_QUERY
+        && silentSinceNs == 0) {
       silentSinceNs = loop.getNowNs();
     }
     if (frame.getLength() == 0) {
@@ -131,11 +133,12 @@ final class NodeChannel implements ConnectionListener {
       IngestMessage type = IngestMessage.readType(input);
       unansweredCount -= type.isBatchReply() ? 1 : 0;
       int partitionId = input.readVarInt();
-if (type == IngestMessage.RELAYED_PRESENCE) {
-  router.onRelayedPresence(partitionId, input.readString(), input.readEnum(FeedPresence.VALUES));
-  continue;
-}
-PartitionQueue queue = router.getRepliedQueue(partitionId);
+      if (type == IngestMessage.RELAYED_PRESENCE) {
+        router.onRelayedPresence(
+            partitionId, input.readString(), input.readEnum(FeedPresence.VALUES));
+        continue;
+      }
+      PartitionQueue queue = router.getRepliedQueue(partitionId);
       if (type == IngestMessage.STOPPED) {
         queue.route.onStopped(input.readString());
       } else if (type == IngestMessage.BATCH_INTERVAL) {

@@ -170,9 +170,11 @@ final class OwnerRoute {
   }
 
   /** Returns whether to call {@link #searchOwner}, which also notices the end of a search. */
-boolean needsSearch() { return isSearching() || nextQueryNs > lastQueryNs + MIN_SEARCH_INTERVAL_NS; }
+  boolean needsSearch() {
+    return isSearching() || nextQueryNs > lastQueryNs + MIN_SEARCH_INTERVAL_NS;
+  }
 
-boolean isSearching() {
+  boolean isSearching() {
     return !usable || unconfirmed || channel == null || hasWaited(SEARCH_DELAY_NS);
   }
 

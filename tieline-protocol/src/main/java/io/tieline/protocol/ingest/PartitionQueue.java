@@ -220,11 +220,16 @@ final class PartitionQueue {
   }
 
   /** Returns whether {@link #sendMessages} may have anything to do. */
-boolean hasWork() {
-  return !waitingBatches.isEmpty() || !openLanes.isEmpty() || !unsentQueries.isEmpty() || !unsentConfirmations.isEmpty() || !unsentClosures.isEmpty() || route.needsSearch();
-}
+  boolean hasWork() {
+    return !waitingBatches.isEmpty()
+        || !openLanes.isEmpty()
+        || !unsentQueries.isEmpty()
+        || !unsentConfirmations.isEmpty()
+        || !unsentClosures.isEmpty()
+        || route.needsSearch();
+  }
 
-boolean isActive() {
+  boolean isActive() {
     return bufferedCount > 0 || router.loop.getNowNs() < activeUntilNs;
   }
 

@@ -56,6 +56,15 @@ class FeedTest {
   }
 
   @Test
+  void connectsToNoOtherSiteThatLacksItsSources() {
+    SimulatedLoop client = cluster.startClient(Role.INGEST);
+    new ScriptedGateway(
+            cluster, cluster.createRouter(client, RouterOptions.DEFAULT), "gateway", false)
+        .writeFor(15_000, "a1");
+    assertThat(client.getConnectionCount()).isOne();
+  }
+
+  @Test
   void asksEveryPartitionAgainOnlyAfterATopologyChange() {
     ScriptedGateway gateway = startGateway();
     gateway.writeFor(3000, "a1");

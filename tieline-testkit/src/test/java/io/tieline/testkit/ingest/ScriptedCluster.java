@@ -117,7 +117,10 @@ final class ScriptedCluster {
 
           @Override
           public String getOwnerHint(int partitionId) {
-            return partition.owner; } }, createRouter(node, RouterOptions.DEFAULT));
+            return partition.owner;
+          }
+        },
+        createRouter(node, RouterOptions.DEFAULT));
   }
 
   /** A moved source takes the handle of the site's own source with its number. */
@@ -151,7 +154,10 @@ final class ScriptedCluster {
     @Override
     public void addMapListener(Runnable listener) {}
 
-@Override public String getSiteName() { return "a"; }
+    @Override
+    public String getSiteName() {
+      return "a";
+    }
 
     @Override
     public void locate(int typeIndex, List<String> ids, LocationListener listener) {
