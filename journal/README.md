@@ -46,6 +46,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Held values](held-values.md) | Telling a delay from a wrong clock, no-data values, and the cost of losing a feed |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
 | | [Queries](queries.md) | Listing outages, overloads and missing meters, and dating them |
+| | [Events and samples](events-and-samples.md) | Recording outside the path of a reading, and cursors that reveal a rollback |
 | | [Lost feeds](lost-feeds.md) | Two times in a proof, and a status by share |
 | | [Feed instances](feed-instances.md) | Processes of one feed, pipelined gateways, and confirmations that wait for a quorum |
 | | [Partial outages](partial-outages.md) | What `outages` lists, and 0 V with power |
