@@ -6,7 +6,10 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.store.Rows;
 
-/** The values and the worst status of one view in its present interval. */
+/**
+ * The values and the worst status of one view in its present interval. Most fields seldom change,
+ * so a poll only compares each with its last value, which is added to the totals when its run ends.
+ */
 final class IntervalSummary {
   private static final int COUNT = 0;
   private static final int MINIMUM = 1;
@@ -15,7 +18,10 @@ final class IntervalSummary {
   /** Holds the bits of a double, because the sum of large values would overflow. */
   private static final int SUM = 3;
 
-  private static final int STRIDE = 4;
+  /** The number of polls before the present run. */
+  private static final int RUN_START = 4;
+
+  private static final int STRIDE = 5;
 
   final long series;
   final long intervalMs;
@@ -30,7 +36,10 @@ final class IntervalSummary {
   /** When the view was last sampled. */
   long sampledNs = Long.MIN_VALUE;
 
+  /** The last value of each field, and then each field's totals. */
   private final long[] values;
+
+  private int pollCount;
 
   /** The first interval began before the view was sampled here. */
   private ViewStatus status = ViewStatus.STALE;
@@ -39,7 +48,7 @@ final class IntervalSummary {
     this.series = series;
     this.intervalMs = intervalMs;
     this.fieldCount = fieldCount;
-    values = new long[STRIDE * fieldCount];
+    values = new long[(1 + STRIDE) * fieldCount];
   }
 
   void addStatus(ViewStatus other) {
@@ -47,15 +56,28 @@ final class IntervalSummary {
   }
 
   void addRow(long[] row) {
-    for (int field = 0, offset = 0; field < fieldCount; field++, offset += STRIDE) {
+    for (int field = 0; field < fieldCount; field++) {
       long value = row[RowLayout.FIRST_FIELD + field];
-      if (value != ActorSchema.NULL) {
-        boolean first = values[offset + COUNT]++ == 0;
-        values[offset + MINIMUM] = first ? value : Math.min(value, values[offset + MINIMUM]);
-        values[offset + MAXIMUM] = first ? value : Math.max(value, values[offset + MAXIMUM]);
-        double sum = first ? 0 : Double.longBitsToDouble(values[offset + SUM]);
-        values[offset + SUM] = Double.doubleToRawLongBits(sum + (double) value);
+      if (value != values[field]) {
+        finishRun(field);
+        values[field] = value;
       }
+    }
+    pollCount++;
+  }
+
+  private void finishRun(int field) {
+    int offset = fieldCount + STRIDE * field;
+    long value = values[field];
+    long length = pollCount - values[offset + RUN_START];
+    values[offset + RUN_START] = pollCount;
+    if (length > 0 && value != ActorSchema.NULL) {
+      boolean first = values[offset + COUNT] == 0;
+      values[offset + COUNT] += length;
+      values[offset + MINIMUM] = first ? value : Math.min(value, values[offset + MINIMUM]);
+      values[offset + MAXIMUM] = first ? value : Math.max(value, values[offset + MAXIMUM]);
+      double sum = first ? 0 : Double.longBitsToDouble(values[offset + SUM]);
+      values[offset + SUM] = Double.doubleToRawLongBits(sum + (double) value * (double) length);
     }
   }
 
@@ -66,7 +88,8 @@ final class IntervalSummary {
     columns[SampleRows.END] = startMs + intervalMs;
     columns[SampleRows.START] = startMs;
     columns[SampleRows.STATUS] = status.ordinal();
-    for (int field = 0, offset = 0; field < fieldCount; field++, offset += STRIDE) {
+    for (int field = 0, offset = fieldCount; field < fieldCount; field++, offset += STRIDE) {
+      finishRun(field);
       long count = values[offset + COUNT];
       long minimum = values[offset + MINIMUM];
       long maximum = values[offset + MAXIMUM];
@@ -79,7 +102,9 @@ final class IntervalSummary {
         SampleRows.setField(columns, field, minimum, mean, maximum);
       }
       values[offset + COUNT] = 0;
+      values[offset + RUN_START] = 0;
     }
+    pollCount = 0;
     status = ViewStatus.FRESH;
     return columns;
   }

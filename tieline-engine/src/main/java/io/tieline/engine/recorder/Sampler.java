@@ -14,6 +14,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
@@ -43,6 +44,7 @@ final class Sampler {
   private final @Nullable IntervalSummary[] summaries;
 
   private final IntArrayList upperViews = new IntArrayList();
+  private final BitSet leafViews = new BitSet();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
   private final List<FinishedRow> finishedRows = new ArrayList<>();
   private final WireWriter encodedRows = new WireWriter();
@@ -59,6 +61,7 @@ final class Sampler {
     summaries = new IntervalSummary[views.getCount()];
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
+      leafViews.set(view, !node.isRemote() && node.inputs().isEmpty());
       if (!node.inputs().isEmpty()) {
         upperViews.addInt(view);
       }
@@ -105,8 +108,7 @@ final class Sampler {
       sampleView(upperViews.getInt(index), nowNs, nowMs);
     }
     for (int view = firstView; view < endView; view++) {
-      ViewNode node = views.getNode(view);
-      if (!node.isRemote() && node.inputs().isEmpty()) {
+      if (leafViews.get(view)) {
         sampleView(view, nowNs, nowMs);
       }
     }
