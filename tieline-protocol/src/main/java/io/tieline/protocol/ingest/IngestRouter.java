@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public final class IngestRouter {
   private static final long MAX_LINGER_NS = 50_000_000L;
   private static final long ROUND_LEAD_NS = 1_500_000L;
   private static final long ACTIVE_TICK_NS = 25_000_000L;
-  private static final long IDLE_TICK_NS = 1_000_000_000L;
+  private static final long IDLE_TICK_NS = 1_000_000_000L; private static final long MAX_LOOKUP_PAUSE_NS = 3_000_000_000L;
 
   /** The change in the number of buffered events after which the budgets are updated. */
   private static final int BUDGET_UPDATE_EVENT_COUNT = 1024;
@@ -57,6 +58,10 @@ public final class IngestRouter {
   final BatchBuilder.Pool builders;
   final RouteCache routeCache;
   final List<FeedCloser> feedClosers = new ArrayList<>();
+
+/** The start times of the look-ups that have outlived their request without any answer. */
+final SequencedMap<Object, Long> overdueLookups = new LinkedHashMap<>();
+
   final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
   private final Timer flushTimer;
@@ -374,7 +379,18 @@ public final class IngestRouter {
     return true;
   }
 
-  void releaseAbandonedIds(int idCount) {
+  /**
+ * Returns whether new look-ups must wait. A resent request would otherwise queue its ids again behind their first
+ * look-up, and keep the site too slow to answer either in time.
+ */
+boolean hasOverdueLookups() {
+  while (!overdueLookups.isEmpty() && loop.getNowNs() - overdueLookups.firstEntry().getValue() > MAX_LOOKUP_PAUSE_NS) {
+    overdueLookups.pollFirstEntry();
+  }
+  return !overdueLookups.isEmpty();
+}
+
+void releaseAbandonedIds(int idCount) {
     abandonedIdCount -= idCount;
   }
 

@@ -363,7 +363,7 @@ final class SourceLocator {
       windowStartNs = nowNs;
       unansweredIdCount = 0;
     }
-    if (unansweredIdCount >= MAX_UNANSWERED_IDS) {
+    if (unansweredIdCount >= MAX_UNANSWERED_IDS || router.hasOverdueLookups()) {
       timer.scheduleBy(nowNs + ANSWER_WINDOW_NS / 40);
       return;
     }
@@ -534,7 +534,7 @@ final class SourceLocator {
     private List<Lookup> startedLookups;
     private List<String> ids;
     private int answerCount;
-    private boolean abandoned;
+    private boolean abandoned; private boolean hasAnswer;
 
     LocateCall(List<Lookup> startedLookups, long startNs, int startEpoch) {
       this.startedLookups = startedLookups;
@@ -547,11 +547,12 @@ final class SourceLocator {
       abandoned = true;
       startedLookups = List.of();
       if (!router.tryReserveAbandonedIds(ids.size())) {
-        ids = List.of();
-      }
+        ids = List.of(); } else if (!hasAnswer) { router.overdueLookups.put(this, startNs); }
     }
 
-    @Override
+    private void recordAnswer() { if (!hasAnswer) { hasAnswer = true; router.overdueLookups.remove(this); } }
+
+@Override
     public boolean isCancelled() {
       return ids.isEmpty();
     }
@@ -561,7 +562,7 @@ final class SourceLocator {
       if (isCancelled()) {
         return;
       }
-      boolean isLastAnswer = ++answerCount == ids.size();
+      recordAnswer(); boolean isLastAnswer = ++answerCount == ids.size();
       if (!abandoned) {
         if (isLastAnswer) {
           openCalls.remove(this);
@@ -596,7 +597,7 @@ final class SourceLocator {
     }
 
     @Override
-    public void onAbsent(int idIndex, int siteIndex) {
+    public void onAbsent(int idIndex, int siteIndex) { recordAnswer();
       if (!abandoned && startEpoch == routeEpoch) {
         excludeSite(startedLookups.get(idIndex), siteIndex);
       }
