@@ -30,3 +30,20 @@ All four sites on that machine, in rotation:
 
 Both are on. Together they save 5 to 10%. The thresholds' own gain shows in one site, and is within the noise in four. Huge pages lowered the apply loop alone from
 347 to 305 ns with batches of 3,000, and from 114 to 108 ns with 30,000. They cost 30 to 45 MiB, which puts the largest node above 0.1.0's 454 MiB. Neither was measured alone at capacity.
+
+## Less inlining
+
+In a storm the optimizing compiler took half a core in each node for over 70 s, and the loops ran profiling code meanwhile. Each new kind of event, such as an outage or a backlog,
+makes it compile large methods again. These are single runs on a shared machine: `bench storm --sites 1 --meters 500000` on 10 cores, and `ApplyBenchmark timestamp 2000` with its variants side by side.
+
+| Options | Compiler cores per node, 30 s after the start | Compiler time in `ApplyBenchmark` | Time per reading |
+|---|---|---|---|
+| Default | 0.37 to 0.60 | 33 and 42 s | 512 and 519 ns |
+| No optimizing compiler | None, but the loops were 50 to 75% busy before the storm | | |
+| `MaxInlineLevel=5` | | 37 and 34 s | 573 and 564 ns |
+| `FreqInlineSize=100` | | 20 and 25 s | 535 and 600 ns |
+| `InlineSmallCode=500` | | 18 and 22 s | 633 and 612 ns |
+| **Those two** | 0.30 to 0.35, with rules and in a later build | | |
+| `MaxInlineLevel=4`, `FreqInlineSize=60`, `InlineSmallCode=500` | 0.10 to 0.22 | | 659 against 478 ns |
+
+Lag ranks above the cost per reading, so a node trades some peak speed for an earlier one.

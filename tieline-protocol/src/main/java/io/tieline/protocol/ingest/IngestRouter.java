@@ -36,7 +36,8 @@ public final class IngestRouter {
   private static final long MAX_LINGER_NS = 50_000_000L;
   private static final long ROUND_LEAD_NS = 1_500_000L;
   private static final long ACTIVE_TICK_NS = 25_000_000L;
-  private static final long IDLE_TICK_NS = 1_000_000_000L; private static final long MAX_LOOKUP_PAUSE_NS = 3_000_000_000L;
+  private static final long IDLE_TICK_NS = 1_000_000_000L;
+  private static final long MAX_LOOKUP_PAUSE_NS = 3_000_000_000L;
 
   /** The change in the number of buffered events after which the budgets are updated. */
   private static final int BUDGET_UPDATE_EVENT_COUNT = 1024;
@@ -59,8 +60,8 @@ public final class IngestRouter {
   final RouteCache routeCache;
   final List<FeedCloser> feedClosers = new ArrayList<>();
 
-/** The start times of the look-ups that have outlived their request without any answer. */
-final SequencedMap<Object, Long> overdueLookups = new LinkedHashMap<>();
+  /** The start times of the look-ups that have outlived their request without any answer. */
+  final SequencedMap<Object, Long> overdueLookups = new LinkedHashMap<>();
 
   final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
@@ -380,17 +381,18 @@ final SequencedMap<Object, Long> overdueLookups = new LinkedHashMap<>();
   }
 
   /**
- * Returns whether new look-ups must wait. A resent request would otherwise queue its ids again behind their first
- * look-up, and keep the site too slow to answer either in time.
- */
-boolean hasOverdueLookups() {
-  while (!overdueLookups.isEmpty() && loop.getNowNs() - overdueLookups.firstEntry().getValue() > MAX_LOOKUP_PAUSE_NS) {
-    overdueLookups.pollFirstEntry();
+   * Returns whether new look-ups must wait. A resent request would otherwise queue its ids again
+   * behind their first look-up, and keep the site too slow to answer either in time.
+   */
+  boolean hasOverdueLookups() {
+    while (!overdueLookups.isEmpty()
+        && loop.getNowNs() - overdueLookups.firstEntry().getValue() > MAX_LOOKUP_PAUSE_NS) {
+      overdueLookups.pollFirstEntry();
+    }
+    return !overdueLookups.isEmpty();
   }
-  return !overdueLookups.isEmpty();
-}
 
-void releaseAbandonedIds(int idCount) {
+  void releaseAbandonedIds(int idCount) {
     abandonedIdCount -= idCount;
   }
 

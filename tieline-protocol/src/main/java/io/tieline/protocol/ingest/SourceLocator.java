@@ -534,7 +534,8 @@ final class SourceLocator {
     private List<Lookup> startedLookups;
     private List<String> ids;
     private int answerCount;
-    private boolean abandoned; private boolean hasAnswer;
+    private boolean abandoned;
+    private boolean hasAnswer;
 
     LocateCall(List<Lookup> startedLookups, long startNs, int startEpoch) {
       this.startedLookups = startedLookups;
@@ -547,12 +548,20 @@ final class SourceLocator {
       abandoned = true;
       startedLookups = List.of();
       if (!router.tryReserveAbandonedIds(ids.size())) {
-        ids = List.of(); } else if (!hasAnswer) { router.overdueLookups.put(this, startNs); }
+        ids = List.of();
+      } else if (!hasAnswer) {
+        router.overdueLookups.put(this, startNs);
+      }
     }
 
-    private void recordAnswer() { if (!hasAnswer) { hasAnswer = true; router.overdueLookups.remove(this); } }
+    private void recordAnswer() {
+      if (!hasAnswer) {
+        hasAnswer = true;
+        router.overdueLookups.remove(this);
+      }
+    }
 
-@Override
+    @Override
     public boolean isCancelled() {
       return ids.isEmpty();
     }
@@ -562,7 +571,8 @@ final class SourceLocator {
       if (isCancelled()) {
         return;
       }
-      recordAnswer(); boolean isLastAnswer = ++answerCount == ids.size();
+      recordAnswer();
+      boolean isLastAnswer = ++answerCount == ids.size();
       if (!abandoned) {
         if (isLastAnswer) {
           openCalls.remove(this);
@@ -597,7 +607,8 @@ final class SourceLocator {
     }
 
     @Override
-    public void onAbsent(int idIndex, int siteIndex) { recordAnswer();
+    public void onAbsent(int idIndex, int siteIndex) {
+      recordAnswer();
       if (!abandoned && startEpoch == routeEpoch) {
         excludeSite(startedLookups.get(idIndex), siteIndex);
       }
