@@ -267,6 +267,7 @@ final class LogApplier {
         remainingBytes -= log.getBytesBetween(appliedIndex - 1, appliedIndex);
         ownCommandNs = group.isLeader() ? context.loop.getNowNs() : Replica.NO_TIME;
         getStateMachine().apply(entry.index(), entry.openPayload());
+        remainingBytes -= getStateMachine().takeExtraWorkBytes();
       } else if (entry.kind() == GroupLog.DISCONTINUITY) {
         getStateMachine()
             .applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));

@@ -20,6 +20,14 @@ public interface StateMachine {
   void apply(long index, WireReader command);
 
   /**
+   * Returns the work of the last command beyond that of its length, as the length of ordinary
+   * commands that take as long. It bounds how many are applied in one task.
+   */
+  default long takeExtraWorkBytes() {
+    return 0;
+  }
+
+  /**
    * Sees each command once, as soon as it is committed, and returns whether a follower may leave it
    * unapplied. The follower's state then lags until it replays the command or restores a later
    * checkpoint. {@code command} is valid only during the call.

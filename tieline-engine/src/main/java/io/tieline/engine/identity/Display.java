@@ -50,6 +50,10 @@ public final class Display {
   /** Offsets treat a later timestamp as this one, so that their differences cannot overflow. */
   private static final long MAX_TIMESTAMP_MS = 1L << 61;
 
+  // The flags that applyOrderedEvent requires, among those that it tests.
+  private static final long ORDERED_FLAGS = HAS_EVENT | HAS_OFFSET | CONFIRMED_OFFSET | LIVE;
+  private static final long ORDERED_MASK = ORDERED_FLAGS | HAS_PROBATION | HAS_MARKS;
+
   /** The silence timeout of the event's source. */
   long liveMs;
 
@@ -118,6 +122,50 @@ public final class Display {
     this.periodic = periodic;
     arrivalMs = timeMs - identities.getClock().getShiftMs();
     rows = identities.rows;
+  }
+
+  /**
+   * Applies a {@link Verdict#NEW} event that is neither backfill nor partial, to a source with the
+   * cluster's timeout, if it is in order and current by a confirmed offset. The result is that of
+   * {@link #applyEvent}, in straight code. Returns false, and changes nothing, for any other event.
+   */
+  public boolean applyOrderedEvent(
+      int handle, long generation, long sequence, long eventTimestampMs, long measuredMs) {
+    long[] values = rows;
+    int start = handle * IdentityRow.LENGTH;
+    long oldFlags = values[start + FLAGS];
+    long shownUnixMs = values[start + SHOWN_UNIX_MS];
+    long lateMs = arrivalMs - eventTimestampMs - values[start + USUAL_OFFSET_MS];
+    boolean attested = measuredMs != NULL;
+    long ageMs = wallClockMs - (attested ? measuredMs : eventTimestampMs);
+    long lagMs = Math.abs(ageMs);
+    if ((oldFlags & ORDERED_MASK) != ORDERED_FLAGS
+        || generation != values[start + GENERATION]
+        || sequence < values[start + SEQUENCE]
+        || eventTimestampMs < values[start + TIMESTAMP_MS]
+        || eventTimestampMs > MAX_TIMESTAMP_MS
+        || timeMs > values[start + ACTIVITY_MS] + silentAfterMs
+        || (attested
+            ? ageMs < -MEASUREMENT_TOLERANCE_MS
+                || lagMs > silentAfterMs
+                || measuredMs - shownUnixMs < -MEASUREMENT_TOLERANCE_MS
+            : Math.abs(lateMs) > silentAfterMs || (sequence == NULL && ageMs > MAX_SKEW_MS))) {
+      return false;
+    }
+    long elapsedMs = Math.max(0, Math.min(wallClockMs - shownUnixMs, silentAfterMs));
+    values[start + USUAL_OFFSET_MS] +=
+        lateMs <= silentAfterMs ? Math.min(lateMs, elapsedMs / DRIFT_DIVISOR) : lateMs;
+    values[start + FLAGS] =
+        (oldFlags & FLAG_MASK & ~(HAS_AMBIGUOUS_EVENT | HAS_EARLIER_RUN | TIMELY | ATTESTED))
+            | (lagMs <= silentAfterMs ? TIMELY : 0)
+            | (attested ? ATTESTED : 0)
+            | Math.min(lagMs, MAX_LAG_MS) << LAG_SHIFT;
+    values[start + SEQUENCE] = sequence;
+    values[start + TIMESTAMP_MS] = eventTimestampMs;
+    values[start + SHOWN_UNIX_MS] = attested ? measuredMs : wallClockMs;
+    values[start + ACTIVITY_MS] = timeMs;
+    values[start + REPORT_MS] = 0;
+    return true;
   }
 
   /** {@code sequence} and {@code measuredMs} may be absent. {@code verdict} must be a saved one. */

@@ -267,6 +267,12 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   @Override
+  public long takeExtraWorkBytes() {
+    ActorGraph graph = state.getGraph();
+    return graph == null ? 0 : graph.takeExtraWorkBytes();
+  }
+
+  @Override
   public boolean discardsData(WireReader command) {
     return HistoryEntries.discardsReadings(command);
   }

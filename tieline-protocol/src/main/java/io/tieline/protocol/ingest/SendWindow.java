@@ -20,6 +20,12 @@ final class SendWindow {
   /** Two of these may be unanswered, which bounds how long backfill delays a current batch. */
   static final int MAX_BACKFILL_BATCH_EVENTS = 2048;
 
+  /** An owner applies a batch in one task, and this many events take about 2 ms. */
+  private static final int MAX_BATCH_EVENTS = 12_288;
+
+  /** The limit on unanswered events is twice {@link #batchEventLimit}, which grows up to this. */
+  private static final int MAX_EVENT_LIMIT = EventBatchCodec.MAX_EVENT_COUNT;
+
   private static final int MAX_UNANSWERED_EVENTS_BEFORE_ROUND = 8192;
   private static final long MAX_GROWTH_LATENCY_NS = 400_000_000L;
 
@@ -44,6 +50,10 @@ final class SendWindow {
   }
 
   int getBatchEventLimit(boolean backfill) {
+    return Math.min(MAX_BATCH_EVENTS, getEventLimit(backfill));
+  }
+
+  private int getEventLimit(boolean backfill) {
     return Math.min(batchEventLimit, backfill ? maxBackfillBatchEvents : historyEventLimit);
   }
 
@@ -73,7 +83,7 @@ final class SendWindow {
 
   /** {@code unansweredCount} counts the events of the kind that {@code backfill} selects. */
   boolean allowsBatch(boolean backfill, int unansweredCount) {
-    return unansweredCount < 2 * getBatchEventLimit(backfill);
+    return unansweredCount < 2 * getEventLimit(backfill);
   }
 
   /** Returns whether {@code batch} must be split before it is sent. */
@@ -98,8 +108,7 @@ final class SendWindow {
   /** {@code bufferedCount} counts the queue's events without a result, the batch's included. */
   void onApplied(int eventCount, int bufferedCount, long nowNs) {
     if (nowNs - lastSendNs < MAX_GROWTH_LATENCY_NS && 2 * bufferedCount >= batchEventLimit) {
-      batchEventLimit =
-          Math.min(EventBatchCodec.MAX_EVENT_COUNT, getBatchEventLimit(false) + eventCount);
+      batchEventLimit = Math.min(MAX_EVENT_LIMIT, getEventLimit(false) + eventCount);
     }
   }
 

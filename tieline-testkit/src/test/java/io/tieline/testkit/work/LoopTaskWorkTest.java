@@ -15,7 +15,7 @@ import org.junit.jupiter.api.TestFactory;
 class LoopTaskWorkTest {
   /** The phases that still have a long task. The README lists the issue. */
   private static final Set<String> KNOWN_FAILURES =
-      Set.of("steady", "burst", "failover", "restart", "lost feed", "blackout", "move", "split");
+      Set.of("steady", "restart", "blackout", "move", "split");
 
   @TestFactory
   @SuppressWarnings("unchecked")

@@ -7,6 +7,7 @@ import io.tieline.engine.partition.state.FeedNames;
 import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.engine.partition.state.StatusSweep;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
@@ -108,6 +109,7 @@ final class FeedMonitor {
 
   private final OwnerLog log;
   private final FeedTable feeds;
+  private final StatusSweep sweep;
   private final long inheritedProofWallClockMs;
   private final Map<String, FeedProof> proofs = new HashMap<>();
 
@@ -144,6 +146,7 @@ final class FeedMonitor {
     this.log = log;
     this.pendingConfirmations = pendingConfirmations;
     feeds = graph.getFeeds();
+    sweep = graph.getSources().getSweep();
     instances = new FeedInstances(log, feeds, graph.getSettings().silentAfterMs());
     tokens = new FeedTokens(log, feeds, tokenOffset);
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
@@ -294,7 +297,7 @@ final class FeedMonitor {
     revision += unpublishedLosses.size();
     unpublishedLosses.removeIf(key -> {
       Feed feed = feeds.findFeed(key);
-      return feed == null || feed.isLost();
+      return feed == null || (feed.isLost() && !sweep.hasFeedChanges());
     });
   }
 
@@ -393,7 +396,7 @@ final class FeedMonitor {
       }
       boolean lost =
           feed.isLost()
-              ? isExpired(proof) || !proof.restorable
+              ? isExpired(proof) || !proof.restorable || sweep.hasFeedChanges()
               : isExpired(proof) && !waitingKeys.contains(feed.getKey());
       if (lost != feed.isLost()) {
         if (lost) {

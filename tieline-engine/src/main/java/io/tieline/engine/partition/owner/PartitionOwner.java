@@ -10,6 +10,7 @@ import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.GraphObserver;
+import io.tieline.engine.partition.state.StatusSweep;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.FeedPresence;
 import io.tieline.protocol.ingest.FeedToken;
@@ -339,7 +340,7 @@ public final class PartitionOwner implements IngestTarget {
   public void onProgress() {
     progressTimer.cancel();
     feeds.applyProvenConfirmations();
-    if (feeds.hasStatusChanges) {
+    if (feeds.hasStatusChanges || (getSweep().isPending() && log.isApplied(tickIndex))) {
       checkTimer.scheduleBy(loop.getNowNs());
     }
     if (batches.hasUnappliedBatches() && replica.hasBacklog()) {
@@ -356,7 +357,7 @@ public final class PartitionOwner implements IngestTarget {
     if (!graph.runGuarded(graph::publishViews)) {
       return;
     }
-    ready |= tickIndex > 0 && log.isApplied(tickIndex);
+    ready |= tickIndex > 0 && log.isApplied(tickIndex) && !getSweep().isPending();
 
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());
@@ -370,6 +371,10 @@ public final class PartitionOwner implements IngestTarget {
     table.setWithheld(withheld);
   }
 
+  private StatusSweep getSweep() {
+    return graph.getSources().getSweep();
+  }
+
   private Proof createOwnerProof() {
     if (table.isWithheld()) {
       return new Proof(Proof.NO_TIME, 0, StaleReason.TOPOLOGY_CHANGING);
@@ -379,7 +384,8 @@ public final class PartitionOwner implements IngestTarget {
       return new Proof(Proof.NO_TIME, graph.getWallClockMs(), StaleReason.OWNER_UNREACHABLE);
     }
     if (graph.hasActiveSources()) {
-      timeNs = Math.min(timeNs, log.convertToMonotonicNs(graph.getTimeMs()) + MAX_PROOF_LEAD_NS);
+      long sweptMs = getSweep().getSweptTimeMs(graph.getTimeMs());
+      timeNs = Math.min(timeNs, log.convertToMonotonicNs(sweptMs) + MAX_PROOF_LEAD_NS);
     }
     return new Proof(timeNs, 0, StaleReason.OWNER_UNREACHABLE);
   }
@@ -391,12 +397,17 @@ public final class PartitionOwner implements IngestTarget {
     if (!log.isApplied(tickIndex)) {
       return;
     }
-    feeds.writeStatusChanges(tickRecords.reset());
+    int sliceCost = loop.varyConstant(StatusSweep.SLICE_COST, 200, 800);
+    getSweep().writeSliceCost(sliceCost, tickRecords.reset());
+    feeds.writeStatusChanges(tickRecords);
     long intervalNs =
         graph.hasActiveSources()
             ? loop.varyConstant(ACTIVE_TICK_INTERVAL_NS, 50_000_000, 250_000_000)
             : IDLE_TICK_INTERVAL_NS;
-    if (!ready || tickRecords.getLength() > 0 || nowNs - log.getLastProposalNs() >= intervalNs) {
+    if (!ready
+        || getSweep().isPending()
+        || tickRecords.getLength() > 0
+        || nowNs - log.getLastProposalNs() >= intervalNs) {
       tickIndex = Math.max(tickIndex, log.proposeEntry(EntryType.TICK, tickRecords));
     }
   }

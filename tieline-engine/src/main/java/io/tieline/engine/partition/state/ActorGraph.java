@@ -328,18 +328,26 @@ public final class ActorGraph {
     long previousTimeMs = timeMs;
     appliedIndex = index;
     setClocks(input.readVarLong(), input.readVarLong());
+    statuses.startEntry();
     switch (type) {
       case EVENTS, EVENTS_V3, EVENTS_V2, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
       case INPUTS -> InputCodec.applyRecords(this, input, version);
       case INPUTS_V1 -> Version1Inputs.applyBlocks(this, input, version);
       default -> statuses.applyFeedStatuses(input, version);
     }
-    if (timeMs / SILENCE_RESOLUTION_MS != previousTimeMs / SILENCE_RESOLUTION_MS) {
-      statuses.markSilentSources(timeMs, version);
+    if (sources.sweep.isPending()
+        ? type == EntryType.TICK
+        : timeMs / SILENCE_RESOLUTION_MS != previousTimeMs / SILENCE_RESOLUTION_MS) {
+      statuses.sweepSlice(timeMs, version);
     }
     if (evaluator.publishesEachEntry()) {
       publishViews();
     }
+  }
+
+  /** Implements {@code StateMachine.takeExtraWorkBytes}. */
+  public long takeExtraWorkBytes() {
+    return statuses.takeCost() + eventApplier.takeExtraWorkBytes();
   }
 
   /** Returns the least step of the owner time over an outage of unknown length. */

@@ -21,6 +21,9 @@ public final class EventApplier {
   /** The ordinal of {@link EventResult#SAVED}. */
   static final byte SAVED = 0;
 
+  /** An event counts as at least this long, so that dense batches make no longer tasks. */
+  private static final int MIN_EVENT_BYTES = 32;
+
   final EventSorter sorter;
   private final ActorGraph graph;
   private final SourceUpdater updater;
@@ -30,6 +33,7 @@ public final class EventApplier {
   private boolean overruledVerdict;
   private int eventCount;
   private long totalEventCount;
+  private long extraWorkBytes;
 
   EventApplier(ActorGraph graph) {
     this.graph = graph;
@@ -67,6 +71,12 @@ public final class EventApplier {
     return overruledVerdict;
   }
 
+  long takeExtraWorkBytes() {
+    long byteCount = extraWorkBytes;
+    extraWorkBytes = 0;
+    return byteCount;
+  }
+
   /** Returns null unless {@code typeIndex} is that of a source type. */
   @Nullable EventValidator findValidator(int typeIndex) {
     return typeIndex < validators.length ? validators[typeIndex] : null;
@@ -81,6 +91,7 @@ public final class EventApplier {
     batch.openBatch(batchBytes);
     eventCount = batch.getCount();
     totalEventCount += eventCount;
+    extraWorkBytes = Math.max(0, (long) MIN_EVENT_BYTES * eventCount - batchBytes.limit());
     ApplyBuffers buffers = ApplyBuffers.getInstance();
     buffers.startBatch(eventCount);
     EventResult refusal = applyOpenBatch(type, feedName, backfill, verdicts, version);

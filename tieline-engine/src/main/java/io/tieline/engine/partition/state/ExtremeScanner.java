@@ -59,9 +59,10 @@ final class ExtremeScanner {
     for (int handle = firstHandle, loadedHandle = handle; handle < endHandle; ) {
       if (handle == loadedHandle) {
         loadedHandle = Math.min(endHandle, handle + STAGE_SOURCE_COUNT);
-        sources.loadRange(handle, loadedHandle);
+        sources.loader.loadRange(
+            sources.rows, handle * sources.stride, loadedHandle * sources.stride);
       }
-      if (source.moveTo(handle).isLive()) {
+      if ((sources.getMetadata(handle) & SourceTable.NOT_LIVE_MASK) == 0) {
         int typeIndex = sources.getTypeIndex(handle);
         handle =
             graph
@@ -78,7 +79,7 @@ final class ExtremeScanner {
         layout
             .type()
             .addInput(
-                source,
+                source.moveTo(handle),
                 new ExtremeAccumulator(views.working, views.getOffset(view), layout.masks()));
         handle++;
       }

@@ -33,7 +33,12 @@ public enum FeedStatus {
    * The sources change to the instance whose key follows the record. That one has not written their
    * values, so each is held until its next current event.
    */
-  ADOPTED;
+  ADOPTED,
+
+  /**
+   * Concerns no feed. The record has the work per slice of {@link StatusSweep} instead of a time.
+   */
+  SLICE_COST;
 
   static final FeedStatus[] VALUES = values();
 }

@@ -3,10 +3,8 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.Accumulator;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Event;
-import io.tieline.api.Input;
 import io.tieline.api.MutableRow;
 import io.tieline.api.Row;
-import io.tieline.api.SourceType;
 import io.tieline.engine.partition.state.ViewAccumulator.Masks;
 import io.tieline.protocol.ingest.EventStage;
 import java.util.Objects;
@@ -45,48 +43,6 @@ final class Flyweights {
     public long get(int field) {
       return values[
           EventStage.FIELDS + Objects.checkIndex(field, fieldCount) * EventStage.CAPACITY + index];
-    }
-  }
-
-  /**
-   * A source that is neither silent nor held. The compiler drops the application's code for the
-   * other statuses.
-   */
-  record LiveSource(long[] rows, int offset, int fieldCapacity, SourceType type)
-      implements Input, MutableRow {
-    @Override
-    public long get(int field) {
-      return rows[offset + (SourceTable.FIRST_FIELD + Objects.checkIndex(field, fieldCapacity))];
-    }
-
-    @Override
-    public void set(int field, long value) {
-      rows[offset + (SourceTable.FIRST_FIELD + Objects.checkIndex(field, fieldCapacity))] = value;
-    }
-
-    @Override
-    public ActorSchema getSchema() {
-      return type.getSchema();
-    }
-
-    @Override
-    public boolean isSilent() {
-      return false;
-    }
-
-    @Override
-    public boolean isUnreachable() {
-      return false;
-    }
-
-    @Override
-    public boolean isHeld() {
-      return false;
-    }
-
-    @Override
-    public boolean isStale() {
-      return false;
     }
   }
 

@@ -1,9 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import static io.tieline.engine.partition.state.SourceTable.FEED_LOST;
-import static io.tieline.engine.partition.state.SourceTable.NOT_CURRENT;
-import static io.tieline.engine.partition.state.SourceTable.SILENT;
-
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Input;
 import io.tieline.api.MutableRow;
@@ -46,41 +42,32 @@ final class SourceCursor implements Input, MutableRow {
 
   @Override
   public boolean isSilent() {
-    return (getMetadata() & SILENT) != 0;
+    return getRow().isSilent();
   }
 
   @Override
   public boolean isReporting() {
-    return SourceTable.hasReportingStatus(getMetadata());
+    return getRow().isReporting();
   }
 
   @Override
   public boolean isUnreachable() {
-    return (getMetadata() & FEED_LOST) != 0;
+    return getRow().isUnreachable();
   }
 
   @Override
   public boolean isHeld() {
-    return !isLive()
-        && ((getMetadata() & (FEED_LOST | NOT_CURRENT)) != 0 || getType().isHeldWhileSilent());
+    return getRow().isHeld();
   }
 
   @Override
   public boolean isStale() {
-    return isUnreachable();
+    return getRow().isStale();
   }
 
-  /** Returns whether the source is neither silent nor held. */
-  boolean isLive() {
-    return (getMetadata() & SourceTable.NOT_LIVE_MASK) == 0;
-  }
-
-  /** Returns whether a confirmed feed vouches that the row's announced silence continues. */
-  boolean isKnownZero() {
-    long metadata = getMetadata();
-    return (metadata & (FEED_LOST | NOT_CURRENT)) == 0
-        && SourceTable.extractFeedId(metadata) != FeedTable.NO_FEED
-        && getType().isKnownZero(this);
+  /** Returns the source with its present status. */
+  SourceRow getRow() {
+    return new SourceRow(sources.rows, offset, fieldCapacity, getType(), getMetadata());
   }
 
   /** Copies the row in {@link RowLayout} and returns its length. */
@@ -91,7 +78,7 @@ final class SourceCursor implements Input, MutableRow {
     destination[RowLayout.SOURCE_COUNT] = 1;
     destination[RowLayout.UNREACHABLE_COUNT] = isUnreachable() ? 1 : 0;
     try {
-      destination[RowLayout.HELD_COUNT] = isHeld() && !isKnownZero() ? 1 : 0;
+      destination[RowLayout.HELD_COUNT] = isHeld() && !getRow().isKnownZero() ? 1 : 0;
     } catch (Throwable thrown) {
       destination[RowLayout.HELD_COUNT] = 1;
       guard.recordFailure(thrown);
@@ -107,10 +94,6 @@ final class SourceCursor implements Input, MutableRow {
 
   private SourceType getType() {
     return types.getSourceType(SourceTable.extractTypeIndex(getMetadata()));
-  }
-
-  void setVersion(long version) {
-    sources.rows[offset + SourceTable.VERSION] = version;
   }
 
   long getMetadata() {

@@ -6,10 +6,10 @@ import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
 import io.tieline.engine.partition.state.Flyweights.DerivedRow;
 import io.tieline.engine.partition.state.Flyweights.ExtremeAccumulator;
-import io.tieline.engine.partition.state.Flyweights.LiveSource;
 import io.tieline.engine.partition.state.Flyweights.Parameters;
 import io.tieline.engine.partition.state.Flyweights.StagedEvent;
 import io.tieline.protocol.ingest.EventStage;
+import io.tieline.protocol.link.RowLayout;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
 
@@ -53,7 +53,7 @@ final class SourceLoopTemplate extends SourceLoops {
       int view = SourceTable.extractView(rows[offset + METADATA]);
       int viewOffset = view * VIEW_STRIDE + EXTREME_CAPACITY;
       viewRows[viewOffset + ViewTable.VERSION] = version;
-      LiveSource source = new LiveSource(rows, offset, FIELD_CAPACITY, sourceType);
+      SourceRow source = new SourceRow(rows, offset, FIELD_CAPACITY, sourceType, SourceRow.LIVE);
       viewType.addInput(
           source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.RETRACT, MASKS));
       sourceType.applyEvent(new StagedEvent(values, index, SHAPE.eventFieldCount()), source);
@@ -69,8 +69,46 @@ final class SourceLoopTemplate extends SourceLoops {
   }
 
   @Override
-  void addInput(ViewType viewType, SourceCursor source, long[] viewRows, int viewOffset, int sign) {
+  void addSource(
+      ActorGraph graph,
+      SourceType sourceType,
+      ViewType viewType,
+      int handle,
+      int sign,
+      boolean derivesFields) {
+    long[] rows = graph.getSources().rows;
+    long[] viewRows = graph.getViews().working;
+    long metadata = rows[handle * SOURCE_STRIDE + METADATA];
+    int view = SourceTable.extractView(metadata);
+    int viewOffset = view * VIEW_STRIDE + EXTREME_CAPACITY;
+    SourceRow source =
+        new SourceRow(rows, handle * SOURCE_STRIDE, FIELD_CAPACITY, sourceType, metadata);
+    if (source.isHeld()) {
+      int rowOffset = viewOffset + ViewTable.ROW;
+      viewRows[rowOffset + RowLayout.UNREACHABLE_COUNT] += source.isUnreachable() ? sign : 0;
+      viewRows[rowOffset + RowLayout.HELD_COUNT] += source.isKnownZero() ? 0 : sign;
+    }
     viewType.addInput(source, new ViewAccumulator(viewRows, viewOffset, sign, MASKS));
+    if (derivesFields && MASKS.derivedMask() != 0) {
+      viewType.deriveFields(
+          new DerivedRow(graph.evaluator, view, viewRows, viewOffset, MASKS),
+          new Parameters(graph.getViews(), view),
+          graph.getWallClockMs());
+    }
+  }
+
+  @Override
+  boolean applyEvent(
+      long[] rows, SourceType sourceType, int handle, long[] values, int index, boolean shown) {
+    int offset = handle * SOURCE_STRIDE;
+    SourceRow source = new SourceRow(rows, offset, FIELD_CAPACITY, sourceType, SourceRow.LIVE);
+    StagedEvent event = new StagedEvent(values, index, SHAPE.eventFieldCount());
+    if (shown) {
+      sourceType.applyEvent(event, source);
+    } else {
+      sourceType.applyLateEvent(event, source);
+    }
+    return sourceType.isKnownZero(source);
   }
 
   @Override
@@ -92,7 +130,7 @@ final class SourceLoopTemplate extends SourceLoops {
         break;
       }
       viewType.addInput(
-          new LiveSource(rows, offset, FIELD_CAPACITY, sourceType),
+          new SourceRow(rows, offset, FIELD_CAPACITY, sourceType, SourceRow.LIVE),
           new ExtremeAccumulator(viewRows, viewOffset, MASKS));
     }
     return handle;

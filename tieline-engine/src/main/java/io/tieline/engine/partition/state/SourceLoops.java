@@ -70,9 +70,21 @@ abstract class SourceLoops {
       int end,
       long version);
 
-  /** Adds or retracts what the application makes of a source with any status. */
-  abstract void addInput(
-      ViewType viewType, SourceCursor source, long[] viewRows, int viewOffset, int sign);
+  /**
+   * Adds a source with any status to its dirty view, or retracts it. It leaves out the view's count
+   * of sources, which no event changes.
+   */
+  abstract void addSource(
+      ActorGraph graph,
+      SourceType sourceType,
+      ViewType viewType,
+      int handle,
+      int sign,
+      boolean derivesFields);
+
+  /** Applies an event to a retracted source, and returns whether that then shows a known zero. */
+  abstract boolean applyEvent(
+      long[] rows, SourceType sourceType, int handle, long[] values, int index, boolean shown);
 
   /**
    * Adds the sources from {@code firstHandle} on to the extremes of {@code view}. Returns {@code

@@ -9,6 +9,7 @@ import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
 import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.runtime.wire.WireReader;
+import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,12 @@ final class SourceStatuses {
   private final ViewTable views;
   private final SourceCursor source;
   private final long silentAfterMs;
+  private final StatusSweep sweep;
   private int activeCount;
+
+  // The entry that is being applied.
+  private long entryCost;
+  private boolean hasDeferredFeed;
 
   SourceStatuses(ActorGraph graph) {
     this.graph = graph;
@@ -37,6 +43,7 @@ final class SourceStatuses {
     // Listeners belong to the graph that this one replaces.
     sources.heldListeners.clear();
     views = graph.getViews();
+    sweep = sources.sweep;
     source = new SourceCursor(sources, graph.types);
     silentAfterMs = graph.getSettings().silentAfterMs();
   }
@@ -46,6 +53,18 @@ final class SourceStatuses {
     return feed == null
         ? 0
         : (long) feed.getId() << SourceTable.FEED_SHIFT | (feed.isLost() ? FEED_LOST : 0);
+  }
+
+  /** Returns the cost, in the units of {@link StatusSweep}, since the last call. */
+  long takeCost() {
+    long cost = entryCost;
+    entryCost = 0;
+    return cost;
+  }
+
+  void startEntry() {
+    entryCost = 0;
+    hasDeferredFeed = false;
   }
 
   /** Returns the number of sources that are reporting. */
@@ -92,34 +111,76 @@ final class SourceStatuses {
 
   /** Marks the sources whose silence timeout has passed at the owner time {@code timeMs}. */
   void markSilentSources(long timeMs, long version) {
-    long[] deadlinesMs = views.silenceDeadlinesMs;
-    for (int view = 0; view < views.getCount(); view++) {
-      if (deadlinesMs[view] <= timeMs) {
-        deadlinesMs[view] = scanSources(views.getNode(view).sources(), timeMs, version);
-      }
-    }
+    sweepViews(timeMs, version, Long.MAX_VALUE);
   }
 
-  /** Marks the silent sources among {@code handles}, and returns the next deadline. */
+  /** Like {@link #markSilentSources}, for the work that remains of the entry's slice. */
+  void sweepSlice(long timeMs, long version) {
+    sweepViews(timeMs, version, sweep.sliceCost);
+  }
+
+  private void sweepViews(long timeMs, long version, long maxCost) {
+    long[] deadlinesMs = views.silenceDeadlinesMs;
+    int view = 0;
+    for (int viewCount = views.getCount(); view < viewCount; view++) {
+      if (deadlinesMs[view] <= timeMs) {
+        if (entryCost >= maxCost) {
+          break;
+        }
+        IntArrayList handles = views.getNode(view).sources();
+        entryCost += (long) StatusSweep.READ_COST * handles.size();
+        long costAfterReads = entryCost;
+        deadlinesMs[view] = scanSources(handles, timeMs, version);
+        if (entryCost > costAfterReads) {
+          // Otherwise one publication would scan the sources of all slices. Whether a scan is due
+          // differs between replicas, so the cost must not depend on it.
+          entryCost += (long) StatusSweep.RESCAN_COST * handles.size();
+          graph.evaluator.repairExtremes(view);
+        }
+      }
+    }
+    sweep.endSlice(timeMs, view == views.getCount());
+  }
+
+  /** Brings the statuses of {@code handles} up to date, and returns their next deadline. */
   private long scanSources(IntArrayList handles, long timeMs, long version) {
     long nextDeadlineMs = Long.MAX_VALUE;
-    for (int index = 0; index < handles.size(); index++) {
+    int count = handles.size();
+    for (int index = 0; index < count; index++) {
       int handle = handles.getInt(index);
-      if (getDeadlineMs(handle) <= timeMs) {
+      if (sweep.hasFeedChanges) {
+        copyFeedStatus(handle, version);
+      }
+      long deadlineMs = getDeadlineMs(handle);
+      if (deadlineMs <= timeMs) {
         boolean reporting = sources.getReportMs(handle) + getTimeoutMs(handle) > timeMs;
         changeStatus(handle, REPORTING, SILENT | (reporting ? REPORTING : 0), version);
+        deadlineMs = getDeadlineMs(handle);
       }
-      nextDeadlineMs = Math.min(nextDeadlineMs, getDeadlineMs(handle));
+      nextDeadlineMs = Math.min(nextDeadlineMs, deadlineMs);
     }
     return nextDeadlineMs;
   }
 
+  /** Makes a source unreachable if and only if its feed is lost. */
+  private void copyFeedStatus(int handle, long version) {
+    long metadata = sources.getMetadata(handle);
+    Feed feed = graph.getFeeds().findFeed(SourceTable.extractFeedId(metadata));
+    if (feed != null && feed.isLost() != ((metadata & FEED_LOST) != 0)) {
+      if (!feed.isLost()) {
+        markKnownZeroAmbiguous(handle);
+      }
+      changeStatus(handle, FEED_LOST, feed.isLost() ? FEED_LOST : 0, version);
+    }
+  }
+
   /** Returns when a source becomes silent, or else stops reporting, without a further event. */
   private long getDeadlineMs(int handle) {
-    if (!sources.isSilent(handle)) {
-      return sources.getActivityMs(handle) + getTimeoutMs(handle);
+    long metadata = sources.rows[handle * sources.stride + SourceTable.METADATA];
+    if ((metadata & SILENT) == 0) {
+      return sources.identities.getActivityMs(handle) + getTimeoutMs(handle);
     }
-    return sources.isReporting(handle)
+    return (metadata & REPORTING) != 0
         ? sources.getReportMs(handle) + getTimeoutMs(handle)
         : Long.MAX_VALUE;
   }
@@ -138,10 +199,14 @@ final class SourceStatuses {
       Feed feed = graph.getFeeds().findFeed(key);
       if (feed != null
           && feed.isLost()
-          && (status == FeedStatus.RESTORED || status == FeedStatus.MERGED)) {
-        markKnownZerosAmbiguous(feed);
+          && (status == FeedStatus.MERGED || (status == FeedStatus.RESTORED && fitsSlice(feed)))) {
+        for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
+          markKnownZeroAmbiguous(handle);
+        }
       }
-      if (feed != null && (status == FeedStatus.MERGED || status == FeedStatus.MERGED_V2)) {
+      if (status == FeedStatus.SLICE_COST) {
+        sweep.sliceCost = argument;
+      } else if (feed != null && (status == FeedStatus.MERGED || status == FeedStatus.MERGED_V2)) {
         mergeTransitFeed(feed, argument, version);
       } else if (feed != null && status == FeedStatus.JOIN_CONFIRMED) {
         feed.joinNumber = feed.joinNumber == argument ? 0 : feed.joinNumber;
@@ -160,15 +225,17 @@ final class SourceStatuses {
   }
 
   /** A feed that was lost may have demoted the events after a known zero to backfill. */
-  private void markKnownZerosAmbiguous(Feed feed) {
-    for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
-      if (graph
-          .types
-          .getSourceType(sources.getTypeIndex(handle))
-          .isKnownZero(source.moveTo(handle))) {
-        sources.recordAmbiguousEvent(handle, graph.getTimeMs());
-      }
+  private void markKnownZeroAmbiguous(int handle) {
+    if (graph
+        .types
+        .getSourceType(sources.getTypeIndex(handle))
+        .isKnownZero(source.moveTo(handle))) {
+      sources.recordAmbiguousEvent(handle, graph.getTimeMs());
     }
+  }
+
+  private boolean fitsSlice(Feed feed) {
+    return entryCost + (long) StatusSweep.CHANGE_COST * feed.getSourceCount() <= sweep.sliceCost;
   }
 
   /** Holds a source until its next current event. */
@@ -185,7 +252,7 @@ final class SourceStatuses {
     }
     Feed transit = findOrAddFeed(FeedTable.getTransitKey(feed.getKey()));
     if (feed.isLost()) {
-      applyFeedStatus(transit, FeedStatus.LOST, feed.getProofWallClockMs(), version);
+      loseFeed(transit, feed.getProofWallClockMs(), version);
     }
     changeStatus(handle, FEED_MASK | FEED_LOST, createActiveStatus(transit), version);
   }
@@ -236,7 +303,7 @@ final class SourceStatuses {
   private void moveToSharedFeed(Feed feed, long version) {
     Feed successor = findOrAddFeed(FeedToken.appendSuffix(feed.getWriterKey(), "~shared"));
     long proofMs = feed.getProofWallClockMs();
-    applyFeedStatus(successor, FeedStatus.LOST, proofMs, version);
+    loseFeed(successor, proofMs, version);
     successor.setStatus(true, Math.min(successor.getProofWallClockMs(), proofMs));
     replaceFeedStatus(feed, createActiveStatus(successor), version);
   }
@@ -247,13 +314,28 @@ final class SourceStatuses {
     return feed != null ? feed : graph.getFeeds().findOrAddEvictedFeeds(graph.getWallClockMs());
   }
 
+  /** Unlike a logged loss, this changes all sources at once. */
+  private void loseFeed(Feed feed, long proofWallClockMs, long version) {
+    if (!feed.isLost()) {
+      feed.setStatus(true, proofWallClockMs);
+      graph.getFeeds().statusChangeCount++;
+      replaceFeedStatus(feed, createActiveStatus(feed), version);
+    }
+  }
+
   private void applyFeedStatus(Feed feed, FeedStatus status, long proofWallClockMs, long version) {
     if (status == FeedStatus.RETIRED || status == FeedStatus.CLOSED) {
       replaceFeedStatus(feed, status == FeedStatus.RETIRED || feed.isLost() ? SILENT : 0, version);
     } else if (feed.isLost() != (status == FeedStatus.LOST)) {
       feed.setStatus(status == FeedStatus.LOST, proofWallClockMs);
       graph.getFeeds().statusChangeCount++;
-      replaceFeedStatus(feed, createActiveStatus(feed), version);
+      if (fitsSlice(feed)) {
+        replaceFeedStatus(feed, createActiveStatus(feed), version);
+      } else if (!hasDeferredFeed) {
+        hasDeferredFeed = true;
+        sweep.hasFeedChanges = true;
+        Arrays.fill(views.silenceDeadlinesMs, 0, views.getCount(), 0);
+      }
     }
   }
 
@@ -292,15 +374,17 @@ final class SourceStatuses {
   }
 
   private void changeStatus(int handle, long clearedBits, long setBits, long version) {
+    entryCost += StatusSweep.CHANGE_COST;
     long metadata = source.moveTo(handle).getMetadata();
-    graph.evaluator.retractSource(source, version);
-    boolean wasHeld = source.isHeld();
+    graph.evaluator.retractSource(handle, version);
+    boolean hasListeners = !sources.heldListeners.isEmpty();
+    boolean wasHeld = hasListeners && source.isHeld();
     setStatus(handle, (metadata & STATUS_MASK & ~clearedBits) | setBits);
-    if (source.isHeld() != wasHeld) {
+    if (hasListeners && source.isHeld() != wasHeld) {
       sources.notifyHeldListeners(handle, !wasHeld);
     }
-    source.setVersion(version);
-    graph.evaluator.addSource(source);
+    sources.setVersion(handle, version);
+    graph.evaluator.addSource(handle);
     graph.observer.onSourceChanged(handle);
   }
 }

@@ -62,6 +62,7 @@ public final class SourceTable {
   final SourceIdentities identities = new SourceIdentities();
   final LegacySources legacy = new LegacySources(identities);
   final SourceIds ids = new SourceIds();
+  final StatusSweep sweep = new StatusSweep();
   final List<HeldListener> heldListeners = new ArrayList<>();
   final int stride;
   long[] rows = new long[0];
@@ -116,6 +117,10 @@ public final class SourceTable {
 
   public SourceAdditions getAdditions() {
     return additions;
+  }
+
+  public StatusSweep getSweep() {
+    return sweep;
   }
 
   public ReadingHistory getHistory() {
@@ -188,6 +193,10 @@ public final class SourceTable {
 
   public long getVersion(int handle) {
     return rows[handle * stride + VERSION];
+  }
+
+  void setVersion(int handle, long version) {
+    rows[handle * stride + VERSION] = version;
   }
 
   /** Returns the owner time of the last current event; 0 before the first. */
@@ -368,6 +377,7 @@ public final class SourceTable {
     history.writeSnapshot(output);
     additions.writeSnapshot(output);
     recording.writeSnapshot(output);
+    sweep.writeSnapshot(output);
   }
 
   /** Fills an empty table. It takes the memory of {@code replaced}, which becomes invalid. */
@@ -388,6 +398,7 @@ public final class SourceTable {
     history.restoreSnapshot(input);
     additions.restoreSnapshot(input, count);
     recording.restoreSnapshot(input);
+    sweep.restoreSnapshot(input);
   }
 
   /** Like {@link #restoreSnapshot}, for the formats 1 to 3. */

@@ -39,6 +39,7 @@ final class SourceUpdater {
   private static final long MAX_RESEND_AGE_MS = 30 * 86_400_000L;
 
   private static final int NO_VIEW = -1;
+  private static final byte NEW_CODE = Verdict.NEW.getCode();
 
   private record RejectedEvent(int handle, long timestampMs, Verdict verdict) {}
 
@@ -65,6 +66,9 @@ final class SourceUpdater {
   private long version;
   private boolean backfill;
 
+  /** Whether {@link Display#applyOrderedEvent} can apply to the batch. */
+  private boolean mayBeOrdered;
+
   /** Null unless the batch is of an earlier disk format. */
   private @Nullable EntryReplay replay;
 
@@ -89,6 +93,7 @@ final class SourceUpdater {
     this.typeIndex = typeIndex;
     this.backfill = backfill;
     this.replay = replay;
+    mayBeOrdered = !backfill && !views.parameters.hasReportIntervals();
     this.status = status;
     this.version = version;
     buffers = ApplyBuffers.getInstance();
@@ -114,18 +119,22 @@ final class SourceUpdater {
     int count = buffers.stage.getCount();
     applyVerdicts(values, count);
     loadSources(values, count);
+    boolean publishesLeaves = graph.observer != GraphObserver.NONE;
     int runCount = listRuns(values, count, buffers.runViews, buffers.runStarts);
-    evaluator.loadViews(buffers.runViews, runCount);
+    evaluator.loadViews(buffers.runViews, runCount, publishesLeaves);
     for (int run = 0, start = 0; start < count; run += GROUP_VIEW_COUNT) {
       int endRun = Math.min(runCount, run + GROUP_VIEW_COUNT);
       int end = endRun < runCount ? buffers.runStarts[endRun] : count;
       applyEvents(values, start, end, prepareViews(buffers.runViews, run, endRun));
-      if (endRun > 0) {
+      if (endRun > 0 && publishesLeaves) {
         int lastView = buffers.runViews[endRun - 1];
         evaluator.publishLeafViews(
             views.getTypeIndex(lastView), continuesView && end == count ? lastView : NO_VIEW);
       }
       start = end;
+    }
+    if (!publishesLeaves) {
+      evaluator.repairSomeExtremes(count);
     }
     rejectedEvents.forEach(this::applyRejection);
     rejectedEvents.clear();
@@ -256,7 +265,7 @@ final class SourceUpdater {
    * of the first other event. That one may have a {@link #pendingEffect}.
    */
   private int recordCommonEvents(long[] values, int start, int end) {
-    for (int index = start; index < end; index++) {
+    for (int index = start; (index = recordOrderedEvents(values, index, end)) < end; index++) {
       int handle = (int) values[EventStage.HANDLES + index];
       if (handle < 0 || !hasBatchStatus(handle)) {
         return index;
@@ -266,9 +275,37 @@ final class SourceUpdater {
         pendingEffect = effect;
         return index;
       }
-      sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
+      sources.setVersion(handle, version);
     }
     return end;
+  }
+
+  /** The part of {@link #recordCommonEvents} that needs no call. */
+  private int recordOrderedEvents(long[] values, int start, int end) {
+    long[] rows = sources.rows;
+    int stride = sources.stride;
+    byte[] codes = buffers.stageCodes;
+    long expectedStatus = status >>> SourceTable.TYPE_SHIFT | typeIndex;
+    // An event with an absent required field may be partial. No handle is absent.
+    int requiredOffset = requiredFieldOffset < 0 ? EventStage.HANDLES : requiredFieldOffset;
+    int index = start;
+    for (; index < end && mayBeOrdered; index++) {
+      int handle = (int) values[EventStage.HANDLES + index];
+      if (handle < 0
+          || codes[index] != NEW_CODE
+          || values[requiredOffset + index] == ActorSchema.NULL
+          || rows[handle * stride + METADATA] >>> SourceTable.TYPE_SHIFT != expectedStatus
+          || !display.applyOrderedEvent(
+              handle,
+              values[EventStage.GENERATIONS + index],
+              values[EventStage.SEQUENCES + index],
+              values[EventStage.TIMESTAMPS + index],
+              values[EventStage.MEASURED_TIMES + index])) {
+        break;
+      }
+      rows[handle * stride + SourceTable.VERSION] = version;
+    }
+    return index;
   }
 
   /** Returns whether a source has the batch's type, and a current event would keep its status. */
@@ -300,9 +337,10 @@ final class SourceUpdater {
     if ((status & SourceTable.NOT_LIVE_MASK) != 0) {
       // A backlog loses feeds, and must not grow because their events cost much more.
       for (int index = start; index < end; index++) {
-        evaluator.retractSource(source.moveTo((int) values[index]), version);
-        sourceType.applyEvent(new StagedEvent(values, index, eventFieldCount), source);
-        evaluator.addSource(source);
+        evaluator.retractSource((int) values[index], version);
+        sourceType.applyEvent(
+            new StagedEvent(values, index, eventFieldCount), source.moveTo((int) values[index]));
+        evaluator.addSource((int) values[index]);
       }
       return end;
     }
@@ -344,21 +382,21 @@ final class SourceUpdater {
 
   private void applyEffect(int handle, int index, Effect effect) {
     StagedEvent event = new StagedEvent(buffers.stage.values, index, eventFieldCount);
-    evaluator.retractSource(source.moveTo(handle), version);
+    evaluator.retractSource(handle, version);
+    source.moveTo(handle);
     long newStatus = selectStatus(handle, effect);
-    if ((newStatus & NOT_CURRENT) != 0 && !source.isHeld()) {
+    if ((newStatus & ~source.getMetadata() & NOT_CURRENT) != 0 && !source.isHeld()) {
       sources.notifyHeldListeners(handle, true);
     }
-    if (effect.isShown()) {
-      getType().applyEvent(event, source);
-    } else {
-      getType().applyLateEvent(event, source);
-      if (!backfill) {
-        buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
-      }
+    boolean knownZero =
+        graph
+            .types
+            .getLoops(graph, typeIndex, views.getTypeIndex(sources.getView(handle)))
+            .applyEvent(sources.rows, getType(), handle, event.values(), index, effect.isShown());
+    if (!effect.isShown() && !backfill) {
+      buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
     }
     if (effect != Effect.CURRENT) {
-      boolean knownZero = getType().isKnownZero(source);
       if (knownZero) {
         newStatus = updateKnownZero(handle, event, effect, newStatus);
       }
@@ -370,8 +408,8 @@ final class SourceUpdater {
     if ((source.getMetadata() & STATUS_MASK) != newStatus) {
       graph.statuses.setStatus(handle, newStatus);
     }
-    source.setVersion(version);
-    evaluator.addSource(source);
+    sources.setVersion(handle, version);
+    evaluator.addSource(handle);
   }
 
   /**

@@ -23,10 +23,11 @@ final class ViewEvaluator {
   /** A larger view could need a scan of all its sources after each stage of a batch. */
   private static final int MAX_LEAF_SOURCE_COUNT = 1024;
 
+  private static final int EVENTS_PER_REPAIR = 16;
+
   private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
-  private final SourceCursor scannedSource;
   private final ExtremeScanner scanner;
 
   /** By type index, which is a topological order. */
@@ -38,6 +39,8 @@ final class ViewEvaluator {
   private LinkIndex links;
   private boolean publishesEachEntry;
   private boolean keepsDerivedFields;
+  private int unrepairedEventCount;
+  private int repairedView;
 
   ViewEvaluator(ActorGraph graph) {
     this.graph = graph;
@@ -45,7 +48,6 @@ final class ViewEvaluator {
     sources = graph.getSources();
     views = graph.getViews();
     links = new LinkIndex(views);
-    scannedSource = new SourceCursor(sources, types);
     scanner = new ExtremeScanner(graph);
     dirtyViews = new IntArrayList[types.getCount()];
     for (int typeIndex = 0; typeIndex < dirtyViews.length; typeIndex++) {
@@ -105,23 +107,30 @@ final class ViewEvaluator {
   }
 
   /** Retracts a source from its view. Change the source, then call {@link #addSource}. */
-  void retractSource(SourceCursor source, long version) {
-    int view = SourceTable.extractView(source.getMetadata());
-    markDirty(view, version);
-    accumulateSource(view, RETRACT, source);
+  void retractSource(int handle, long version) {
+    markDirty(sources.getView(handle), version);
+    accumulateSource(handle, RETRACT, false);
   }
 
   /** Adds a source to its view, and derives that view's fields. */
-  void addSource(SourceCursor source) {
-    int view = SourceTable.extractView(source.getMetadata());
-    accumulateSource(view, ADD, source);
-    deriveFields(view);
+  void addSource(int handle) {
+    accumulateSource(handle, ADD, !keepsDerivedFields);
   }
 
-  private void accumulateSource(int view, int sign, SourceCursor source) {
-    int typeIndex = SourceTable.extractTypeIndex(source.getMetadata());
-    SourceLoops loops = graph.types.getLoops(graph, typeIndex, views.getTypeIndex(view));
-    views.getWorkingRow(view).addSource(sign, source, loops);
+  private void accumulateSource(int handle, int sign, boolean derivesFields) {
+    ActorTypes types = graph.types;
+    long metadata = sources.rows[handle * sources.stride + SourceTable.METADATA];
+    int typeIndex = SourceTable.extractTypeIndex(metadata);
+    int viewTypeIndex = views.getTypeIndex(SourceTable.extractView(metadata));
+    types
+        .getLoops(graph, typeIndex, viewTypeIndex)
+        .addSource(
+            graph,
+            types.getSourceType(typeIndex),
+            types.getLayout(viewTypeIndex).type(),
+            handle,
+            sign,
+            derivesFields);
   }
 
   /** Retracts a partial from its parent before it changes, or adds it afterward. */
@@ -196,20 +205,35 @@ final class ViewEvaluator {
     }
   }
 
+  /**
+   * A follower publishes only for a snapshot or a takeover. To bound the scans that are left until
+   * then, it repairs the extremes of one view per {@link #EVENTS_PER_REPAIR} events, in turn.
+   */
+  void repairSomeExtremes(int eventCount) {
+    for (unrepairedEventCount += eventCount;
+        unrepairedEventCount >= EVENTS_PER_REPAIR;
+        unrepairedEventCount -= EVENTS_PER_REPAIR) {
+      repairedView = repairedView + 1 < views.getCount() ? repairedView + 1 : 0;
+      if (views.isDirty(repairedView) && !links.hasViewInputs(repairedView)) {
+        repairExtremes(repairedView);
+      }
+    }
+  }
+
   /** Loads all views that link views, if {@code eventCount} events will change most of them. */
   void loadParents(int eventCount) {
     int[] parents = links.getAllParents();
-    if (eventCount >= parents.length) {
+    if (eventCount >= parents.length && graph.observer != GraphObserver.NONE) {
       views.loadViews(parents, parents.length);
       views.loadCopies(Math.min(eventCount, 2 * parents.length));
     }
   }
 
   /** Brings what a change of each view touches into the cache; see {@link RowLoader}. */
-  void loadViews(int[] loadedViews, int count) {
+  void loadViews(int[] loadedViews, int count, boolean publishesThem) {
     views.loadViews(loadedViews, count);
     long sum = 0;
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; index < count && publishesThem; index++) {
       int view = loadedViews[index];
       sum += links.getParents(view).length + graph.getCombiners().getCombiners(view).length;
       sum += graph.observer.loadView(view);
@@ -276,7 +300,7 @@ final class ViewEvaluator {
     ViewNode node = views.getNode(view);
     row.addToCount(RowLayout.SOURCE_COUNT, node.sources().size());
     for (int index = 0; index < node.sources().size(); index++) {
-      accumulateSource(view, ADD, scannedSource.moveTo(node.sources().getInt(index)));
+      accumulateSource(node.sources().getInt(index), ADD, false);
     }
     for (Partial partial : graph.getPartials().listPartials(view)) {
       row.addPartial(ADD, partial);

@@ -18,15 +18,6 @@ record WorkingRow(long[] rows, int offset, ViewLayout layout) {
   private static final long COUNT_MASK =
       (1L << RowLayout.FIRST_FIELD) - (1L << RowLayout.SOURCE_COUNT);
 
-  /** Leaves out {@link RowLayout#SOURCE_COUNT}, which no event changes. */
-  void addSource(int sign, SourceCursor source, SourceLoops loops) {
-    if (source.isHeld()) {
-      addToCount(RowLayout.UNREACHABLE_COUNT, source.isUnreachable() ? sign : 0);
-      addToCount(RowLayout.HELD_COUNT, source.isKnownZero() ? 0 : sign);
-    }
-    loops.addInput(layout.type(), source, rows, offset, sign);
-  }
-
   void addView(ViewInput input) {
     rows[offset + ViewTable.STALE_COUNT] += input.isCutOff() ? 1 : 0;
     for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {
