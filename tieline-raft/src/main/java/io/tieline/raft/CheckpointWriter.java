@@ -1,10 +1,9 @@
 package io.tieline.raft;
 
-import io.tieline.runtime.EventLoop;
-import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.StateCapture;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +26,11 @@ final class CheckpointWriter {
   /** A checkpoint in progress advances by this many bytes for each byte of commands. */
   private static final int PACE_FACTOR = 2;
 
-  /** Lets a commit's acknowledgements and rows leave first. Encoding takes milliseconds. */
-  private static final long START_DELAY_NS = 500_000;
-
   private static final int MIN_CHUNK_BYTES = 256;
 
   private final StateBuffer buffer = new StateBuffer();
   private final WireWriter header = new WireWriter();
-  private final Timer startTimer;
-  private @Nullable RaftGroup dueGroup;
+  private boolean encoding;
   private @Nullable RaftGroup activeGroup;
   private long term;
   private long stateIndex;
@@ -44,10 +39,6 @@ final class CheckpointWriter {
 
   /** The bytes of chunks that the commands of all groups allow now. */
   private long allowedBytes;
-
-  CheckpointWriter(EventLoop loop) {
-    startTimer = loop.createTimer(this::startCheckpoint);
-  }
 
   void addCommandBytes(long byteCount) {
     allowedBytes += PACE_FACTOR * byteCount;
@@ -61,22 +52,30 @@ final class CheckpointWriter {
     if (activeGroup == group) {
       proposeChunks(group);
     } else if (activeGroup == null
-        && dueGroup == null
+        && !encoding
         && (group.applier.checkpointRequested || isDue(group))) {
-      dueGroup = group;
-      startTimer.scheduleBy(group.context.loop.getNowNs() + START_DELAY_NS);
+      encoding = true;
+      group.context.encoder.encodeState(output -> captureState(group, output));
     }
   }
 
-  private void startCheckpoint() {
-    RaftGroup group = Objects.requireNonNull(dueGroup);
-    dueGroup = null;
+  private @Nullable Consumer<StateCapture> captureState(RaftGroup group, WireWriter output) {
     group.applier.checkpointRequested = false;
-    if (group.isLeader() && group.applier.getStateMachine().prepareCheckpoint()) {
-      group.applier.writeCheckpoint(buffer.resetWriter(group.applier.getStateBytes()));
+    encoding = group.isLeader() && group.applier.getStateMachine().prepareCheckpoint();
+    if (!encoding) {
+      return null;
+    }
+    group.applier.writeCheckpoint(output);
+    term = group.getTerm();
+    stateIndex = group.applier.getAppliedIndex();
+    return capture -> startChunks(group, capture.getBytes());
+  }
+
+  private void startChunks(RaftGroup group, WireWriter state) {
+    encoding = false;
+    if (group.isLeader() && group.getTerm() == term) {
+      buffer.resetWriter(state.getLength()).writeRaw(state.getArray(), 0, state.getLength());
       activeGroup = group;
-      term = group.getTerm();
-      stateIndex = group.applier.getAppliedIndex();
       loggedBytes = 0;
       lastChunkIndex = 0;
       allowedBytes = 0;

@@ -29,7 +29,8 @@ final class HostContext {
   final NodeHealth health = new NodeHealth();
   final HistoryRegister register = new HistoryRegister();
 
-  final CheckpointWriter checkpoints;
+  final StateEncoder encoder;
+  final CheckpointWriter checkpoints = new CheckpointWriter();
   final ReplayScheduler replays;
   EpochPolicy epochPolicy = EpochPolicy.NONE;
   IntFunction<List<String>> replicaAssignment = _ -> List.of();
@@ -54,7 +55,7 @@ final class HostContext {
     clock = new TimeoutClock(loop);
     pacer = new RoundPacer(loop);
     cycleTimer = loop.createTimer(this::runCycle);
-    checkpoints = new CheckpointWriter(loop);
+    encoder = new StateEncoder(loop);
     replays = new ReplayScheduler(loop);
     network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);
   }

@@ -4,6 +4,7 @@ import io.tieline.raft.storage.LogEntry;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ final class LogApplier {
   private static final int MAX_TAKEOVER_STEP_BYTES = 1 << 20;
 
   /** The same for a follower whose leader is alive, and waits for its acknowledgements. */
-  private static final int MAX_FOLLOWER_STEP_BYTES = 64 << 10;
+  private static final int MAX_FOLLOWER_STEP_BYTES = 24 << 10;
 
   /** A follower applies the commands of such an interval if they are too few for a checkpoint. */
   private static final long LIGHT_LOAD_INTERVAL_NS = 5_000_000_000L;
@@ -52,6 +53,7 @@ final class LogApplier {
   /** The checkpoint with which the running sample will be compared. */
   private @Nullable Checkpoint sampleEnd;
 
+  private boolean backgroundStepRunning;
   private boolean defersCommands;
   private int stateBytes;
   private long commandBytesSinceCheckpoint;
@@ -237,24 +239,69 @@ final class LogApplier {
 
   /** Returns whether other steps may run beside this replica's. Only a takeover is worth that. */
   boolean replaysInParallel() {
-    return defersCommands && group.mayLeadSoon();
+    return defersCommands && isTakingOver();
   }
 
-  /** Restores, applies a bounded run of entries, or compares. */
-  void runReplayStep(StateBuffer buffer) {
+  /**
+   * Returns whether the next step of the replay waits for another thread. A takeover never does.
+   */
+  boolean isWaitingForBackground() {
+    return backgroundStepRunning && !isTakingOver();
+  }
+
+  boolean isTakingOver() {
+    return group.isElected() || group.election.isElectionLikely();
+  }
+
+  /** Starts the next step if it is a restore or a comparison that can run outside the loop. */
+  boolean tryStartBackgroundStep(Runnable callback) {
     if (sampleEnd != null && Math.max(appliedIndex, getRequiredIndex()) > sampleEnd.index()) {
       endSample();
     }
     Checkpoint restorePoint = findRestorePoint();
+    if (restorePoint == null
+        ? sampleEnd == null || appliedIndex < sampleEnd.index()
+        : isTakingOver()) {
+      return false;
+    }
+    backgroundStepRunning = true;
+    Runnable completion =
+        () -> {
+          backgroundStepRunning = false;
+          callback.run();
+        };
+    if (restorePoint != null) {
+      decodeCheckpoint(restorePoint, completion);
+    } else {
+      compareSample(Objects.requireNonNull(sampleEnd), completion);
+    }
+    return true;
+  }
+
+  private void decodeCheckpoint(Checkpoint decoded, Runnable callback) {
+    WireWriter state = decoded.copyState(log::getEntry, new WireWriter(decoded.length()));
+    context.loop.runInBackground(
+        getStateMachine()
+            .createDecoder(decoded.index(), new WireReader(state.getArray(), 0, state.getLength())),
+        () -> {
+          if (decoded.equals(findRestorePoint()) && acceptsResults()) {
+            restoreState(decoded, state);
+          }
+          callback.run();
+        });
+  }
+
+  private boolean acceptsResults() {
+    return !group.isStopped() && !group.snapshots.isInstalling();
+  }
+
+  /** Restores, or applies a bounded run of entries. Call {@link #tryStartBackgroundStep} first. */
+  void runReplayStep(StateBuffer buffer) {
+    Checkpoint restorePoint = findRestorePoint();
     if (restorePoint != null) {
       restoreCheckpoint(restorePoint, buffer);
-    } else if (sampleEnd == null) {
-      applyEntries(getRequiredIndex());
-    } else if (appliedIndex < sampleEnd.index()) {
-      applyEntries(sampleEnd.index());
     } else {
-      compareSample(sampleEnd, buffer);
-      endSample();
+      applyEntries(sampleEnd == null ? getRequiredIndex() : sampleEnd.index());
     }
   }
 
@@ -281,25 +328,46 @@ final class LogApplier {
     if (group.isElected() && !group.isLeader() && group.election.isWarm()) {
       return MAX_TAKEOVER_STEP_BYTES;
     }
-    return group.mayLeadSoon() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES;
+    return isTakingOver() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES;
   }
 
   /** Compares the applied state with the leader's, and continues from the leader's. */
-  private void compareSample(Checkpoint expected, StateBuffer buffer) {
-    if (!getStateMachine().prepareSnapshot()) {
-      return;
-    }
-    WireWriter state = buffer.resetWriter(expected.length());
-    getStateMachine().writeSnapshot(state);
-    int offset = expected.findMismatch(log::getEntry, state.toBuffer());
-    if (offset >= 0) {
-      getStateMachine().onDivergence(appliedIndex, offset, expected.length());
-      restoreCheckpoint(expected, buffer);
-    }
+  private void compareSample(Checkpoint expected, Runnable callback) {
+    BooleanSupplier sampleCheck =
+        () -> expected.equals(sampleEnd) && appliedIndex == expected.index() && acceptsResults();
+    Runnable completion =
+        () -> {
+          if (expected.equals(sampleEnd)) {
+            endSample();
+          }
+          callback.run();
+        };
+    context.encoder.encodeState(output -> {
+      if (!sampleCheck.getAsBoolean() || !getStateMachine().prepareSnapshot()) {
+        completion.run();
+        return null;
+      }
+      getStateMachine().writeSnapshot(output);
+      return capture -> {
+        int offset =
+            sampleCheck.getAsBoolean()
+                ? expected.findMismatch(log::getEntry, capture.getBytes().toBuffer())
+                : -1;
+        if (offset >= 0) {
+          getStateMachine().onDivergence(appliedIndex, offset, expected.length());
+          restoreCheckpoint(expected, new StateBuffer());
+        }
+        completion.run();
+      };
+    });
   }
 
   private void restoreCheckpoint(Checkpoint restored, StateBuffer buffer) {
-    WireWriter state = restored.copyState(log::getEntry, buffer.resetWriter(restored.length()));
+    restoreState(
+        restored, restored.copyState(log::getEntry, buffer.resetWriter(restored.length())));
+  }
+
+  private void restoreState(Checkpoint restored, WireWriter state) {
     appliedIndex = restored.index();
     getStateMachine()
         .restoreCheckpoint(appliedIndex, new WireReader(state.getArray(), 0, state.getLength()));
@@ -308,7 +376,6 @@ final class LogApplier {
   /** Writes a leader's applied state for {@link CheckpointWriter}. */
   void writeCheckpoint(WireWriter output) {
     getStateMachine().writeSnapshot(output);
-    stateBytes = output.getLength();
     commandBytesSinceCheckpoint = 0;
     lastCheckpointNs = context.loop.getNowNs();
   }

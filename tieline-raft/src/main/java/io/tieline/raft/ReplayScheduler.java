@@ -20,6 +20,9 @@ final class ReplayScheduler {
    */
   private static final int MAX_SAMPLE_SHIFT = 6;
 
+  /** A restore in the background holds a second copy of its state. */
+  private static final int MAX_BACKGROUND_STEP_COUNT = 2;
+
   /** Replicas that may have to serve come first, and of those the one that can serve soonest. */
   private static final Comparator<RaftGroup> ORDER =
       Comparator.<RaftGroup, Boolean>comparing(group -> !group.isElected())
@@ -34,6 +37,7 @@ final class ReplayScheduler {
   private final Timer timer;
   private final Set<RaftGroup> groups = new LinkedHashSet<>();
   private final Set<RaftGroup> waitingLeaders = new LinkedHashSet<>();
+  private int backgroundStepCount;
   private int sampleShift;
   private long bytesUntilSample;
 
@@ -79,26 +83,49 @@ final class ReplayScheduler {
     return true;
   }
 
+  private boolean joinsStep(RaftGroup group, List<RaftGroup> selected) {
+    if (group.applier.findRestorePoint() != null
+        && !group.applier.isTakingOver()
+        && backgroundStepCount >= MAX_BACKGROUND_STEP_COUNT) {
+      return false;
+    }
+    return selected.isEmpty()
+        || (group.applier.replaysInParallel()
+            && selected.getFirst().applier.replaysInParallel()
+            && selected.size() < loop.getParallelism());
+  }
+
+  private boolean tryStartBackgroundStep(RaftGroup group) {
+    boolean started =
+        group.applier.tryStartBackgroundStep(() -> {
+          backgroundStepCount--;
+          timer.scheduleBy(loop.getNowNs());
+          group.requestCycle();
+        });
+    backgroundStepCount += started ? 1 : 0;
+    return started;
+  }
+
   private void runStep() {
     // Otherwise one late heartbeat causes so much work that this node's followers replay too.
     groups.removeIf(group -> group.isStopped() || !group.applier.needsReplay());
-    List<RaftGroup> selected = new ArrayList<>(groups);
-    selected.sort(ORDER);
+    List<RaftGroup> candidates = new ArrayList<>(groups);
+    candidates.sort(ORDER);
+    List<RaftGroup> selected = new ArrayList<>();
     List<Runnable> steps = new ArrayList<>();
-    for (RaftGroup group : selected) {
-      if (steps.isEmpty()
-          || (group.applier.replaysInParallel()
-              && selected.getFirst().applier.replaysInParallel()
-              && steps.size() < loop.getParallelism())) {
+    for (RaftGroup group : candidates) {
+      if (!group.applier.isWaitingForBackground()
+          && joinsStep(group, selected)
+          && !tryStartBackgroundStep(group)) {
         StateBuffer stepBuffer = steps.isEmpty() ? buffer : new StateBuffer();
+        selected.add(group);
         steps.add(() -> group.applier.runReplayStep(stepBuffer));
       }
     }
     loop.runInParallel(steps);
     for (RaftGroup group : selected) {
-      if (group.applier.needsReplay()) {
-        timer.scheduleBy(loop.getNowNs());
-      } else {
+      timer.scheduleBy(loop.getNowNs());
+      if (!group.applier.needsReplay()) {
         groups.remove(group);
         group.requestCycle();
       }

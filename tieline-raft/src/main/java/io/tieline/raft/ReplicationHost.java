@@ -131,6 +131,10 @@ public final class ReplicationHost {
     }
   }
 
+  public StateEncoder getStateEncoder() {
+    return context.encoder;
+  }
+
   /** Returns whether this node has lost leadership for being slow, and should not get any yet. */
   public boolean isSlow() {
     return context.health.slowPeriod.isActive(context.clock.getTimeNs());

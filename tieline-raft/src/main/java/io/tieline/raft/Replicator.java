@@ -2,6 +2,7 @@ package io.tieline.raft;
 
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.storage.LogEntry;
+import io.tieline.raft.storage.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class Replicator extends MemberProgress {
 
   private long lastSendNs;
   private boolean heartbeatDue = true;
+  private boolean snapshotRequested;
   private @Nullable SnapshotSender snapshotSender;
 
   Replicator(RaftGroup group, String name, long sentIndex) {
@@ -70,7 +72,7 @@ final class Replicator extends MemberProgress {
   }
 
   boolean isSendingSnapshot() {
-    return snapshotSender != null;
+    return snapshotSender != null || snapshotRequested;
   }
 
   /** Returns the index up to which the member needs no entry. */
@@ -163,10 +165,28 @@ final class Replicator extends MemberProgress {
     if (index >= log.getBaseIndex()) {
       rewindTo(index);
       heartbeatDue = true;
-    } else if (group.snapshots.prepareSnapshot() && context.tryStartSnapshotTransfer()) {
-      rewindTo(group.applier.getResumeIndex());
-      snapshotSender = new SnapshotSender(group, peer, attempt, group.snapshots.createSnapshot());
+    } else if (!snapshotRequested && context.tryStartSnapshotTransfer()) {
+      snapshotRequested = true;
+      long[] commandNs = new long[1];
+      group.snapshots.requestSnapshot(
+          () -> commandNs[0] = group.getAppliedCommandNs(),
+          snapshot -> startSnapshotTransfer(snapshot, commandNs[0]));
     }
+  }
+
+  private void startSnapshotTransfer(@Nullable Snapshot snapshot, long commandNs) {
+    snapshotRequested = false;
+    Leader leader = group.findLeader();
+    if (snapshot == null
+        || leader == null
+        || !leader.getReplicators().contains(this)
+        || snapshot.index() <= matchIndex) {
+      context.finishSnapshotTransfer();
+      return;
+    }
+    rewindTo(snapshot.index());
+    snapshotSender = new SnapshotSender(group, peer, attempt, snapshot, commandNs);
+    group.requestCycle();
   }
 
   private void rewindTo(long index) {

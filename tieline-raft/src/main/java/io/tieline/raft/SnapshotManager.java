@@ -5,6 +5,7 @@ import io.tieline.raft.storage.Snapshot;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class SnapshotManager {
   private @Nullable WireReader recoveredState;
 
   private long bytesSinceSnapshot;
-  private int snapshotBytes;
+  private int replacementCount;
   private long thresholdBytes;
   private long earliestSnapshotNs;
   private boolean saving;
@@ -136,12 +137,49 @@ final class SnapshotManager {
   }
 
   void saveSnapshot() {
-    if (prepareSnapshot()) {
-      Snapshot snapshot = createSnapshot();
-      recordSnapshot(snapshot.length());
-      saving = true;
-      context.store.saveSnapshot(group.getGroupId(), snapshot, () -> saving = false);
-    }
+    saving = true;
+    long[] coveredBytes = new long[1];
+    requestSnapshot(
+        () -> coveredBytes[0] = bytesSinceSnapshot - applier.getReplayBytes(),
+        snapshot -> {
+          if (snapshot == null || applier.getStateMachine().needsLog()) {
+            saving = false;
+            return;
+          }
+          long remainingBytes = bytesSinceSnapshot - coveredBytes[0];
+          recordSnapshot(snapshot.length());
+          bytesSinceSnapshot = remainingBytes;
+          context.store.saveSnapshot(group.getGroupId(), snapshot, () -> saving = false);
+        });
+  }
+
+  /**
+   * Runs {@code captureListener} later, and takes the state at {@link LogApplier#getResumeIndex} at
+   * that time. {@code callback} gets null if the replica has no valid state, or if its log is
+   * replaced meanwhile.
+   */
+  void requestSnapshot(Runnable captureListener, Consumer<@Nullable Snapshot> callback) {
+    int expectedCount = replacementCount;
+    BooleanSupplier logCheck =
+        () -> replacementCount == expectedCount && !installing && !group.isStopped();
+    context.encoder.encodeState(output -> {
+      if (!logCheck.getAsBoolean() || !prepareSnapshot()) {
+        callback.accept(null);
+        return null;
+      }
+      captureListener.run();
+      LogPosition position = log.getPosition(applier.getResumeIndex());
+      writeSnapshot(log.getConfigurationAt(position.index()), output);
+      return capture ->
+          callback.accept(
+              logCheck.getAsBoolean()
+                  ? toSnapshot(position, capture.getBytes().toByteArray())
+                  : null);
+    });
+  }
+
+  private Snapshot toSnapshot(LogPosition position, byte[] data) {
+    return new Snapshot(position.index(), position.term(), data, data.length);
   }
 
   /** Precedes {@link #createSnapshot}. Returns false if the replica has no valid state. */
@@ -149,16 +187,17 @@ final class SnapshotManager {
     return applier.findRestorePoint() != null || applier.getStateMachine().prepareSnapshot();
   }
 
-  /** Returns the state at {@link LogApplier#getResumeIndex}. */
-  Snapshot createSnapshot() {
-    long index = applier.getResumeIndex();
-    return createSnapshot(log.getPosition(index), log.getConfigurationAt(index));
+  /**
+   * Returns the state at {@link LogApplier#getResumeIndex} as a snapshot at {@code position}, at
+   * once.
+   */
+  Snapshot createSnapshot(LogPosition position, Configuration configuration) {
+    WireWriter output = new WireWriter();
+    writeSnapshot(configuration, output);
+    return toSnapshot(position, output.toByteArray());
   }
 
-  /** Returns that state as a snapshot at {@code position}. */
-  Snapshot createSnapshot(LogPosition position, Configuration configuration) {
-    int expectedBytes = Math.max(snapshotBytes, applier.getStateBytes());
-    WireWriter output = new WireWriter(expectedBytes + expectedBytes / 8 + 1024);
+  private void writeSnapshot(Configuration configuration, WireWriter output) {
     configuration.write(output.writeByte(FORMAT_VERSION));
     Checkpoint restorePoint = applier.findRestorePoint();
     if (restorePoint != null) {
@@ -166,8 +205,6 @@ final class SnapshotManager {
     } else {
       applier.getStateMachine().writeSnapshot(output);
     }
-    snapshotBytes = output.getLength();
-    return new Snapshot(position.index(), position.term(), output.getArray(), output.getLength());
   }
 
   /**
@@ -210,7 +247,15 @@ final class SnapshotManager {
   private void replaceLog(Snapshot snapshot, Consumer<WireReader> callback) {
     installing = true;
     context.store.saveSnapshot(
-        group.getGroupId(), snapshot, () -> finishInstallation(snapshot, callback));
+        group.getGroupId(),
+        snapshot,
+        () -> {
+          WireReader state = new WireReader(snapshot.data(), 0, snapshot.length());
+          readHeader(state);
+          context.loop.runInBackground(
+              applier.getStateMachine().createDecoder(snapshot.index(), state),
+              () -> finishInstallation(snapshot, callback));
+        });
   }
 
   /**
@@ -245,6 +290,7 @@ final class SnapshotManager {
 
   /** Moves the log to the end of {@code snapshot}, and returns the state machine's part of it. */
   private WireReader resetLog(Snapshot snapshot) {
+    replacementCount++;
     WireReader input = new WireReader(snapshot.data(), 0, snapshot.length());
     log.reset(new LogPosition(snapshot.term(), snapshot.index()), readHeader(input));
     applier.resetTo(snapshot.index(), snapshot.length());
@@ -256,7 +302,7 @@ final class SnapshotManager {
    * byte, and is random, so that a group's replicas reach it at different times.
    */
   private void recordSnapshot(int length) {
-    snapshotBytes = length;
+
     bytesSinceSnapshot = applier.getReplayBytes();
     earliestSnapshotNs = context.loop.getNowNs() + INTERVAL_NS_PER_BYTE * length;
     long minimumBytes = Math.max(context.limits.snapshotLogBytes(), 4L * length);

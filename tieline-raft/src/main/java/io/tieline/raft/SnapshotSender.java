@@ -22,12 +22,13 @@ final class SnapshotSender {
   private int acknowledgedBytes;
   private long lastProgressNs;
 
-  SnapshotSender(RaftGroup group, PeerChannel peer, long attempt, Snapshot snapshot) {
+  SnapshotSender(
+      RaftGroup group, PeerChannel peer, long attempt, Snapshot snapshot, long commandNs) {
     this.group = group;
     this.peer = peer;
     this.attempt = attempt;
     this.snapshot = snapshot;
-    commandNs = group.getAppliedCommandNs();
+    this.commandNs = commandNs;
     position = new LogPosition(snapshot.term(), snapshot.index());
     lastProgressNs = group.context.clock.getTimeNs();
     group.logInfo("sending a snapshot of " + snapshot.length() + " bytes to " + peer.getName());

@@ -99,8 +99,18 @@ public interface StateMachine {
     return true;
   }
 
-  /** Writes the state after the last applied command. */
+  /**
+   * Writes the state after the last applied command. Large parts use {@link WireWriter#writeLater}.
+   */
   void writeSnapshot(WireWriter output);
+
+  /**
+   * Returns a task for another thread, which changes nothing that the loop reads. Once it has
+   * ended, restoring the same bytes is fast.
+   */
+  default Runnable createDecoder(long index, WireReader input) {
+    return () -> {};
+  }
 
   /** Replaces the state. Never called on a leader. */
   void restoreSnapshot(long index, WireReader input);

@@ -174,11 +174,12 @@ final class ReadingBatch implements UnsealedBatch {
 
   void write(Incarnations previous, WireWriter output) {
     incarnations.writeChanges(previous, output);
-    output
-        .writeVarLong(savedMs)
-        .writeVarLong(eventCount)
-        .writeBytes(refusedEvents.toByteArray())
-        .writeBytes(bytes);
+    output.writeLater(section ->
+        section
+            .writeVarLong(savedMs)
+            .writeVarLong(eventCount)
+            .writeBytes(refusedEvents.toByteArray())
+            .writeBytes(bytes));
   }
 
   static ReadingBatch read(Incarnations previous, WireReader input) {

@@ -37,6 +37,16 @@ final class RecordTable {
     return pages[pageIndex];
   }
 
+  /** Returns the present records, for a section of {@code output}. */
+  RecordTable freezePages(WireWriter output) {
+    RecordTable frozen = new RecordTable(flag, length, firstTimeIndex);
+    frozen.pages =
+        Arrays.stream(pages)
+            .map(page -> page == null ? null : output.freezeValues(page, page.length))
+            .toArray(long[][]::new);
+    return frozen;
+  }
+
   int getOffset(int handle) {
     return (handle & (PAGE_RECORD_COUNT - 1)) * length;
   }

@@ -325,24 +325,35 @@ public final class SourceIdentities {
   /** Writes everything but the rows. */
   public void writeSnapshot(int sourceCount, WireWriter output) {
     clock.writeSnapshot(output);
-    visitRecords(sourceCount, (table, handle, base) -> table.writeRecord(handle, base, output));
+    long[] frozenRows = output.freezeValues(rows, sourceCount * ROW_LENGTH);
+    List<RecordTable> frozenTables =
+        tables.stream().map(table -> table.freezePages(output)).toList();
+    output.writeLater(section ->
+        visitRecords(
+            frozenRows,
+            frozenTables,
+            sourceCount,
+            (table, handle, base) -> table.writeRecord(handle, base, section)));
   }
 
   /** Call this once the rows are restored. */
   public void restoreSnapshot(int sourceCount, WireReader input) {
     clock.restoreSnapshot(input);
-    visitRecords(sourceCount, (table, handle, base) -> table.readRecord(handle, base, input));
+    visitRecords(
+        rows, tables, sourceCount, (table, handle, base) -> table.readRecord(handle, base, input));
   }
 
   private interface RecordVisitor {
     void visitRecord(RecordTable table, int handle, long[] base);
   }
 
-  private void visitRecords(int sourceCount, RecordVisitor visitor) {
+  private static void visitRecords(
+      long[] rows, List<RecordTable> tables, int sourceCount, RecordVisitor visitor) {
     List<long[]> bases = tables.stream().map(table -> table.createBase(0)).toList();
     for (int handle = 0; handle < sourceCount; handle++) {
-      for (int index = 0; hasFlag(handle, RECORD_MASK) && index < tables.size(); index++) {
-        if (hasFlag(handle, tables.get(index).flag)) {
+      long flags = rows[handle * ROW_LENGTH + FLAGS];
+      for (int index = 0; (flags & RECORD_MASK) != 0 && index < tables.size(); index++) {
+        if ((flags & tables.get(index).flag) != 0) {
           visitor.visitRecord(tables.get(index), handle, bases.get(index));
         }
       }

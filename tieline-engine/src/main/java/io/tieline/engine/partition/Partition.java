@@ -382,6 +382,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   @Override
+  public Runnable createDecoder(long index, WireReader input) {
+    return state.createDecoder(index, input);
+  }
+
+  @Override
   public void restoreSnapshot(long index, WireReader input) {
     restoreCheckpoint(index, input);
     ownerTime.recordSnapshot();

@@ -17,6 +17,7 @@ import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.StateCapture;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.SegmentCatalog;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -270,37 +272,61 @@ final class CheckpointStore {
       Function<WireWriter, @Nullable PartitionState> stateWriter,
       LongSupplier ageMs,
       ControlCallback reply) {
-    String name = CheckpointInfo.getFileName(copyId, partitionId);
-    WireWriter bytes = cache.takeBuffer(partitionId);
-    PartitionState state = stateWriter.apply(bytes);
-    if (state == null) {
-      reply.onFailure("this node cannot create a checkpoint of partition " + partitionId + " now");
-      return;
-    }
-    cachedFileNames.remove(name);
-    cache.putCreatedEntry(name, partitionId, bytes);
+    replication
+        .getStateEncoder()
+        .encodeState(output -> {
+          PartitionState state = stateWriter.apply(output);
+          if (state == null) {
+            reply.onFailure(
+                "this node cannot create a checkpoint of partition " + partitionId + " now");
+            return null;
+          }
+          return describeCapturedState(partitionId, copyId, state, ageMs.getAsLong(), reply);
+        });
+  }
+
+  /** Reads what the reply says of {@code state} now, and returns the sender of that reply. */
+  private Consumer<StateCapture> describeCapturedState(
+      int partitionId, long copyId, PartitionState state, long ageMs, ControlCallback reply) {
     ActorGraph graph = state.getGraph();
+    int catalogOffset = graph == null ? 0 : graph.getSources().getHistory().getCatalogOffset();
     // A sealed edit counts as applied, since a restored partition activates it by itself.
     ChangeStatus status = state.getChange().getStatus();
+    long editVersion =
+        status.phase() == ChangeStatus.Phase.SEALED
+            ? status.version()
+            : state.getChange().getVersions().editVersion();
+    boolean changing = partitions.isChanging(partitionId);
+    var releasedVersions = state.getChange().getRetainedExports().getReleasedVersions();
+    long tableBytes = partitions.countTableBytes(partitionId);
     long index = Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex();
-    reply.onSuccess(
-        new CheckpointInfo(
-                partitionId,
-                index,
-                bytes.getLength(),
-                CheckpointInfo.computeChecksum(bytes.getArray(), bytes.getLength()),
-                status.phase() == ChangeStatus.Phase.SEALED
-                    ? status.version()
-                    : state.getChange().getVersions().editVersion(),
-                partitions.isChanging(partitionId),
-                0,
-                state.getChange().getRetainedExports().getReleasedVersions(),
-                graph == null ? 0 : graph.getSources().getHistory().getCatalogOffset(),
-                partitions.countTableBytes(partitionId))
-            .write(new WireWriter())
-            .writeVarLong(findEntryTerm(partitionId, index))
-            .writeVarLong(ageMs.getAsLong())
-            .writeLong(getMedianWallClockMs(partitionId)));
+    long term = findEntryTerm(partitionId, index);
+    long wallClockMs = getMedianWallClockMs(partitionId);
+    long captureNs = loop.getNowNs();
+    return capture -> {
+      int length = capture.getBytes().getLength();
+      WireWriter bytes =
+          cache.takeBuffer(partitionId).writeRaw(capture.getBytes().getArray(), 0, length);
+      String name = CheckpointInfo.getFileName(copyId, partitionId);
+      cachedFileNames.remove(name);
+      cache.putCreatedEntry(name, partitionId, bytes);
+      reply.onSuccess(
+          new CheckpointInfo(
+                  partitionId,
+                  index,
+                  length,
+                  CheckpointInfo.computeChecksum(bytes.getArray(), length),
+                  editVersion,
+                  changing,
+                  0,
+                  releasedVersions,
+                  capture.resolveOffset(catalogOffset),
+                  tableBytes)
+              .write(new WireWriter())
+              .writeVarLong(term)
+              .writeVarLong(ageMs + (loop.getNowNs() - captureNs) / 1_000_000)
+              .writeLong(wallClockMs));
+    };
   }
 
   private long findEntryTerm(int groupId, long index) {

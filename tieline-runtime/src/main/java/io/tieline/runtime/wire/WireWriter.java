@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growable, reusable output buffer. Fixed-width values are little-endian; varints are LEB128. */
 public final class WireWriter {
@@ -18,6 +20,7 @@ public final class WireWriter {
 
   private byte[] bytes;
   private int length;
+  private @Nullable StateCapture capture;
 
   public WireWriter() {
     this(128);
@@ -25,6 +28,32 @@ public final class WireWriter {
 
   public WireWriter(int capacity) {
     bytes = new byte[capacity];
+  }
+
+  WireWriter(StateCapture capture) {
+    this();
+    this.capture = capture;
+  }
+
+  /**
+   * Runs {@code section} now, or later on another thread if this writer belongs to a {@link
+   * StateCapture}. It may read only immutable objects and results of {@link #freezeValues}.
+   */
+  public WireWriter writeLater(Consumer<WireWriter> section) {
+    if (capture == null) {
+      section.accept(this);
+    } else {
+      capture.addSection(section);
+    }
+    return this;
+  }
+
+  /**
+   * Returns an array that has the present first {@code count} of {@code values} when a section
+   * runs. All calls for one array must pass the same {@code count}.
+   */
+  public long[] freezeValues(long[] values, int count) {
+    return capture == null ? values : capture.copyValues(values, count);
   }
 
   public WireWriter reset() {

@@ -64,8 +64,9 @@ final class HashMachine implements StateMachine {
 
   @Override
   public void writeSnapshot(WireWriter output) {
+    byte[] padding = new byte[node.snapshotPaddingBytes];
     output
-        .writeBytes(new byte[node.snapshotPaddingBytes])
+        .writeLater(section -> section.writeBytes(padding))
         .writeVarLong(commandIndex)
         .writeLong(hash);
     output.writeBoolean(corruptsSnapshots);

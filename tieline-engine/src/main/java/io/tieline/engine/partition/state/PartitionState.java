@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public final class PartitionState {
   /** Replaces refused settings if this version has no former ones. It is not part of a snapshot. */
   Map<String, String> fallbackSettings = Map.of();
 
+  /** The graph of the snapshot at {@code index} that ends at {@code endOffset} of {@code bytes}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record DecodedGraph(
+      long index, byte[] bytes, int endOffset, @Nullable ActorGraph graph) {}
+
   private final Application application;
   private final TreeMap<Integer, byte[]> chunks = new TreeMap<>();
 
@@ -60,6 +66,7 @@ public final class PartitionState {
   private @Nullable ActorGraph graph;
   private @Nullable ActorGraph spareGraph;
   private boolean typesCreated;
+  private @Nullable AtomicReference<DecodedGraph> decodedGraph;
 
   public PartitionState(Application application) {
     this.application = application;
@@ -298,12 +305,39 @@ public final class PartitionState {
     rules.restoreSnapshot(input, formatVersion);
     change.restoreSnapshot(input, formatVersion);
     formerSettings = formatVersion < 3 ? FormerSettings.EMPTY : FormerSettings.read(input);
-    graph =
-        input.readBoolean()
-            ? ActorGraph.restoreSnapshot(
-                this::createTypes, index, input, formatVersion, graph == null ? spareGraph : graph)
-            : null;
+    graph = input.readBoolean() ? restoreGraph(index, input, formatVersion) : null;
     spareGraph = null;
+  }
+
+  private @Nullable ActorGraph restoreGraph(long index, WireReader input, int formatVersion) {
+    DecodedGraph decoded = decodedGraph == null ? null : decodedGraph.get();
+    decodedGraph = null;
+    if (decoded == null || decoded.index() != index || decoded.bytes() != input.getArray()) {
+      return ActorGraph.restoreSnapshot(
+          this::createTypes, index, input, formatVersion, graph == null ? spareGraph : graph);
+    }
+    typesCreated = true;
+    input.skipBytes(decoded.endOffset() - input.getPosition());
+    return decoded.graph();
+  }
+
+  /** Implements {@link io.tieline.raft.StateMachine#createDecoder}. */
+  public Runnable createDecoder(long index, WireReader input) {
+    if (spareGraph != null) {
+      return () -> {};
+    }
+    PartitionState scratch = createEmptyState();
+    scratch.fallbackSettings = fallbackSettings;
+    AtomicReference<DecodedGraph> result = new AtomicReference<>();
+    decodedGraph = result;
+    // After a failure, the restore repeats the work and reports that failure.
+    return () ->
+        new FailureGuard(failure -> {})
+            .runTask(() -> {
+              scratch.restoreSnapshot(index, input);
+              result.set(
+                  new DecodedGraph(index, input.getArray(), input.getPosition(), scratch.graph));
+            });
   }
 
   /** Lets the next restore reuse the tables of {@code other}, which must not be used again. */

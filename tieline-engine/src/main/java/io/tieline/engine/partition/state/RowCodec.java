@@ -58,6 +58,11 @@ final class RowCodec {
 
   /** Writes the first {@code rowCount} rows of {@code stride} values. */
   static void writeRows(WireWriter output, long[] rows, int rowCount, int stride) {
+    long[] frozenRows = output.freezeValues(rows, rowCount * stride);
+    output.writeLater(section -> packRows(section, frozenRows, rowCount, stride));
+  }
+
+  private static void packRows(WireWriter output, long[] rows, int rowCount, int stride) {
     if (rowCount > 0) {
       new Header(rowCount, stride).write(output);
     }
