@@ -76,6 +76,16 @@ record Configuration(LogPosition position, List<Member> members, Lineage lineage
     return null;
   }
 
+  /** Returns -1 unless {@code name} is a member. */
+  int findMemberIndex(String name) {
+    for (int index = 0; index < members.size(); index++) {
+      if (members.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
   boolean hasMember(String name) {
     return findMember(name) != null;
   }

@@ -31,6 +31,9 @@ final class Election {
 
   private static final long PRE_VOTE_INTERVAL_NS = 2 * TICK_NS;
 
+  /** How long after it has lost its leader a voter grants pre-votes only to the successor. */
+  private static final long SUCCESSOR_PRECEDENCE_NS = 3 * TICK_NS;
+
   /** How long after its last leader a joined voter keeps starting replicas from being elected. */
   private static final long JOINED_PRECEDENCE_NS = 3 * ELECTION_TIMEOUT_NS;
 
@@ -53,6 +56,10 @@ final class Election {
   private record Rival(PeerChannel peer, Header header) {}
 
   final BallotBox ballots;
+
+  /** The choice of the last leader's {@link SuccessorSelector}; empty if there is none. */
+  String successorName = "";
+
   private final RaftGroup group;
   private final HostContext context;
   private final long firstContactDeadlineNs;
@@ -61,6 +68,7 @@ final class Election {
   private @Nullable PeerChannel leader;
   private long leaderContactNs;
   private long nextAttemptNs;
+  private long successorPrecedenceEndNs;
   private int failedTermCount;
   private int pendingVoteSyncCount;
   private long approvedRegisterNumber;
@@ -69,7 +77,7 @@ final class Election {
   private @Nullable LogPosition forkEntry;
 
   /** A later configuration than the log's, which a tombstone named. */
-  private Configuration successor = Configuration.NONE;
+  private Configuration laterConfiguration = Configuration.NONE;
 
   Election(RaftGroup group, boolean startedFromDisk) {
     this.group = group;
@@ -94,9 +102,9 @@ final class Election {
     return approvedRegisterNumber;
   }
 
-  void setSuccessor(Configuration configuration) {
-    if (configuration.position().isAfter(successor.position())) {
-      successor = configuration;
+  void setLaterConfiguration(Configuration configuration) {
+    if (configuration.position().isAfter(laterConfiguration.position())) {
+      laterConfiguration = configuration;
     }
   }
 
@@ -172,9 +180,31 @@ final class Election {
    */
   boolean isElectionLikely() {
     return leader != null
+        && (successorName.isEmpty() || isSuccessor())
         && (isSilentFor(leader, PREPARATION_TIMEOUT_NS)
             || (group.latency.isLeaderSlow() && isPreferredSuccessor()))
         && isWarm();
+  }
+
+  boolean isSuccessor() {
+    return successorName.equals(context.nodeName);
+  }
+
+  private boolean hasSuccessorPrecedence() {
+    return !successorName.isEmpty()
+        && (leader != null || context.clock.getTimeNs() < successorPrecedenceEndNs);
+  }
+
+  /**
+   * Returns whether to refuse a pre-vote for the successor's sake. With more than three voters, the
+   * successor can win without a voter whose log is longer.
+   */
+  private boolean reservesVoteForSuccessor(PeerChannel peer, VoteRequest request) {
+    return hasSuccessorPrecedence()
+        && !peer.getName().equals(successorName)
+        && (!isSuccessor() || canCampaign())
+        && (group.getVoters().size() > 3
+            || request.lastEntry().equals(group.log.getLastPosition()));
   }
 
   /** Returns whether this process has had the time to compile the code of a replay. */
@@ -191,7 +221,7 @@ final class Election {
 
   private boolean isSilentFor(PeerChannel currentLeader, long timeoutNs) {
     return context.clock.getTimeNs() - leaderContactNs
-            >= timeoutNs + currentLeader.getPeerAllowanceNs()
+            >= timeoutNs + currentLeader.getPeerAllowanceNs() + context.health.getLoopLatencyNs()
         || group.latency.isLeaderUnresponsive();
   }
 
@@ -267,7 +297,10 @@ final class Election {
   private void answerPreVote(
       PeerChannel peer, Header header, VoteRequest request, boolean logIsCurrent) {
     boolean acceptable =
-        logIsCurrent && !takesPrecedenceOver(header, request) && !winsTieBreak(peer, request);
+        logIsCurrent
+            && !reservesVoteForSuccessor(peer, request)
+            && !takesPrecedenceOver(peer, header, request)
+            && !winsTieBreak(peer, request);
     boolean available = !group.isElected() && phase != Phase.VOTE && !hearsLeader(peer);
     group.respond(
         peer, header.round(), context.createVoteResponse(header, true, available && acceptable));
@@ -311,9 +344,10 @@ final class Election {
    * would make every source silent. A process that started recently takes several times longer to
    * take over; see journal/failover.md. The other joined voters get the first chance.
    */
-  private boolean takesPrecedenceOver(Header candidate, VoteRequest request) {
+  private boolean takesPrecedenceOver(PeerChannel peer, Header candidate, VoteRequest request) {
     boolean warmingUp =
-        isColderThan(request.uptimeS(), getUptimeS())
+        !peer.getName().equals(successorName)
+            && isColderThan(request.uptimeS(), getUptimeS())
             && request.lastEntry().equals(group.log.getLastPosition())
             && canCampaign();
     return (candidate.barrierState() != JoinBarrier.State.JOINED || warmingUp)
@@ -346,11 +380,14 @@ final class Election {
       }
       failedTermCount++;
     }
+    if (leader != null) {
+      successorPrecedenceEndNs = context.clock.getTimeNs() + SUCCESSOR_PRECEDENCE_NS;
+    }
     leader = null;
     phase = Phase.IDLE;
     nextAttemptNs = drawDeadlineNs(PRE_VOTE_INTERVAL_NS);
-    if (successor.position().isAfter(group.log.getConfiguration().position())) {
-      queryMembership(successor);
+    if (laterConfiguration.position().isAfter(group.log.getConfiguration().position())) {
+      queryMembership(laterConfiguration);
     }
     if (canCampaign()) {
       startPhase(Phase.PRE_VOTE);
@@ -499,8 +536,12 @@ final class Election {
     return group.log.getConfiguration().getVoters().indexOf(name);
   }
 
-  /** Differs between groups, so that the followers divide a failed leader's groups and restores. */
   private int getTieBreakRank(String name) {
+    return name.equals(successorName) ? -1 : getSpreadRank(name);
+  }
+
+  /** Differs between groups, so that the followers divide a failed leader's groups. */
+  int getSpreadRank(String name) {
     int groupId = group.getGroupId();
     int direction = groupId % 2 == 1 ? 1 : -1;
     return Math.floorMod(

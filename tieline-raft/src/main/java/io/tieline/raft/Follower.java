@@ -3,6 +3,7 @@ package io.tieline.raft;
 import io.tieline.raft.Message.Append;
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.storage.LogEntry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,6 +225,12 @@ final class Follower {
     }
     verifiedIndex = Math.max(verifiedIndex, append.previous().index() + append.entries().size());
     replicatedIndex = append.replicatedIndex();
+    List<Configuration.Member> members = log.getConfiguration().members();
+    int successorIndex = append.successorIndex();
+    group.election.successorName =
+        successorIndex < 0 || successorIndex >= members.size()
+            ? ""
+            : members.get(successorIndex).name();
     group.commitUpTo(Math.min(append.commitIndex(), verifiedIndex));
     if (lastCommandTerm == group.getTerm() && verifiedIndex >= append.commitIndex()) {
       leaderContactNs = group.context.loop.getNowNs();

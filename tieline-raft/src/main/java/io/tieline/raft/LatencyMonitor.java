@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A leader whose own figure is several times theirs gives up leadership. It first subtracts
  *       what its busy event loop explains, because that load would only move.
  *   <li>A leader with a long send queue cannot tell anybody in time. Followers whose probes it does
- *       not answer treat it as silent, although old entries still arrive.
+ *       not answer treat it as silent, although old entries still arrive. If its entries arrive
+ *       promptly, it is only busy, and its load would move with it.
  * </ul>
  */
 final class LatencyMonitor {
@@ -55,6 +56,9 @@ final class LatencyMonitor {
 
   /** The lowest recent difference between a message's arrival and the leader's send time. */
   private long minOffsetNs;
+
+  /** How much longer than the fastest recent one the leader's last message took to arrive. */
+  private long appendDelayNs;
 
   private boolean leaderUnresponsive;
   private boolean leaderSlow;
@@ -96,7 +100,8 @@ final class LatencyMonitor {
     minOffsetNs = leader == peer ? Math.min(minOffsetNs, offsetNs) : offsetNs;
     leader = peer;
     lastAppendNs = context.clock.getTimeNs();
-    if (offsetNs - minOffsetNs > SUSPICIOUS_DELAY_NS) {
+    appendDelayNs = offsetNs - minOffsetNs;
+    if (appendDelayNs > SUSPICIOUS_DELAY_NS) {
       requestProbes();
     }
   }
@@ -173,6 +178,7 @@ final class LatencyMonitor {
         unansweredNs
                 >= Math.max(UNRESPONSIVE_NS, SLOW_FACTOR * latencyNs)
                     + context.health.getLoopLatencyNs()
+            && appendDelayNs > SUSPICIOUS_DELAY_NS + context.health.getLoopLatencyNs()
             && !moveBackoff.isActive(nowNs);
   }
 

@@ -28,6 +28,7 @@ final class Leader {
 
   final LeadershipTransfer transfer;
   final MembershipChange membership;
+  final SuccessorSelector successors;
 
   /** When this leader last proposed a command, or {@link Replica#NO_TIME}. */
   long lastCommandNs = Replica.NO_TIME;
@@ -80,6 +81,7 @@ final class Leader {
     commitProgressNs = context.clock.getTimeNs();
     self = new MemberProgress(context.nodeName, context.clock.getTimeNs());
     selector = new QuorumSelector(group, this);
+    successors = new SuccessorSelector(group, this);
     transfer = new LeadershipTransfer(group, this);
     membership = new MembershipChange(group, this);
     List<Member> members = log.getConfiguration().members();
@@ -238,6 +240,9 @@ final class Leader {
     if (log.getCommitIndex() == log.getLastIndex()) {
       commitProgressNs = context.clock.getTimeNs();
     }
+    if (serving) {
+      successors.onTick();
+    }
     selector.onTick();
     group.requestCycle();
     if (serving) {
@@ -270,8 +275,9 @@ final class Leader {
       commitProgressNs = context.clock.getTimeNs();
     }
     long replicatedIndex = getReplicatedIndex();
+    int successorIndex = successors.getMemberIndex();
     for (Replicator replicator : replicators) {
-      replicator.sendMessages(releasedIndex, replicatedIndex);
+      replicator.sendMessages(releasedIndex, replicatedIndex, successorIndex);
     }
   }
 

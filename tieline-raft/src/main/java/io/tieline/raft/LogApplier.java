@@ -10,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the state machine to the committed log, as far as the replica's role requires.
  *
- * <p>A leader applies every command. A follower only stores the commands that the state machine
- * lets it defer, and drops those that a later {@link Checkpoint} includes. When it needs the state,
- * it restores the newest checkpoint and replays the commands after it. It needs the state when it
- * may have to lead, for a command that cannot be deferred, and for a <i>sample</i>: a replay up to
- * the next checkpoint, which must give the same bytes.
+ * <p>A leader applies every command, and so does its {@linkplain SuccessorSelector successor}. Any
+ * other follower only stores the commands that the state machine lets it defer, and drops those
+ * that a later {@link Checkpoint} includes. When it needs the state, it restores the newest
+ * checkpoint and replays the commands after it. It needs the state when it may have to lead, for a
+ * command that cannot be deferred, and for a <i>sample</i>: a replay up to the next checkpoint,
+ * which must give the same bytes.
  */
 final class LogApplier {
   /** Bounds the work of one callback, so that a long replay does not delay heartbeats. */
@@ -44,6 +45,9 @@ final class LogApplier {
 
   /** Even a follower applies the entries up to this index. */
   private long requiredIndex;
+
+  /** A follower restores the first checkpoint that includes the entry at this index. */
+  private long awaitedIndex;
 
   /** The newest complete checkpoint, apart from {@link #sampleEnd}. */
   private @Nullable Checkpoint checkpoint;
@@ -77,6 +81,7 @@ final class LogApplier {
   void resetTo(long index, int length) {
     appliedIndex = index;
     storedIndex = index;
+    awaitedIndex = 0;
     checkpoint = null;
     incompleteCheckpoint = null;
     sampleEnd = null;
@@ -138,6 +143,18 @@ final class LogApplier {
   void requireCommittedEntries() {
     requiredIndex = log.getCommitIndex();
     group.requestCycle();
+  }
+
+  boolean tryAwaitCheckpoint() {
+    if (group.isElected() || getReplayBytes() <= context.limits.getMinCheckpointLogBytes()) {
+      return false;
+    }
+    awaitedIndex = storedIndex;
+    return true;
+  }
+
+  boolean isAwaitingCheckpoint() {
+    return appliedIndex < awaitedIndex;
   }
 
   /** Handles the newly committed entries, and returns whether it applied any. */
@@ -205,12 +222,18 @@ final class LogApplier {
 
   private void addCheckpoint(Checkpoint added) {
     stateBytes = added.length();
+    if (!group.isElected()) {
+      commandBytesSinceCheckpoint = 0;
+    }
     if (added.index() <= appliedIndex || getStateMachine().needsLog()) {
       return;
     }
-    commandBytesSinceCheckpoint = 0;
     endSample();
+    if (isAwaitingCheckpoint() && added.index() >= awaitedIndex) {
+      requiredIndex = Math.max(requiredIndex, added.index());
+    }
     if (!group.mayLeadSoon()
+        && !group.election.isSuccessor()
         && requiredIndex <= appliedIndex
         && context.replays.admitSample(getReplayBytes())) {
       sampleEnd = added;
@@ -227,7 +250,19 @@ final class LogApplier {
   }
 
   private long getRequiredIndex() {
-    return group.mayLeadSoon() ? storedIndex : Math.min(requiredIndex, storedIndex);
+    return group.mayLeadSoon() || staysWarm() ? storedIndex : Math.min(requiredIndex, storedIndex);
+  }
+
+  /** A successor that is far behind waits for the next checkpoint instead of replaying. */
+  private boolean staysWarm() {
+    return group.election.isSuccessor()
+        && !context.health.isLoopBusy()
+        && getReplayBytes() <= 2L * (stateBytes + context.limits.getMinCheckpointLogBytes())
+        && getStateMachine().canServeFromOwnState();
+  }
+
+  boolean defersCommands() {
+    return defersCommands;
   }
 
   /** Returns whether {@link #runReplayStep} has work. A serving leader applies in its cycle. */

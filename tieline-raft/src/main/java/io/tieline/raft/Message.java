@@ -66,6 +66,7 @@ sealed interface Message {
       LogPosition previous,
       long commitIndex,
       long replicatedIndex,
+      int successorIndex,
       List<LogEntry> entries)
       implements Message {}
 

@@ -168,6 +168,7 @@ final class MessageCodec {
     output
         .writeVarLong(append.commitIndex())
         .writeVarLong(append.replicatedIndex())
+        .writeVarLong(append.successorIndex() + 1L)
         .writeList(
             append.entries(),
             (writer, entry) ->
@@ -183,6 +184,7 @@ final class MessageCodec {
     LogPosition previous = LogPosition.read(input);
     long commitIndex = input.readVarLong();
     long replicatedIndex = input.readVarLong();
+    int successorIndex = input.readVarInt() - 1;
     int entryCount = input.readCount();
     List<LogEntry> entries = new ArrayList<>();
     for (int number = 1; number <= entryCount; number++) {
@@ -193,7 +195,8 @@ final class MessageCodec {
               input.readIndex(GroupLog.KIND_COUNT),
               payloads.readBuffer(input.readVarInt())));
     }
-    return new Append(sendTimeNs, attempt, previous, commitIndex, replicatedIndex, entries);
+    return new Append(
+        sendTimeNs, attempt, previous, commitIndex, replicatedIndex, successorIndex, entries);
   }
 
   private static SnapshotChunk readSnapshotChunk(WireReader input) {

@@ -1,12 +1,15 @@
 package io.tieline.raft;
 
 import io.tieline.runtime.Backoff;
+import io.tieline.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 
 /** What the replicas of one node share about its speed and that of its peers. */
 final class NodeHealth {
   private static final int SYNC_SAMPLE_COUNT = 25;
+  private static final long UTILIZATION_INTERVAL_NS = 200_000_000;
+  private static final double MAX_UTILIZATION = 0.7;
   private static final long LEADER_FAILURE_PERIOD_NS = 10_000_000_000L;
   private static final long MIN_SLOW_PERIOD_NS = 30_000_000_000L;
   private static final long MAX_SLOW_PERIOD_NS = 128 * MIN_SLOW_PERIOD_NS;
@@ -20,6 +23,25 @@ final class NodeHealth {
   private final Map<String, Long> leaderFailureTimesNs = new HashMap<>();
   private final SampleWindow syncDelays = new SampleWindow(SYNC_SAMPLE_COUNT);
   private final SampleWindow tickDelays = new SampleWindow(LatencyProbe.SAMPLE_COUNT);
+  private long utilizationStartNs;
+  private long utilizationStartBusyNs;
+  private boolean loopBusy;
+
+  /** Call this at each tick. */
+  void recordBusyTime(EventLoop loop) {
+    long elapsedNs = loop.getNowNs() - utilizationStartNs;
+    if (elapsedNs >= UTILIZATION_INTERVAL_NS) {
+      long busyNs = loop.getBusyNs();
+      loopBusy = busyNs - utilizationStartBusyNs > MAX_UTILIZATION * elapsedNs;
+      utilizationStartNs = loop.getNowNs();
+      utilizationStartBusyNs = busyNs;
+    }
+  }
+
+  /** Returns whether the loop has no time for work that only shortens a failover. */
+  boolean isLoopBusy() {
+    return loopBusy;
+  }
 
   void recordLeaderFailure(String peerName, long nowNs) {
     leaderFailureTimesNs.put(peerName, nowNs);

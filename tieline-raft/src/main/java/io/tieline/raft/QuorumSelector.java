@@ -81,8 +81,9 @@ final class QuorumSelector {
       members.stream()
           .filter(member -> member.voter && member.isCaughtUp())
           .sorted(
-              Comparator.comparingLong(
-                      (Replicator member) -> lateTimesNs.getOrDefault(member.name, Long.MIN_VALUE))
+              Comparator.comparing((Replicator member) -> !leader.successors.isSuccessor(member))
+                  .thenComparingLong(
+                      member -> lateTimesNs.getOrDefault(member.name, Long.MIN_VALUE))
 
                   // The names after the leader's come first, which spreads the rounds of several
                   // leaders.

@@ -302,6 +302,7 @@ final class RaftGroup implements Replica {
   void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
     previousLeaderContactNs = follower.getLeaderContactNs();
     applier.onElected();
+    election.successorName = "";
     leader = new Leader(this, ballots, electedByJoinedMajority);
     if (!votersBeforeRecovery.isEmpty()) {
       leader.membership.setTarget(votersBeforeRecovery, List.of());
@@ -476,6 +477,16 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public boolean tryAwaitCheckpoint() {
+    return applier.tryAwaitCheckpoint();
+  }
+
+  @Override
+  public boolean isAwaitingCheckpoint() {
+    return applier.isAwaitingCheckpoint();
+  }
+
+  @Override
   public long findEntryTerm(long index) {
     return log.findTerm(index);
   }
@@ -569,6 +580,13 @@ final class RaftGroup implements Replica {
   @Override
   public void requestCheckpoint() {
     applier.checkpointRequested = isLeader();
+  }
+
+  @Override
+  public void setSuccessor(String nodeName) {
+    if (leader != null) {
+      leader.successors.requestedName = nodeName;
+    }
   }
 
   @Override

@@ -45,6 +45,19 @@ public interface Replica {
     return 0;
   }
 
+  /**
+   * For {@link StateMachine#deferCommand}, if the node should soon have the command's effect.
+   * Returns false if a replay would be short. Otherwise a follower restores the next checkpoint,
+   * and {@link #isAwaitingCheckpoint} holds until then.
+   */
+  default boolean tryAwaitCheckpoint() {
+    return false;
+  }
+
+  default boolean isAwaitingCheckpoint() {
+    return false;
+  }
+
   /** Returns the term of the entry at {@code index}; 0 if the log lacks it. */
   default long findEntryTerm(long index) {
     return 0;
@@ -113,6 +126,12 @@ public interface Replica {
 
   /** On a leader: logs a checkpoint soon, even if none is due. */
   default void requestCheckpoint() {}
+
+  /**
+   * On a leader: prefers {@code nodeName} as the voter that applies every command and wins the next
+   * election. Repeat it after a failover. Without a usable one, the leader chooses by the group id.
+   */
+  default void setSuccessor(String nodeName) {}
 
   /** Returns the voters of the latest configuration in the log. */
   List<String> getVoters();

@@ -328,6 +328,7 @@ public final class ReplicationHost {
   private void runTick() {
     context.health.recordTick(
         context.loop.getNowNs() - context.clock.getNextTickNs(), context.store.getSyncDelayNs());
+    context.health.recordBusyTime(context.loop);
     context.clock.recordTick();
     context.clock.setIdle(groups.isEmpty());
     tickTimer.scheduleBy(context.clock.getNextTickNs());
@@ -479,7 +480,7 @@ public final class ReplicationHost {
         // A later configuration may have added this node again.
         return;
       } else if (committed.hasMember(context.nodeName)) {
-        group.election.setSuccessor(committed);
+        group.election.setLaterConfiguration(committed);
       } else {
         group.logInfo("replica removed; the voters are now " + committed.getVoters());
         group.deposition.setAsideIfSkipped(committed.lineage());

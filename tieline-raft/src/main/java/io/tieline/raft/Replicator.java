@@ -118,7 +118,7 @@ final class Replicator extends MemberProgress {
   }
 
   /** Sends what the window allows, or a heartbeat if one is due. */
-  void sendMessages(long releasedIndex, long replicatedIndex) {
+  void sendMessages(long releasedIndex, long replicatedIndex, int successorIndex) {
     if (snapshotSender != null && snapshotSender.getPosition().index() < log.getBaseIndex()) {
       stopSnapshotTransfer();
     }
@@ -132,11 +132,11 @@ final class Replicator extends MemberProgress {
       // A learner cannot campaign, so it must never have the longest log.
       long lastIndex = voter ? dueIndex : log.getCommitIndex();
       while (sentIndex < lastIndex && hasWindow()) {
-        sendAppend(collectEntries(lastIndex), replicatedIndex);
+        sendAppend(collectEntries(lastIndex), replicatedIndex, successorIndex);
       }
     }
     if (heartbeatDue) {
-      sendAppend(List.of(), replicatedIndex);
+      sendAppend(List.of(), replicatedIndex, successorIndex);
     }
   }
 
@@ -218,7 +218,7 @@ final class Replicator extends MemberProgress {
     return entries;
   }
 
-  private void sendAppend(List<LogEntry> entries, long replicatedIndex) {
+  private void sendAppend(List<LogEntry> entries, long replicatedIndex, int successorIndex) {
     lastSendNs = context.loop.getNowNs();
     heartbeatDue = false;
     // The responses of a member that has restarted with another history do not reset matchIndex.
@@ -232,6 +232,7 @@ final class Replicator extends MemberProgress {
             log.getPosition(sentIndex),
             log.getCommitIndex(),
             replicatedIndex,
+            successorIndex,
             entries));
     sentIndex += entries.size();
   }

@@ -62,6 +62,14 @@ public interface StateMachine {
     return false;
   }
 
+  /**
+   * Returns false while a follower needs the leader's checkpoint, so that it should not apply ahead
+   * of one.
+   */
+  default boolean canServeFromOwnState() {
+    return true;
+  }
+
   /** Precedes {@link #writeSnapshot}. Returns false if the state machine is or becomes stopped. */
   default boolean prepareSnapshot() {
     return true;

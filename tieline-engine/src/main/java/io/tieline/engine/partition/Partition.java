@@ -259,6 +259,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     return !isStopped()
         && (type.hasOwnerTime()
             || type == EntryType.CHANGE_STEP
+            || (type == EntryType.CHANGE_ACTIVATION && replica.tryAwaitCheckpoint())
             || type == EntryType.HISTORY_EDIT
             || type == EntryType.IMPORT_PROGRESS
             || type == EntryType.RECORDING
@@ -349,6 +350,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   @Override
   public boolean isStopped() {
     return runner.guard.hasFailed();
+  }
+
+  @Override
+  public boolean canServeFromOwnState() {
+    return !runner.isBlocked();
   }
 
   @Override

@@ -413,7 +413,10 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
    */
   public @Nullable ActorIndex findRecentActorIndex(int partitionId) {
     Partition partition = partitions.get(partitionId);
-    return partition == null || partition.getReplica().isLagging() || partition.refusesEvents()
+    return partition == null
+            || partition.getReplica().isLagging()
+            || partition.getReplica().isAwaitingCheckpoint()
+            || partition.refusesEvents()
         ? null
         : findActorIndex(partitionId);
   }

@@ -81,14 +81,22 @@ class CheckpointTest {
     cluster.waitForReplication(0, VOTERS);
   }
 
+  private void keepBusy(TestNode node) {
+    node.getLoop().addBusyTime(1_000 * MS);
+    cluster.world.schedule(20 * MS, () -> keepBusy(node));
+  }
+
   @Test
   void replayEndsWhenTheLeaderIsHeardAgain() {
     // A new process does not replay ahead of an election.
     cluster.world.runFor(30_000 * MS);
+    // A busy successor has commands to replay.
+    keepBusy(follower);
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       cluster.createGroup(groupId, VOTERS);
       cluster.waitForReplication(groupId, VOTERS);
       cluster.commitCommands(groupId, 1);
+      leader.getMachine(groupId).replica.setSuccessor(follower.name);
     }
     cluster.world.runFor(100 * MS);
     AtomicInteger replayCount = new AtomicInteger();
