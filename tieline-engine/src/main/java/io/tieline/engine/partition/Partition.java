@@ -50,7 +50,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   /** The index of the activation that this leader has proposed and not yet applied; otherwise 0. */
   private long activationIndex;
 
-  private boolean inPlaceEditPending;
+  private boolean editPending;
+
+  /** Whether the pending edit replaces the views. */
+  private boolean rebuildPending;
+
   private boolean lossEntryPending;
   private boolean deferredJumpPending;
 
@@ -207,20 +211,46 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   /**
-   * Proposes the activation of the sealed edit. Unless it is in place, it changes the view indexes
-   * that the owner's entries and tables use, so the owner is closed now and replaced afterward.
+   * Proposes the activation of the sealed edit. Unless it is in place, it changes the view indexes,
+   * so all that logs those pauses until the owner has a successor.
    */
   void activateChange() {
-    if (!serving || inPlaceEditPending) {
+    if (!serving || owner == null || editPending) {
       return;
     }
     byte[] command =
         HistoryEntries.encodeActivation(
             createDiscontinuity(), !state.getChange().listDiscardedActors().isEmpty());
-    if (state.getChange().isEditInPlace()) {
-      inPlaceEditPending = replica.propose(command) >= 0;
-    } else {
-      proposeActivation(command);
+    editPending = replica.propose(command) >= 0;
+    rebuildPending = editPending && !state.getChange().isEditInPlace();
+    if (rebuildPending) {
+      owner.onEditProposed();
+      pauseViewReaders();
+    }
+  }
+
+  private void pauseViewReaders() {
+    closedRules = rules;
+    closedRecorder = recorder;
+    closeRuleEvaluator();
+    closeRecorder();
+  }
+
+  private void onEditApplied() {
+    boolean rebuilt = rebuildPending;
+    editPending = false;
+    rebuildPending = false;
+    ActorGraph graph = state.getGraph();
+    if (owner != null && graph != null && (rebuilt || owner.getGraph() != graph)) {
+      graph.setGuard(runner.guard);
+      owner = owner.createSuccessor(graph, host.getRowTables());
+      onProgress();
+      host.notifyOwnershipListeners(replica.getGroupId());
+    } else if (rules != null) {
+      runner.guard.runTask(rules::onRulesChanged);
+    }
+    if (leading) {
+      host.notifyChangeListener();
     }
   }
 
@@ -231,8 +261,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       activationIndex = index;
       resuming = true;
       closedOwner = owner;
-      closedRules = rules;
-      closedRecorder = recorder;
+      pauseViewReaders();
       closeOwner();
     }
     return index >= 0;
@@ -297,12 +326,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       activationIndex = 0;
     }
     if (type == EntryType.CHANGE_ACTIVATION) {
-      activationIndex = 0;
-      inPlaceEditPending = false;
-      if (rules != null) {
-        runner.guard.runTask(rules::onRulesChanged);
-        host.notifyChangeListener();
-      }
+      onEditApplied();
       return;
     }
     if (type == EntryType.HELD_VERSION || type == EntryType.DEFERRED_JUMP) {
@@ -482,7 +506,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       closeOwner();
       return;
     }
-    if (!runner.prepareServing() || graph == null) {
+    if (!(rebuildPending ? owner != null : runner.prepareServing()) || graph == null) {
       return;
     }
     if (owner == null) {
@@ -515,8 +539,10 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     proposeDeferredJump(graph);
     boolean wasServing = serving;
     serving = true;
-    updateRuleEvaluator(owner);
-    updateRecorder(owner);
+    if (!rebuildPending) {
+      updateRuleEvaluator(owner);
+      updateRecorder(owner);
+    }
     if (!wasServing) {
       host.notifyOwnershipListeners(replica.getGroupId());
     }
@@ -603,7 +629,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   private void endOwnership(String reason) {
     activationIndex = 0;
     resuming = false;
-    inPlaceEditPending = false;
+    editPending = false;
+    rebuildPending = false;
     lossEntryPending = false;
     deferredJumpPending = false;
     heldVersions.endReport();

@@ -62,7 +62,6 @@ final class BatchProposer {
 
   private final EventLoop loop;
   private final Replica replica;
-  private final ActorGraph graph;
   private final OwnerLog log;
   private final PartitionHistory history;
   private final EventJudge judge;
@@ -72,6 +71,7 @@ final class BatchProposer {
   private final BackfillWindow backfillWindow = new BackfillWindow();
   private final EventBatchReader reader = new EventBatchReader();
   private final WireWriter encodedVerdicts = new WireWriter();
+  private ActorGraph graph;
 
   /** The {@link Verdict} codes of the batch in {@link #reader}. */
   private byte[] codes = new byte[0];
@@ -92,6 +92,12 @@ final class BatchProposer {
     this.history = history;
     chain = new EventChain(loop.varyConstant(CHAIN_RETENTION_MS, 0, 4_000), MAX_CHAIN_EVENT_COUNT);
     judge = new EventJudge(graph, chain, () -> doubtfulPartCount = parts.size());
+  }
+
+  /** Follows an edit that has replaced the views, and kept the sources. */
+  void setGraph(ActorGraph edited) {
+    graph = edited;
+    judge.setGraph(edited);
   }
 
   /** Implements {@link io.tieline.protocol.ingest.IngestTarget#submit}. */

@@ -183,6 +183,11 @@ final class FeedMonitor {
       continued.restoredNs = proof.restoredNs;
       proofs.put(key, continued);
     });
+    onGraphReplaced();
+  }
+
+  /** Call this after sources may have been imported without an observer. */
+  void onGraphReplaced() {
     for (int id = 0; id < feeds.getIdBound(); id++) {
       onSourceImported(id);
     }

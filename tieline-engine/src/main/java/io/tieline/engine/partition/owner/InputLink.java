@@ -59,7 +59,7 @@ final class InputLink {
     this.table = table;
     this.updateNs = updateNs;
     proof = Proof.NONE.withRetention(partial.getRetention());
-    lineageChangeNs = log.getStartNs();
+    lineageChangeNs = log.getGraphStartNs();
     slot = table.acquire(partial.getAddress());
     ownerSlot = table.acquire(ownerAddress);
   }
@@ -122,7 +122,7 @@ final class InputLink {
     }
     // The table is behind the log, or the logged row is of a lost history. Only a proof from
     // after the logged row's time can show the latter, and then the table's row replaces it.
-    if (version <= partial.getVersion() && tableProof.timeNs() <= log.getStartNs()) {
+    if (version <= partial.getVersion() && tableProof.timeNs() <= log.getGraphStartNs()) {
       return false;
     }
     InputCodec.writeRow(output, partial, version, row, length);
@@ -162,7 +162,7 @@ final class InputLink {
     /** Without a time, {@code loggedResult} stays until the last time or the link is too old. */
     boolean isExpired(Proof current, boolean loggedResult) {
       provenNs = current.hasTime() ? current.timeNs() : provenNs;
-      return log.isExpired(provenNs == Proof.NO_TIME ? log.getStartNs() : provenNs)
+      return log.isExpired(provenNs == Proof.NO_TIME ? log.getGraphStartNs() : provenNs)
           || (loggedResult && !current.hasTime());
     }
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Logs when a view that a topology change gave new inputs may stop being stale.
  *
  * <p>Readers keep the proofs from before the change, which say nothing about the new inputs. Once
- * the view has a proof from after this owner started, its row satisfies all of those too. A view
+ * the view has a proof from after the activation, its row satisfies all of those too. A view
  * that has moved here also needs a proof from after its former owner stopped, and gets a second
  * record for that; its parents wait only for the first.
  */
@@ -51,7 +51,7 @@ final class NewLinkMonitor {
     WireWriter records = new WireWriter();
     IntConsumer recordWriter = view -> InputCodec.writeProven(records, view);
     for (int view = views.findUnprovenView(0); view >= 0; view = views.findUnprovenView(view + 1)) {
-      if (getProofNs(view) >= log.getStartNs()) {
+      if (getProofNs(view) >= log.getGraphStartNs()) {
         recordWriter.accept(view);
       }
     }

@@ -17,6 +17,7 @@ final class OwnerLog {
   private final long startNs;
   private final long startTimeMs;
   private final long staleAfterNs;
+  private long graphStartNs;
   private long lastProposalNs;
   private long appliedIndex;
 
@@ -26,11 +27,21 @@ final class OwnerLog {
     this.replica = replica;
     this.startTimeMs = startTimeMs;
     startNs = loop.getNowNs();
+    graphStartNs = startNs;
     staleAfterNs = staleAfterMs * NS_PER_MS;
   }
 
   long getStartNs() {
     return startNs;
+  }
+
+  /** Returns since when this owner has had the present views and links. */
+  long getGraphStartNs() {
+    return graphStartNs;
+  }
+
+  void onGraphReplaced() {
+    graphStartNs = loop.getNowNs();
   }
 
   long getNowNs() {

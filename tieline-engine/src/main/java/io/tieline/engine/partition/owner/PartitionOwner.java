@@ -79,10 +79,19 @@ public final class PartitionOwner implements IngestTarget {
 
   private boolean ready;
 
+  /** Whether the log has an edit that changes the indexes of views and partials. */
+  private boolean editProposed;
+
+  private boolean replaced;
+
   /**
    * When publishing stops waiting for the backlog; {@link Long#MAX_VALUE} while it does not wait.
    */
   private long publishDeadlineNs = Long.MAX_VALUE;
+
+  /** What an edit of the views leaves valid, because it refers only to sources and feeds. */
+  private record WritePath(
+      OwnerLog log, FeedMonitor feeds, FeedRemovals feedRemovals, BatchProposer batches) {}
 
   /** {@code elapsedMs} is the time since the logged owner time. */
   public PartitionOwner(
@@ -93,27 +102,38 @@ public final class PartitionOwner implements IngestTarget {
       RowTables rowTables,
       PartitionHistory history,
       long elapsedMs) {
-    this.loop = loop;
-    this.replica = replica;
-    this.graph = graph;
-    this.change = change;
-    long staleAfterMs = graph.getSettings().staleAfterMs();
-    // What the previous owner had not logged as stale was proven at most staleAfterMs before.
-    long inheritedMs = Math.max(0, graph.getWallClockMs() - staleAfterMs);
-    startTimeMs = graph.getTimeMs() + elapsedMs;
-    log = new OwnerLog(loop, replica, graph.getTimeMs() + elapsedMs, staleAfterMs);
-    feeds =
+    OwnerLog log =
+        new OwnerLog(
+            loop, replica, graph.getTimeMs() + elapsedMs, graph.getSettings().staleAfterMs());
+    FeedMonitor feeds =
         new FeedMonitor(
             log,
             graph,
             new PendingConfirmations(loop, replica),
             loop.getRandom().nextLong(),
-            inheritedMs,
+            getInheritedProofMs(graph),
             elapsedMs);
+    BatchProposer batches = new BatchProposer(loop, replica, graph, log, history);
+    this(loop, replica, graph, change, rowTables, new WritePath(log, feeds, new FeedRemovals(log), batches));
+  }
 
-    batches = new BatchProposer(loop, replica, graph, log, history);
-    feedRemovals = new FeedRemovals(log);
-    inputs = new RemoteInputs(log, graph, rowTables, inheritedMs, this::onProgress);
+  private PartitionOwner(
+      EventLoop loop,
+      Replica replica,
+      ActorGraph graph,
+      ChangeState change,
+      RowTables rowTables,
+      WritePath writePath) {
+    this.loop = loop;
+    this.replica = replica;
+    this.graph = graph;
+    this.change = change;
+    log = writePath.log();
+    feeds = writePath.feeds();
+    feedRemovals = writePath.feedRemovals();
+    batches = writePath.batches();
+    startTimeMs = log.getTimeMs();
+    inputs = new RemoteInputs(log, graph, rowTables, getInheritedProofMs(graph), this::onProgress);
     groups = new ProofGroups(graph, log, feeds, inputs);
     newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
     table = new OwnedRowTable(graph, log, groups, feeds);
@@ -121,6 +141,37 @@ public final class PartitionOwner implements IngestTarget {
     progressTimer = loop.createTimer(this::onProgress);
     checkTimer = loop.createTimer(this::checkExpiry);
     checkTimer.scheduleBy(loop.getNowNs());
+  }
+
+  /** What the previous owner had not logged as stale was proven at most one timeout before. */
+  private static long getInheritedProofMs(ActorGraph graph) {
+    return Math.max(0, graph.getWallClockMs() - graph.getSettings().staleAfterMs());
+  }
+
+  /** Logs no further entry with the index of a view or partial. Events and feeds continue. */
+  public void onEditProposed() {
+    editProposed = true;
+    inputs.stopSweeps();
+  }
+
+  /**
+   * Returns the owner of {@code edited}, which an applied edit has made of this owner's graph. It
+   * is ready at once, and answers the batches in flight.
+   */
+  public PartitionOwner createSuccessor(ActorGraph edited, RowTables rowTables) {
+    graph.setObserver(GraphObserver.NONE);
+    log.onGraphReplaced();
+    batches.setGraph(edited);
+    feeds.onGraphReplaced();
+    PartitionOwner successor =
+        new PartitionOwner(
+            loop, replica, edited, change, rowTables, new WritePath(log, feeds, feedRemovals, batches));
+    successor.tickIndex = tickIndex;
+    successor.ready = ready;
+    successor.table.withholdMixedViews(graph.getViews());
+    replaced = true;
+    closeReadPath();
+    return successor;
   }
 
   /** Returns the owner time at which this owner was created. */
@@ -138,7 +189,7 @@ public final class PartitionOwner implements IngestTarget {
     feeds.tokens.addFormerRange(range);
   }
 
-  /** Continues from the owner that this leader closed for a topology edit. */
+  /** Continues from the owner that this leader closed for another application. */
   public void continueFrom(PartitionOwner predecessor) {
     feeds.continueFrom(predecessor.feeds);
     table.withholdMixedViews(predecessor.graph.getViews());
@@ -339,6 +390,9 @@ public final class PartitionOwner implements IngestTarget {
   /** Publishes what is applied, and renews the proofs. */
   public void onProgress() {
     progressTimer.cancel();
+    if (replaced) {
+      return;
+    }
     feeds.applyProvenConfirmations();
     if (feeds.hasStatusChanges || (getSweep().isPending() && log.isApplied(tickIndex))) {
       checkTimer.scheduleBy(loop.getNowNs());
@@ -361,7 +415,9 @@ public final class PartitionOwner implements IngestTarget {
 
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());
-    newLinks.proposeProvenViews();
+    if (!editProposed) {
+      newLinks.proposeProvenViews();
+    }
     table.publishExpiredViews();
     table.notifyUpdate();
   }
@@ -415,11 +471,15 @@ public final class PartitionOwner implements IngestTarget {
   /** Ends the term: closes the links, and refuses the batches whose outcome is unknown. */
   public void close() {
     graph.setObserver(GraphObserver.NONE);
-    checkTimer.cancel();
-    progressTimer.cancel();
-    inputs.close();
+    closeReadPath();
     feedRemovals.close();
     feeds.pendingConfirmations.close();
     batches.close();
+  }
+
+  private void closeReadPath() {
+    checkTimer.cancel();
+    progressTimer.cancel();
+    inputs.close();
   }
 }

@@ -51,7 +51,7 @@ final class RemoteInputs {
   private boolean sweepRequested;
   private boolean sweepScheduled;
   private long sweepIndex;
-  private boolean closed;
+  private boolean stopped;
 
   /**
    * Opens the links.
@@ -139,7 +139,7 @@ final class RemoteInputs {
   }
 
   private void runSweep() {
-    if (closed) {
+    if (stopped) {
       return;
     }
     sweepScheduled = false;
@@ -188,8 +188,13 @@ final class RemoteInputs {
     return index >= 0;
   }
 
+  /** Starts no further sweep. The links stay open, for a successor that shares most of them. */
+  void stopSweeps() {
+    stopped = true;
+  }
+
   void close() {
-    closed = true;
+    stopSweeps();
     listeners.values().forEach(listener -> listener.table.removeListener(listener));
     links.forEach(InputLink::close);
   }

@@ -107,6 +107,7 @@ public final class ActorGraph {
     graph.versionOffset = versionOffset;
     graph.timeMs = timeMs;
     graph.wallClockMs = wallClockMs;
+    graph.statuses.activeCount = statuses.activeCount;
     return graph;
   }
 

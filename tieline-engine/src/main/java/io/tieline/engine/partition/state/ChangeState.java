@@ -48,6 +48,9 @@ public final class ChangeState {
   /** Decoded from {@link #editBytes}, from {@link Phase#PREPARED} until the change is finished. */
   private @Nullable PartitionEdit edit;
 
+  /** Has the views of {@link #edit}, so that they are built before any source is frozen. */
+  private @Nullable GraphEditor preparedEditor;
+
   private List<SiteLink> siteLinks = List.of();
 
   ChangeState() {}
@@ -239,7 +242,9 @@ public final class ChangeState {
     if (staged.inPlace()) {
       new InPlaceEditor(graph, staged).validateEdit();
     } else {
-      new GraphEditor(graph, staged).validateEdit();
+      GraphEditor editor = new GraphEditor(graph, staged);
+      editor.validateEdit();
+      preparedEditor = editor;
     }
     RuleBook.checkRemovals(rules.listRuleActors(), actorLister.apply(staged));
     RecoverySteps.validateArchives(graph, staged);
@@ -380,7 +385,12 @@ public final class ChangeState {
     if (getEdit().inPlace()) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
     } else {
-      edited = new GraphEditor(graph, getEdit()).applyEdit(states, index);
+      GraphEditor editor =
+          preparedEditor != null && preparedEditor.isFor(graph)
+              ? preparedEditor
+              : new GraphEditor(graph, getEdit());
+      preparedEditor = null;
+      edited = editor.applyEdit(states, index);
       siteLinks = getEdit().siteLinks();
     }
     new RecordedActors(edited).importArrivals(states.values());
@@ -428,6 +438,7 @@ public final class ChangeState {
   private void discardEdit() {
     editBytes = new byte[0];
     edit = null;
+    preparedEditor = null;
     imports.discardImports();
   }
 

@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  * that this owner has proposed before it, and the graph must have every earlier owner's entries.
  */
 public final class EventJudge {
-  private final ActorGraph graph;
   private final SourceTable sources;
   private final EventChain chain;
   private final ProposedEvents proposed;
   private final PlausibilityFilter plausibility;
   private final BitSet implausibleEvents = new BitSet();
   private final List<UndecidedEvents> undecided = new ArrayList<>();
+  private ActorGraph graph;
 
   // The batch.
   private int typeIndex;
@@ -49,6 +49,12 @@ public final class EventJudge {
           proposed.unloadSource(handle);
           removalListener.run();
         };
+  }
+
+  /** Follows an edit that has replaced the views, and kept the sources. */
+  public void setGraph(ActorGraph edited) {
+    graph = edited;
+    plausibility.graph = edited;
   }
 
   public void close() {

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import org.agrona.collections.IntArrayList;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.ViewEntry;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a {@link PartitionEdit} that changes views or links. The result is a new graph with a new
- * {@link ViewTable} over the same sources, so view indexes change and handles do not.
+ * {@link ViewTable} over the same sources, so view indexes change and handles do not. A view
+ * that links only sources, and keeps them, keeps its row, so those sources are not read.
  */
 final class GraphEditor {
   private final ActorGraph graph;
@@ -26,6 +28,9 @@ final class GraphEditor {
 
   /** The new index of each owned view that remains; otherwise -1. */
   private final int[] viewIndexes;
+
+  /** The former index of each view or remote input; -1 for a new one. */
+  private final int[] oldIndexes;
 
   /**
    * Builds the new views, and changes nothing in {@code graph}.
@@ -50,8 +55,20 @@ final class GraphEditor {
       views.topologyVersions[view] = entry.topologyVersion();
     }
     viewIndexes = new int[graph.getViews().getCount()];
-    Arrays.setAll(
-        viewIndexes, view -> views.findOwnedView(graph.getViews().getNode(view).address()));
+    Arrays.fill(viewIndexes, -1);
+    oldIndexes = new int[views.getCount()];
+    for (int view = 0; view < oldIndexes.length; view++) {
+      ViewNode node = views.getNode(view);
+      oldIndexes[view] = graph.getViews().findView(node.address());
+      if (oldIndexes[view] >= 0 && !node.isRemote()) {
+        viewIndexes[oldIndexes[view]] = view;
+      }
+    }
+  }
+
+  /** Returns false once a snapshot or another application has replaced the graph. */
+  boolean isFor(ActorGraph current) {
+    return graph == current;
   }
 
   /** Throws {@link IllegalArgumentException} unless the edit accounts for every actor once. */
@@ -77,8 +94,9 @@ final class GraphEditor {
     graph.publishViews();
     ActorGraph edited = graph.createSuccessor(views, index);
     long version = edited.getVersion(index);
-    editSources(edited, imports, version);
-    edited.indexSources();
+    renumberSources();
+    BitSet changedViews = new InPlaceEditor(edited, edit).editSources(imports, version);
+    edited.evaluator.onTopologyChanged();
     edited.getFeeds().rejoinAllFeeds();
     for (int view = 0; view < views.getCount(); view++) {
       if (views.getNode(view).isRemote()) {
@@ -88,26 +106,33 @@ final class GraphEditor {
     BitSet relinkedViews = edited.getPartials().continueFrom(graph.getPartials());
     Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
     Set<ActorAddress> replacedActors = edit.listReplacedActors();
+    ViewTable oldViews = graph.getViews();
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
-      if (!node.isRemote()) {
-        copyDerivedFields(
-            view, imports.get(node.address()), replacedActors.contains(node.address()));
-        views.silenceDeadlinesMs[view] = 0;
-        // The inputs of a view that arrives may be older here than its readers have seen.
-        boolean arrivesWithInputs = imports.containsKey(node.address()) && !node.inputs().isEmpty();
-        int oldView = graph.getViews().findOwnedView(node.address());
-        views.arrivingViews.set(
-            view,
-            arrivesWithInputs || (oldView >= 0 && graph.getViews().arrivingViews.get(oldView)));
-        views.unprovenViews.set(
-            view,
-            arrivesWithInputs
-                || unprovenViews.contains(node.address())
-                || relinkedViews.get(view)
-                || hasUnprovenInput(node));
+      if (node.isRemote()) {
+        continue;
       }
-      edited.evaluator.initializeView(view, version);
+      ActorState imported = imports.get(node.address());
+      boolean replaced = replacedActors.contains(node.address());
+      int oldView = findOldOwnedView(view);
+      if (!changedViews.get(view) && !replaced && isSameLeaf(oldView, view)) {
+        views.copyView(oldViews, oldView, view);
+        edited.evaluator.markDirty(view, version);
+      } else {
+        copyDerivedFields(view, imported, replaced);
+        views.silenceDeadlinesMs[view] = 0;
+        edited.evaluator.initializeView(view, version);
+      }
+      // The inputs of a view that arrives may be older here than its readers have seen.
+      boolean arrivesWithInputs = imported != null && !node.inputs().isEmpty();
+      views.arrivingViews.set(
+          view, arrivesWithInputs || (oldView >= 0 && oldViews.arrivingViews.get(oldView)));
+      views.unprovenViews.set(
+          view,
+          arrivesWithInputs
+              || unprovenViews.contains(node.address())
+              || relinkedViews.get(view)
+              || hasUnprovenInput(oldView, node));
     }
     TopologyAgreement.updateViews(edited, version);
     edited.statuses.markSilentSources(edited.getTimeMs(), version);
@@ -115,41 +140,42 @@ final class GraphEditor {
     return edited;
   }
 
-  private void editSources(ActorGraph edited, Map<ActorAddress, ActorState> imports, long version) {
+  /** Lists the sources in the new table. The edit names those of a view that does not remain. */
+  private void renumberSources() {
     SourceTable sources = graph.getSources();
-    ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
-    for (ActorAddress actor : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
-      if (graph.getViews().findOwnedView(actor) < 0) {
-        SourceEditor.removeSource(edited, graph.findHandle(actor));
-      }
-    }
-    for (int handle = 0; handle < sources.getCount(); handle++) {
-      // A source without a view is removed, or gets one below.
-      sources.setView(
-          handle,
-          sources.isRemoved(handle)
-              ? 0
-              : Math.max(0, viewIndexes[SourceTable.extractView(sources.getMetadata(handle))]));
-    }
-
-    for (int view = 0; view < views.getCount(); view++) {
-      for (ActorAddress address : edit.views().get(view).listSources()) {
-        int handle = graph.findHandle(address);
-        if (handle >= 0) {
-          sources.setView(handle, view);
-        } else {
-          SourceEditor.addSource(
-              edited, address, view, imports.get(address), version, stamps.applyAsLong(address));
+    for (int oldView = 0; oldView < viewIndexes.length; oldView++) {
+      IntArrayList handles = graph.getViews().getNode(oldView).sources();
+      int view = viewIndexes[oldView];
+      for (int index = 0; index < handles.size(); index++) {
+        if (view != oldView) {
+          sources.setView(handles.getInt(index), Math.max(0, view));
+        }
+        if (view >= 0) {
+          views.getNode(view).sources().addInt(handles.getInt(index));
         }
       }
     }
+  }
+
+  /** Returns the former index of a view, or -1 unless the partition owned it. */
+  private int findOldOwnedView(int view) {
+    int oldView = oldIndexes[view];
+    return oldView < 0 || graph.getViews().getNode(oldView).isRemote() ? -1 : oldView;
+  }
+
+  private boolean isSameLeaf(int oldView, int view) {
+    ViewTable oldViews = graph.getViews();
+    return oldView >= 0
+        && oldViews.getNode(oldView).inputs().isEmpty()
+        && views.getNode(view).inputs().isEmpty()
+        && views.hasSameParameters(oldViews, oldView, view);
   }
 
   /** An input whose partition changed holds its last row, which agrees with no topology. */
   private void copyRemoteInput(int view) {
     ViewTable oldViews = graph.getViews();
     ViewNode node = views.getNode(view);
-    int oldView = oldViews.findView(node.address());
+    int oldView = oldIndexes[view];
     if (oldView >= 0) {
       System.arraycopy(
           oldViews.working,
@@ -164,24 +190,25 @@ final class GraphEditor {
   }
 
   /** Returns whether the view links something that its earlier proofs here did not cover. */
-  private boolean hasUnprovenInput(ViewNode node) {
+  private boolean hasUnprovenInput(int oldView, ViewNode node) {
+    if (oldView < 0) {
+      return false;
+    }
     ViewTable oldViews = graph.getViews();
-    int oldView = oldViews.findOwnedView(node.address());
-    return oldView >= 0
-        && (oldViews.unprovenViews.get(oldView)
-            || !listLinks(oldViews, oldViews.getNode(oldView)).containsAll(listLinks(views, node)));
-  }
-
-  /** Returns the address and the partition of each input. */
-  private static Set<Map.Entry<ActorAddress, Integer>> listLinks(ViewTable table, ViewNode node) {
-    return node.inputs().stream()
-        .map(table::getNode)
-        .map(input -> Map.entry(input.address(), input.remotePartitionId()))
-        .collect(Collectors.toSet());
+    for (int index = 0; index < node.inputs().size(); index++) {
+      int input = node.inputs().getInt(index);
+      ViewNode oldInput = oldIndexes[input] < 0 ? null : oldViews.getNode(oldIndexes[input]);
+      if (oldInput == null
+          || oldInput.remotePartitionId() != views.getNode(input).remotePartitionId()
+          || !oldInput.parents().containsInt(oldView)) {
+        return true;
+      }
+    }
+    return oldViews.unprovenViews.get(oldView);
   }
 
   private void copyDerivedFields(int view, @Nullable ActorState imported, boolean replaced) {
-    int oldView = graph.getViews().findOwnedView(views.getNode(view).address());
+    int oldView = findOldOwnedView(view);
     long[] fields =
         oldView >= 0 && !replaced
             ? graph.getViews().copyFields(oldView)

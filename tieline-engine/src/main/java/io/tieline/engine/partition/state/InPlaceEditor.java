@@ -51,31 +51,48 @@ final class InPlaceEditor {
     graph.appliedIndex = index;
     graph.publishViews();
     long version = graph.getVersion(index);
-    for (ActorAddress source : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
-      int handle = graph.findHandle(source);
-      changedViews.set(sources.getView(handle));
-      SourceEditor.removeSource(graph, handle);
-      graph.observer.onSourceAddedOrRemoved(source);
-    }
-    ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
-    edit.views().forEach(entry -> editView(entry, imports, stamps, version));
-    changedViews.stream().forEach(view -> recomputeView(view, version));
+    edit.views().forEach(this::editView);
+    editSources(imports, version).stream().forEach(view -> recomputeView(view, version));
     TopologyAgreement.updateViews(graph, version);
     graph.statuses.markSilentSources(graph.getTimeMs(), version);
     graph.publishViews();
   }
 
-  private void editView(
-      ViewEntry entry,
-      Map<ActorAddress, ActorState> imports,
-      ToLongFunction<ActorAddress> stamps,
-      long version) {
+  private void editView(ViewEntry entry) {
     int view = views.findView(entry.address());
     views.topologyVersions[view] = entry.topologyVersion();
     if (!entry.parameters().equals(ViewEntry.trimParameters(views.listParameters(view)))) {
       views.setParameters(view, entry.parameters());
       changedViews.set(view, !entry.isRemote());
     }
+  }
+
+  /** Removes, adds and relinks sources. Returns the owned views whose rows are now outdated. */
+  BitSet editSources(Map<ActorAddress, ActorState> imports, long version) {
+    for (ActorAddress actor : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
+      if (graph.isSourceType(graph.getSettings().findTypeIndex(actor.type()))) {
+        int handle = graph.findHandle(actor);
+        changedViews.set(sources.getView(handle));
+        SourceEditor.removeSource(graph, handle);
+        graph.observer.onSourceAddedOrRemoved(actor);
+      }
+    }
+    ToLongFunction<ActorAddress> stamps = sources.getAdditions().createStamps(edit);
+    for (ViewEntry entry : edit.views()) {
+      if (!entry.sourceIds().isEmpty()) {
+        linkSources(entry, imports, stamps, version);
+      }
+    }
+    changedViews.stream().filter(view -> view < views.getCount()).forEach(this::sortSources);
+    return changedViews;
+  }
+
+  private void linkSources(
+      ViewEntry entry,
+      Map<ActorAddress, ActorState> imports,
+      ToLongFunction<ActorAddress> stamps,
+      long version) {
+    int view = views.findView(entry.address());
     for (ActorAddress address : entry.listSources()) {
       int handle = graph.findHandle(address);
       if (handle >= 0) {
@@ -93,8 +110,8 @@ final class InPlaceEditor {
     }
   }
 
-  private void recomputeView(int view, long version) {
-    // A replica that restores a snapshot lists the sources in ascending order too.
+  /** A replica that restores a snapshot lists the sources in ascending order too. */
+  private void sortSources(int view) {
     IntArrayList handles = views.getNode(view).sources();
     int[] candidates = handles.toIntArray();
     handles.clear();
@@ -107,6 +124,9 @@ final class InPlaceEditor {
         handles.addInt(handle);
       }
     }
+  }
+
+  private void recomputeView(int view, long version) {
     views.silenceDeadlinesMs[view] = 0;
     graph.evaluator.recomputeView(view, version);
     graph.observer.onViewEdited(view);

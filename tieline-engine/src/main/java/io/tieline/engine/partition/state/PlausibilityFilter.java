@@ -19,7 +19,7 @@ import java.util.Map;
  */
 final class PlausibilityFilter {
   private final Map<Long, RowCopy> copiesByHandle = new HashMap<>();
-  private final ActorGraph graph;
+  ActorGraph graph;
   private final SourceCursor source;
   private final EventCursor event = new EventCursor();
   private final Row sourceRow = this::getField;

@@ -31,7 +31,7 @@ final class SourceStatuses {
   private final SourceCursor source;
   private final long silentAfterMs;
   private final StatusSweep sweep;
-  private int activeCount;
+  int activeCount;
 
   // The entry that is being applied.
   private long entryCost;

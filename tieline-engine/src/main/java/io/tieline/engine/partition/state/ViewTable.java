@@ -180,6 +180,22 @@ public final class ViewTable {
     (unprovenViews.get(view) ? unprovenViews : arrivingViews).clear(view);
   }
 
+  /** Gives {@code view} all that the published {@code oldView} has accumulated of its sources. */
+  void copyView(ViewTable oldViews, int oldView, int view) {
+    System.arraycopy(oldViews.working, oldView * stride, working, view * stride, stride);
+    silenceDeadlinesMs[view] = oldViews.silenceDeadlinesMs[oldView];
+  }
+
+  boolean hasSameParameters(ViewTable oldViews, int oldView, int view) {
+    int count = Math.max(parameters.columns.length, oldViews.parameters.columns.length);
+    for (int parameter = 0; parameter < count; parameter++) {
+      if (getParameter(view, parameter) != oldViews.getParameter(oldView, parameter)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Empties the row of a remote input, which a {@link Partial} has superseded. */
   void clearRemoteRow(int view) {
     Arrays.fill(working, view * stride, (view + 1) * stride, 0);
