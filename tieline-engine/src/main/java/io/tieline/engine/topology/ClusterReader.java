@@ -1,5 +1,10 @@
 package io.tieline.engine.topology;
 
+import java.util.Objects;
+import java.util.ArrayList;
+import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -19,7 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +38,17 @@ final class ClusterReader {
 
   private final AdminClient admin;
   private final PartitionClient partitions;
-  private final IntPredicate listsSources;
+  private final IntFunction<TopologyQuery> queries;
   private final Map<Integer, ClusterTopology.Part> parts = new TreeMap<>();
   private final Set<Integer> unreachableSites = new TreeSet<>();
   private ClusterMap map;
   private Map<Integer, ChangeProgress> abandonedProgress = Map.of();
 
-  /** {@code listsSources} selects the ids of the partitions whose sources are read. */
-  ClusterReader(AdminClient admin, ClusterMap map, IntPredicate listsSources) {
+  /** {@code queries} selects the sources to read, by partition id. */
+  ClusterReader(AdminClient admin, ClusterMap map, IntFunction<TopologyQuery> queries) {
     this.admin = admin;
     this.map = map;
-    this.listsSources = listsSources;
+    this.queries = queries;
     partitions = new PartitionClient(admin, () -> this.map);
   }
 
@@ -151,42 +156,67 @@ final class ClusterReader {
     if (partition == null) {
       return CompletableFuture.completedFuture(true);
     }
-    return readPartition(partition.id(), null, new WireWriter())
+    return new PartitionRead(partition.id()).readChunks()
         .thenCompose(part -> {
           parts.put(partition.id(), part);
           return readPartitions(queue);
         });
   }
 
-  /** Reads the chunks that follow {@code bytes}, which were read with {@code expected}. */
-  private CompletableFuture<ClusterTopology.Part> readPartition(
-      int partitionId, @Nullable ChangeStatus expected, WireWriter bytes) {
-    record Chunk(ChangeStatus status, long newestVersion, int totalLength, byte[] bytes) {}
-    return partitions
-        .callOwner(
-            partitionId,
-            TopologyService.READ_METHOD,
-            new WireWriter()
-                .writeBoolean(listsSources.test(partitionId))
-                .writeVarLong(bytes.getLength()),
-            reply ->
-                new Chunk(
-                    ChangeStatus.read(reply),
-                    reply.readVarLong(),
-                    reply.readVarInt(),
-                    reply.readRaw(reply.getRemaining())))
-        .thenCompose(chunk -> {
-          checkStatus(partitionId, chunk.status(), expected == null ? chunk.status() : expected);
-          bytes.writeRaw(chunk.bytes(), 0, chunk.bytes().length);
-          return bytes.getLength() < chunk.totalLength()
-              ? readPartition(partitionId, chunk.status(), bytes)
-              : CompletableFuture.completedFuture(
-                  new ClusterTopology.Part(
-                      chunk.status(),
-                      chunk.newestVersion(),
-                      PartitionTopology.read(
-                          new WireReader(bytes.getArray(), 0, bytes.getLength()))));
-        });
+  /** Collects the pages of one partition, which must all have the same status. */
+  private final class PartitionRead {
+    private record Chunk(
+        ChangeStatus status, long newestVersion, int endPosition, int pageLength, byte[] bytes) {}
+
+    private final int partitionId;
+    private final List<ViewEntry> views = new ArrayList<>();
+    private final List<SiteLink> siteLinks = new ArrayList<>();
+    private final WireWriter pageBytes = new WireWriter();
+    private @Nullable ChangeStatus status;
+    private @Nullable PartitionTopology firstPage;
+
+    PartitionRead(int partitionId) {
+      this.partitionId = partitionId;
+    }
+
+    CompletableFuture<ClusterTopology.Part> readChunks() {
+      return partitions
+          .callOwner(
+              partitionId,
+              TopologyService.READ_METHOD,
+              queries
+                  .apply(partitionId)
+                  .write(new WireWriter())
+                  .writeVarLong(views.size() + siteLinks.size())
+                  .writeVarLong(pageBytes.getLength()),
+              reply ->
+                  new Chunk(
+                      ChangeStatus.read(reply),
+                      reply.readVarLong(),
+                      reply.readVarInt(),
+                      reply.readVarInt(),
+                      reply.readRaw(reply.getRemaining())))
+          .thenCompose(this::addChunk);
+    }
+
+    private CompletableFuture<ClusterTopology.Part> addChunk(Chunk chunk) {
+      status = Objects.requireNonNullElse(status, chunk.status());
+      checkStatus(partitionId, chunk.status(), status);
+      pageBytes.writeRaw(chunk.bytes(), 0, chunk.bytes().length);
+      if (pageBytes.getLength() < chunk.pageLength()) {
+        return readChunks();
+      }
+      PartitionTopology page = PartitionTopology.read(new WireReader(pageBytes.toByteArray()));
+      pageBytes.reset();
+      firstPage = Objects.requireNonNullElse(firstPage, page);
+      views.addAll(page.views());
+      siteLinks.addAll(page.siteLinks());
+      return views.size() + siteLinks.size() < chunk.endPosition()
+          ? readChunks()
+          : CompletableFuture.completedFuture(
+              new ClusterTopology.Part(
+                  chunk.status(), chunk.newestVersion(), firstPage.withViews(views, siteLinks)));
+    }
   }
 
   private CompletableFuture<Boolean> checkUnchanged(int partitionId) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ArchiveKey;
@@ -165,7 +166,7 @@ final class Reconciliation {
   }
 
   private CompletableFuture<ClusterTopology> readTopology(boolean listsSources) {
-    ClusterReader reader = new ClusterReader(admin, map, partitionId -> listsSources);
+    ClusterReader reader = new ClusterReader(admin, map, _ -> listsSources ? TopologyQuery.ALL_SOURCES : TopologyQuery.NO_SOURCES);
     reader.allowUnfinishedChanges(progress);
     return reader.readTopology(homeSite);
   }

@@ -1,5 +1,9 @@
 package io.tieline.engine.topology;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashSet;
+import java.util.function.IntFunction;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.TopologyChanges;
 import io.tieline.engine.partition.change.ChangeCommands;
@@ -38,6 +42,9 @@ public final class TopologyEditor {
   /** Every partition gets each listed id, so a larger change reads the whole topology instead. */
   private static final int MAX_ANCESTOR_LINK_COUNT = 2_000;
 
+  /** The same for the views whose sources are read. */
+  private static final int MAX_NAMED_VIEW_COUNT = 2_000;
+
   private final AdminClient admin;
   private final AdminClient probingAdmin;
   private final PartitionClient partitions;
@@ -72,7 +79,12 @@ public final class TopologyEditor {
 
   /** Fails with {@link AdminException} where {@link #readTopology} would wait. */
   public CompletableFuture<ClusterTopology> readTopologyOnce(IntPredicate listsSources) {
-    ClusterReader reader = new ClusterReader(probingAdmin, map, listsSources);
+    return queryTopology(
+        id -> listsSources.test(id) ? TopologyQuery.ALL_SOURCES : TopologyQuery.NO_SOURCES);
+  }
+
+  private CompletableFuture<ClusterTopology> queryTopology(IntFunction<TopologyQuery> queries) {
+    ClusterReader reader = new ClusterReader(probingAdmin, map, queries);
     return reader
         .readTopology(homeSite)
         .whenComplete((topology, failure) -> map = reader.getMap())
@@ -116,9 +128,25 @@ public final class TopologyEditor {
                 .map(current -> TopologyPlanner.planLinks(current, changes))
                 .filter(plan -> plan.edits().values().stream().allMatch(PartitionEdit::inPlace))
                 .map(CompletableFuture::completedFuture)
-                .orElseGet(() ->
-                    readTopologyOnce(partitionId -> true)
-                        .thenApply(current -> planChanges(current, changes))));
+                .orElseGet(() -> planFromViews(changes)));
+  }
+
+  /** Reads every view, but only the sources of those that {@code changes} name, if that suffices. */
+  private CompletableFuture<TopologyPlan> planFromViews(TopologyChanges changes) {
+    Set<ActorAddress> namedViews =
+        changes.listLinks().stream()
+            .flatMap(link -> Stream.ofNullable(link.view()))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    CompletableFuture<Optional<TopologyPlan>> plan =
+        namedViews.size() > MAX_NAMED_VIEW_COUNT
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : queryTopology(_ -> new TopologyQuery(1, namedViews))
+                .thenApply(current -> TopologyPlanner.planNamedViews(current, changes, namedViews));
+    return plan.thenCompose(result ->
+        result
+            .map(CompletableFuture::completedFuture)
+            .orElseGet(() ->
+                readTopologyOnce(_ -> true).thenApply(current -> planChanges(current, changes))));
   }
 
   private CompletableFuture<Optional<ClusterTopology>> readAncestors(

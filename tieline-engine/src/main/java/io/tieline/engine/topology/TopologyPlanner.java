@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import java.util.Optional;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ReportIntervals;
@@ -95,7 +96,7 @@ public final class TopologyPlanner {
     ViewPlacer placer = new ViewPlacer(current, target);
     TopologyPlanner planner = new TopologyPlanner(current, placer.getPartitionIds(), target);
     if (!planner.sources.hasDuplicates()) {
-      return planner.planTarget(target, placer);
+      return planner.planTarget(target, placer, null);
     }
     DuplicateActors duplicates = new DuplicateActors(current, (actor, id) -> false);
     ClusterTopology remainder = duplicates.remainder;
@@ -197,7 +198,48 @@ public final class TopologyPlanner {
         index -> digests.createUpdatedSummary(sites.get(index), former), planner.diff);
   }
 
-  private TopologyPlan planTarget(Graph wholeTarget, ViewPlacer placer) {
+  /**
+   * Plans {@code changes} if they affect no source outside {@code namedViews}, and add or move no
+   * other view. {@code current} lists one source of each other view.
+   */
+  static Optional<TopologyPlan> planNamedViews(
+      ClusterTopology current, TopologyChanges changes, Set<ActorAddress> namedViews) {
+    Set<ActorAddress> namedSources =
+        current.partitions().values().stream()
+            .flatMap(part -> part.topology().views().stream())
+            .filter(view -> namedViews.contains(view.address()))
+            .flatMap(view -> view.listSources().stream())
+            .collect(Collectors.toSet());
+    if (!current.unreachableSites().isEmpty()
+        || !current.listPartitionsBehind().isEmpty()
+        || current.map().getSites().stream().anyMatch(site -> !site.summary().skippedSites().isEmpty())
+        || !changes.listLinks().stream().allMatch(link -> namedSources.contains(link.source()))) {
+      return Optional.empty();
+    }
+    Graph graph = current.toGraph();
+    Graph target = changes.applyTo(graph);
+    GraphValidator.validateGraph(
+        target, current.map().getSettings(), current.map().listSiteNames());
+    ViewPlacer placer = new ViewPlacer(current, target);
+    TopologyPlanner planner = new TopologyPlanner(current, placer.getPartitionIds(), target);
+    // The site of a view that is added or moved can depend on the number of sources beneath it.
+    if (planner.sources.hasDuplicates()
+        || planner.partitionIds.entrySet().stream()
+            .anyMatch(entry ->
+                !namedViews.contains(entry.getKey())
+                    && !entry.getValue().equals(planner.oldPartitionIds.get(entry.getKey())))) {
+      return Optional.empty();
+    }
+    SiteDigests former =
+        new SiteDigests(
+            graph,
+            current.map().getSites().size(),
+            view -> PartitionInfo.getSiteIndex(Objects.requireNonNull(planner.oldPartitionIds.get(view))));
+    return Optional.of(planner.planTarget(target, placer, former));
+  }
+
+  /** {@code former} has the digests of the present graph if that lacks sources; otherwise null. */
+  private TopologyPlan planTarget(Graph wholeTarget, ViewPlacer placer, @Nullable SiteDigests former) {
     Graph target = cutChecker.omitDeferredViews(wholeTarget, placer::getSiteIndex);
     long sourceCount = current.countSources();
     List<SiteLink> cutLinks = new ArrayList<>();
@@ -231,6 +273,7 @@ public final class TopologyPlanner {
             : new SiteDigests(wholeTarget, current.map().getSites().size(), placer::getSiteIndex);
     return assembler.createPlan(
         index ->
+            former != null ? digests.createUpdatedSummary(current.map().getSites().get(index), former) :
             (current.unreachableSites().contains(index) ? wholeDigests : digests)
                 .createSummary(index),
         diff);

@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
@@ -44,8 +45,8 @@ public final class TopologyService {
   static final String STATUS_METHOD = "topology.status";
 
   /**
-   * Request: a partition id, whether to list sources, an offset. Reply: status, newest version,
-   * total length, one chunk.
+   * Request: a partition id, a {@link TopologyQuery}, a page's position, an offset in that page.
+   * Reply: status, newest version, the end position, the page's length, one chunk of it.
    */
   static final String READ_METHOD = "topology.read";
 
@@ -74,6 +75,9 @@ public final class TopologyService {
 
   /** Request: a partition id, a site index. Succeeds if this node reaches that site. */
   static final String PROBE_METHOD = "topology.probe";
+
+  /** A page with this many source ids takes a few milliseconds. */
+  private static final int MAX_PAGE_WEIGHT = 16_384;
 
   private static final long RETRY_DELAY_NS = 100_000_000;
 
@@ -177,7 +181,7 @@ public final class TopologyService {
                 Objects.requireNonNullElse(
                     state.getChange().getRetainedExports().findRecord(ArchiveKey.read(request)),
                     new byte[0])));
-    registerMethod(server, READ_METHOD, TopologyService::writeTopology);
+    registerMethod(server, READ_METHOD, this::writeTopology);
     registerMethod(server, REFERENCES_METHOD, TopologyService::writeReferences);
     registerMethod(server, ANCESTORS_METHOD, TopologyService::writeAncestors);
     registerMethod(
@@ -344,15 +348,16 @@ public final class TopologyService {
     }
   }
 
-  private static void writeTopology(
+  private void writeTopology(
       int partitionId, PartitionState state, WireReader request, WireWriter reply) {
-    WireWriter topology = state.describeTopology(request.readBoolean()).write(new WireWriter());
+    WireWriter topology = state.describeTopology(TopologyQuery.read(request), request.readVarInt(), loop.varyConstant(MAX_PAGE_WEIGHT, 16, 256)).write(new WireWriter());
     int offset = Math.min(request.readVarInt(), topology.getLength());
     state
         .getChange()
         .getStatus()
         .write(reply)
         .writeVarLong(Objects.requireNonNull(state.getGraph()).getNewestVersion())
+        .writeVarLong(state.countTopologyPositions())
         .writeVarLong(topology.getLength())
         .writeRaw(
             topology.getArray(),

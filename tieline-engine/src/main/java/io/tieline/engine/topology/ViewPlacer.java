@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
@@ -37,6 +38,12 @@ final class ViewPlacer {
     map = current.map();
     for (int partitionId : current.partitions().keySet()) {
       addPrefix(List.of(map.getHomeSite(partitionId).name()), partitionId);
+      // The target has only the sources that were read.
+      PartitionTopology topology = current.getTopology(partitionId);
+      sourceCounts.put(
+          partitionId,
+          topology.sourceCount()
+              - topology.views().stream().mapToLong(view -> view.sourceIds().size()).sum());
     }
     Map<ActorAddress, Integer> oldPartitionIds = locateUnreachableViews(current);
     oldPartitionIds.putAll(current.locateViews());

@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.change.PartitionTopology;
@@ -81,16 +83,23 @@ public final class PartitionState {
     return change;
   }
 
-  /** Describes an activated partition. */
-  public PartitionTopology describeTopology(boolean listsSources) {
-    return new PartitionTopology(
-        TopologyLister.listViews(Objects.requireNonNull(graph), listsSources),
-        change.getSiteLinks(),
-        rules.listRuleActors(),
-        graph.getSourceCount(),
-        change.getVersions().withHandleCount(graph.getSources().getCount()),
-        change.getVerification(),
-        ActorState.listValueCounts(graph));
+  /** Returns one page. A position counts the views, and then the site links. Page 0 has the rules. */
+  public PartitionTopology describeTopology(TopologyQuery query, int position, int maxWeight) {
+    ActorGraph current = Objects.requireNonNull(graph);
+    List<ViewEntry> views = TopologyLister.listViews(current, query, position, maxWeight);
+    List<SiteLink> links = change.getSiteLinks();
+    int firstLink = Math.clamp(position - current.getViews().getCount(), 0, links.size());
+    int linkCount =
+        views.isEmpty()
+            ? Math.min(links.size() - firstLink, Math.ceilDiv(maxWeight, TopologyLister.VIEW_WEIGHT))
+            : 0;
+    return createTopology(
+        views, links.subList(firstLink, firstLink + linkCount), position == 0 ? rules.listRuleActors() : Map.of());
+  }
+
+  /** Returns the position after the last page of {@link #describeTopology}. */
+  public int countTopologyPositions() {
+    return Objects.requireNonNull(graph).getViews().getCount() + change.getSiteLinks().size();
   }
 
   /**
@@ -100,11 +109,19 @@ public final class PartitionState {
     List<ViewEntry> views = TopologyLister.listAncestors(Objects.requireNonNull(graph), actors);
     Set<ActorAddress> addresses =
         views.stream().map(ViewEntry::address).collect(Collectors.toSet());
-    return new PartitionTopology(
+    return createTopology(
         views,
         change.getSiteLinks().stream().filter(link -> addresses.contains(link.input())).toList(),
-        rules.listRuleActors(),
-        graph.getSourceCount(),
+        rules.listRuleActors());
+  }
+
+  private PartitionTopology createTopology(
+      List<ViewEntry> views, List<SiteLink> siteLinks, Map<String, ActorAddress> ruleActors) {
+    return new PartitionTopology(
+        views,
+        siteLinks,
+        ruleActors,
+        Objects.requireNonNull(graph).getSourceCount(),
         change.getVersions().withHandleCount(graph.getSources().getCount()),
         change.getVerification(),
         ActorState.listValueCounts(graph));

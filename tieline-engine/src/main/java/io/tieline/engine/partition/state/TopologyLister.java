@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ViewEntry;
 import java.util.ArrayList;
@@ -7,20 +8,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Describes the views of a partition to the planner of a topology change. */
 final class TopologyLister {
+  /** Describing a view takes as long as this many sources. */
+  static final int VIEW_WEIGHT = 8;
+
   private TopologyLister() {}
 
-  /** Lists the views of {@code graph}, each with all of its sources or with none. */
-  static List<ViewEntry> listViews(ActorGraph graph, boolean listsSources) {
-    return IntStream.range(0, graph.getViews().getCount())
-        .mapToObj(view -> {
-          ViewNode node = graph.getViews().getNode(view);
-          return createEntry(graph, view, node.inputs(), listsSources ? node.sources() : List.of());
-        })
-        .toList();
+  /** Lists the views from {@code firstView} on, until they have {@code maxWeight} ids and links. */
+  static List<ViewEntry> listViews(
+      ActorGraph graph, TopologyQuery query, int firstView, int maxWeight) {
+    List<ViewEntry> entries = new ArrayList<>();
+    int weight = 0;
+    for (int view = firstView; view < graph.getViews().getCount() && weight < maxWeight; view++) {
+      ViewNode node = graph.getViews().getNode(view);
+      int sourceCount = Math.min(node.sources().size(), query.getMaxSourceCount(node.address()));
+      entries.add(createEntry(graph, view, node.inputs(), node.sources().subList(0, sourceCount)));
+      weight += VIEW_WEIGHT + sourceCount + node.inputs().size();
+    }
+    return entries;
   }
 
   /**
