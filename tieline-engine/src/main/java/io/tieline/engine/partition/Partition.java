@@ -1,5 +1,6 @@
 package io.tieline.engine.partition;
 
+import io.tieline.engine.partition.state.EditPreparation;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.partition.change.Verification;
@@ -356,6 +357,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     if ((type == EntryType.CHANGE_STEP || type == EntryType.VERIFICATION) && leading) {
       host.notifyChangeListener();
     }
+    if (type == EntryType.CHANGE_STEP && startEditPreparation(index, refusal)) {
+      return;
+    }
     boolean ruleEntry = PartitionState.isRuleEntry(type);
     if (rules != null && ruleEntry) {
       runner.guard.runTask(rules::onRulesChanged);
@@ -369,6 +373,16 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     if (owner != null) {
       owner.onApplied(index);
     }
+  }
+
+  /** The reply to an edit's last part waits, so that the next command finds the edit prepared. */
+  private boolean startEditPreparation(long index, String refusal) {
+    ActorGraph graph = state.getGraph();
+    EditPreparation preparation = graph == null ? null : state.getChange().startPreparation(graph);
+    if (preparation != null) {
+      loop.runInBackground(preparation::runAhead, () -> commands.completeCommand(index, refusal));
+    }
+    return preparation != null;
   }
 
   @Override

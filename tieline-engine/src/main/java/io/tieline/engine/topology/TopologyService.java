@@ -82,7 +82,7 @@ public final class TopologyService {
   private static final long RETRY_DELAY_NS = 100_000_000;
 
   /**
-   * A large edit rebuilds much of a partition on the event loop. This is longer than its commit, so
+   * A large edit removes and adds many sources on the event loop. This is longer than its commit, so
    * that a node's other partitions are served between two of them.
    */
   private static final long ACTIVATION_INTERVAL_NS = 30_000_000;

@@ -53,7 +53,8 @@ public final class ActorGraph {
   private ActorGraph(
       Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings settings, long index) {
     ActorTypes types = typeFactory.apply(settings);
-    this(settings, types, new SourceTable(types), new FeedTable(), new ViewTable(types), index);
+    ViewTable views = new ViewTable(types);
+    this(settings, types, new SourceTable(types), new FeedTable(), views, new PartialTable(views), index);
   }
 
   private ActorGraph(
@@ -62,6 +63,7 @@ public final class ActorGraph {
       SourceTable sources,
       FeedTable feeds,
       ViewTable views,
+      PartialTable partials,
       long index) {
     this.settings = settings;
     this.types = types;
@@ -71,7 +73,7 @@ public final class ActorGraph {
     evaluator = new ViewEvaluator(this);
     appliedIndex = index;
     publishedSource = new SourceCursor(sources, types);
-    partials = new PartialTable(views);
+    this.partials = partials;
     statuses = new SourceStatuses(this);
     eventApplier = new EventApplier(this);
   }
@@ -100,8 +102,8 @@ public final class ActorGraph {
   }
 
   /** Returns a graph with other views. */
-  ActorGraph createSuccessor(ViewTable newViews, long index) {
-    ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, index);
+  ActorGraph createSuccessor(ViewTable newViews, PartialTable newPartials, long index) {
+    ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, newPartials, index);
     graph.topologyVersion = topologyVersion;
     graph.history = history;
     graph.versionOffset = versionOffset;

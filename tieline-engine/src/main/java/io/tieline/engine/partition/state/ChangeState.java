@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * change.
  */
 public final class ChangeState {
-  private static final int MAX_SMALL_EDIT_BYTES = 16 << 10;
+  private static final int MAX_SMALL_EDIT_MOVE_COUNT = 1_000;
 
   private final StagedImports imports = new StagedImports();
   private final RetainedExports retainedExports = new RetainedExports();
@@ -48,8 +48,8 @@ public final class ChangeState {
   /** Decoded from {@link #editBytes}, from {@link Phase#PREPARED} until the change is finished. */
   private @Nullable PartitionEdit edit;
 
-  /** Has the views of {@link #edit}, so that they are built before any source is frozen. */
-  private @Nullable GraphEditor preparedEditor;
+  /** A cache, which a replica can lack. */
+  private @Nullable EditPreparation preparation;
 
   private List<SiteLink> siteLinks = List.of();
 
@@ -129,7 +129,8 @@ public final class ChangeState {
 
   /** Returns whether the activation is too short to delay a heartbeat. */
   public boolean isEditSmall() {
-    return isEditInPlace() && editBytes.length <= MAX_SMALL_EDIT_BYTES;
+    return edit != null
+        && edit.departures().size() + edit.arrivals().size() <= MAX_SMALL_EDIT_MOVE_COUNT;
   }
 
   /** Returns the obsolete copies that the sealed edit deletes, if they may have saved readings. */
@@ -238,18 +239,30 @@ public final class ChangeState {
   /** Validates the staged edit. The actors that {@code actorLister} returns must have no rule. */
   private void prepareEdit(
       ActorGraph graph, RuleBook rules, Function<PartitionEdit, Set<ActorAddress>> actorLister) {
-    PartitionEdit staged = PartitionEdit.read(new WireReader(editBytes));
-    if (staged.inPlace()) {
-      new InPlaceEditor(graph, staged).validateEdit();
-    } else {
-      GraphEditor editor = new GraphEditor(graph, staged);
-      editor.validateEdit();
-      preparedEditor = editor;
-    }
+    PartitionEdit staged = getPreparation(graph).edit();
     RuleBook.checkRemovals(rules.listRuleActors(), actorLister.apply(staged));
     RecoverySteps.validateArchives(graph, staged);
     edit = staged;
     status = status.withPhase(Phase.PREPARED);
+    graph.getSources().ensureCapacity(graph.getSources().getCount() + staged.arrivals().size());
+  }
+
+  /** Returns work that may run ahead if the last entry has completed a staged edit, else null. */
+  public @Nullable EditPreparation startPreparation(ActorGraph graph) {
+    if (status.phase() != Phase.LOCKED
+        || editBytes.length % ChangeCommands.CHUNK_BYTES == 0
+        || (preparation != null && preparation.isFor(graph, editBytes))) {
+      return null;
+    }
+    preparation = new EditPreparation(graph, editBytes);
+    return preparation;
+  }
+
+  private EditPreparation.Result getPreparation(ActorGraph graph) {
+    if (preparation == null || !preparation.isFor(graph, editBytes)) {
+      preparation = new EditPreparation(graph, editBytes);
+    }
+    return preparation.getResult();
   }
 
   /**
@@ -376,20 +389,17 @@ public final class ChangeState {
       return graph;
     }
     ActorGraph edited = graph;
+    GraphEditor editor = getEdit().inPlace() ? null : getPreparation(graph).editor();
+    preparation = null;
     retainedExports.retainDepartures(status, getEdit(), graph, rules);
     RecoverySteps.importArchivedRules(graph, getEdit(), rules);
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
     RecoverySteps.reportMissingStates(graph, getEdit(), states.keySet());
     new RecordedActors(graph).recordEdit(getEdit(), status.version());
-    if (getEdit().inPlace()) {
+    if (editor == null) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
     } else {
-      GraphEditor editor =
-          preparedEditor != null && preparedEditor.isFor(graph)
-              ? preparedEditor
-              : new GraphEditor(graph, getEdit());
-      preparedEditor = null;
       edited = editor.applyEdit(states, index);
       siteLinks = getEdit().siteLinks();
     }
@@ -438,7 +448,7 @@ public final class ChangeState {
   private void discardEdit() {
     editBytes = new byte[0];
     edit = null;
-    preparedEditor = null;
+    preparation = null;
     imports.discardImports();
   }
 

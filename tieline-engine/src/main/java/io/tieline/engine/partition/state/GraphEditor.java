@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import org.agrona.collections.IntArrayList;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.ViewEntry;
@@ -25,6 +24,7 @@ final class GraphEditor {
   private final ActorGraph graph;
   private final PartitionEdit edit;
   private final ViewTable views;
+  private final PartialTable partials;
 
   /** The new index of each owned view that remains; otherwise -1. */
   private final int[] viewIndexes;
@@ -62,13 +62,19 @@ final class GraphEditor {
       oldIndexes[view] = graph.getViews().findView(node.address());
       if (oldIndexes[view] >= 0 && !node.isRemote()) {
         viewIndexes[oldIndexes[view]] = view;
+        views.shareSources(graph.getViews(), oldIndexes[view], view);
       }
     }
-  }
-
-  /** Returns false once a snapshot or another application has replaced the graph. */
-  boolean isFor(ActorGraph current) {
-    return graph == current;
+    views.getLinks();
+    partials = new PartialTable(views);
+    partials.indexLinks();
+    Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
+    for (int view = 0; view < oldIndexes.length; view++) {
+      ViewNode node = views.getNode(view);
+      views.unprovenViews.set(
+          view,
+          !node.isRemote() && (unprovenViews.contains(node.address()) || hasNewInput(findOldOwnedView(view), node)));
+    }
   }
 
   /** Throws {@link IllegalArgumentException} unless the edit accounts for every actor once. */
@@ -92,9 +98,9 @@ final class GraphEditor {
     // A view that leaves becomes a remote input, whose row is the base of later differences.
     // It must be the same on every replica, however recently each has published.
     graph.publishViews();
-    ActorGraph edited = graph.createSuccessor(views, index);
+    ActorGraph edited = graph.createSuccessor(views, partials, index);
     long version = edited.getVersion(index);
-    renumberSources();
+    graph.getSources().renumberViews(viewIndexes);
     BitSet changedViews = new InPlaceEditor(edited, edit).editSources(imports, version);
     edited.evaluator.onTopologyChanged();
     edited.getFeeds().rejoinAllFeeds();
@@ -104,7 +110,6 @@ final class GraphEditor {
       }
     }
     BitSet relinkedViews = edited.getPartials().continueFrom(graph.getPartials());
-    Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
     Set<ActorAddress> replacedActors = edit.listReplacedActors();
     ViewTable oldViews = graph.getViews();
     for (int view = 0; view < views.getCount(); view++) {
@@ -130,31 +135,14 @@ final class GraphEditor {
       views.unprovenViews.set(
           view,
           arrivesWithInputs
-              || unprovenViews.contains(node.address())
+              || views.unprovenViews.get(view)
               || relinkedViews.get(view)
-              || hasUnprovenInput(oldView, node));
+              || (oldView >= 0 && oldViews.unprovenViews.get(oldView)));
     }
     TopologyAgreement.updateViews(edited, version);
     edited.statuses.markSilentSources(edited.getTimeMs(), version);
     edited.publishViews();
     return edited;
-  }
-
-  /** Lists the sources in the new table. The edit names those of a view that does not remain. */
-  private void renumberSources() {
-    SourceTable sources = graph.getSources();
-    for (int oldView = 0; oldView < viewIndexes.length; oldView++) {
-      IntArrayList handles = graph.getViews().getNode(oldView).sources();
-      int view = viewIndexes[oldView];
-      for (int index = 0; index < handles.size(); index++) {
-        if (view != oldView) {
-          sources.setView(handles.getInt(index), Math.max(0, view));
-        }
-        if (view >= 0) {
-          views.getNode(view).sources().addInt(handles.getInt(index));
-        }
-      }
-    }
   }
 
   /** Returns the former index of a view, or -1 unless the partition owned it. */
@@ -190,7 +178,7 @@ final class GraphEditor {
   }
 
   /** Returns whether the view links something that its earlier proofs here did not cover. */
-  private boolean hasUnprovenInput(int oldView, ViewNode node) {
+  private boolean hasNewInput(int oldView, ViewNode node) {
     if (oldView < 0) {
       return false;
     }
@@ -204,7 +192,7 @@ final class GraphEditor {
         return true;
       }
     }
-    return oldViews.unprovenViews.get(oldView);
+    return false;
   }
 
   private void copyDerivedFields(int view, @Nullable ActorState imported, boolean replaced) {

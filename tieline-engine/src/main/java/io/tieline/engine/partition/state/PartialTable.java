@@ -107,7 +107,6 @@ public final class PartialTable {
    * @return the views that have a partial which their earlier proofs do not cover
    */
   BitSet continueFrom(PartialTable former) {
-    indexLinks();
     BitSet unprovenViews = new BitSet();
     for (Partial partial : partials) {
       int formerParent = former.views.findOwnedView(views.getNode(partial.parent).address());

@@ -338,6 +338,16 @@ public final class SourceTable {
     rows[handle * stride + METADATA] = getMetadata(handle) & -(1L << TYPE_SHIFT) | view;
   }
 
+  /** Maps each source's view by {@code newViews}. A source whose view is gone gets view 0. */
+  void renumberViews(int[] newViews) {
+    for (int offset = METADATA, end = getCount() * stride; offset < end; offset += stride) {
+      long metadata = rows[offset];
+      if ((metadata & REMOVED) == 0) {
+        rows[offset] = metadata & -(1L << TYPE_SHIFT) | Math.max(0, newViews[extractView(metadata)]);
+      }
+    }
+  }
+
   void freezeSource(int handle) {
     rows[handle * stride + METADATA] |= FROZEN;
   }

@@ -47,7 +47,7 @@ final class ViewEvaluator {
     ActorTypes types = graph.types;
     sources = graph.getSources();
     views = graph.getViews();
-    links = new LinkIndex(views);
+    links = views.getLinks();
     scanner = new ExtremeScanner(graph);
     dirtyViews = new IntArrayList[types.getCount()];
     for (int typeIndex = 0; typeIndex < dirtyViews.length; typeIndex++) {
@@ -60,7 +60,7 @@ final class ViewEvaluator {
     views.columns.discardColumns();
     scanner.discardRanges();
     graph.getEventApplier().sorter.discardKeys();
-    links = new LinkIndex(views);
+    links = views.getLinks();
     publishesEachEntry = false;
     for (int view = 0; view < views.getCount(); view++) {
       publishesEachEntry |=

@@ -34,6 +34,10 @@ public record ViewNode(
         new IntArrayList());
   }
 
+  ViewNode withSources(IntArrayList handles) {
+    return new ViewNode(address, typeIndex, remotePartitionId, handles, inputs, localInputs, parents);
+  }
+
   public boolean isRemote() {
     return remotePartitionId != LOCAL;
   }

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import org.jspecify.annotations.Nullable;
 import static io.tieline.api.ActorSchema.NULL;
 
 import io.tieline.api.ActorAddress;
@@ -75,6 +76,7 @@ public final class ViewTable {
 
   final ViewParameters parameters = new ViewParameters();
 
+  private @Nullable LinkIndex links;
   private long[] copies = new long[0];
 
   /** The head of a list through the first values of the copies that were used and are free. */
@@ -178,6 +180,18 @@ public final class ViewTable {
   /** Ends the view's wait for a proof of its new inputs, or else for one after its arrival. */
   void markProven(int view) {
     (unprovenViews.get(view) ? unprovenViews : arrivingViews).clear(view);
+  }
+
+  /** Makes {@code view} use the list of sources of {@code oldView}, which it will replace. */
+  void shareSources(ViewTable oldViews, int oldView, int view) {
+    nodes.set(view, nodes.get(view).withSources(oldViews.getNode(oldView).sources()));
+  }
+
+  LinkIndex getLinks() {
+    if (links == null) {
+      links = new LinkIndex(this);
+    }
+    return links;
   }
 
   /** Gives {@code view} all that the published {@code oldView} has accumulated of its sources. */
@@ -349,6 +363,7 @@ public final class ViewTable {
     }
     ViewNode node = new ViewNode(address, typeIndex, input.readVarInt() - 1);
     nodes.add(node);
+    links = null;
     ensureCapacity(view + 1);
     initializeRows(view, node);
     List<Long> values = input.readList(WireReader::readSignedVarLong);
