@@ -1,11 +1,11 @@
 package io.tieline.engine.partition;
 
-import io.tieline.engine.partition.state.EditPreparation;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.EditPreparation;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.partition.state.HistoryEntries;
 import io.tieline.engine.partition.state.PartitionState;

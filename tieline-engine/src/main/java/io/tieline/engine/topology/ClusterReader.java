@@ -1,14 +1,12 @@
 package io.tieline.engine.topology;
 
-import java.util.Objects;
-import java.util.ArrayList;
-import io.tieline.engine.partition.change.SiteLink;
-import io.tieline.engine.partition.change.ViewEntry;
-import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.TopologyQuery;
+import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -17,9 +15,11 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -156,7 +156,8 @@ final class ClusterReader {
     if (partition == null) {
       return CompletableFuture.completedFuture(true);
     }
-    return new PartitionRead(partition.id()).readChunks()
+    return new PartitionRead(partition.id())
+        .readChunks()
         .thenCompose(part -> {
           parts.put(partition.id(), part);
           return readPartitions(queue);

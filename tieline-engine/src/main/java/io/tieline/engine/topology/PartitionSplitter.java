@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.operation.PartitionCreator;
 import io.tieline.engine.catalog.placement.SplitPlanner;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ReplicaStatus;
@@ -13,20 +14,29 @@ import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * Splits partitions: it creates empty ones, then moves views into them in one topology change.
- * Empty partitions that an interrupted run left are used first.
+ * Splits partitions: it creates empty ones, then moves views into them. Each topology change moves
+ * one batch of views, so that few sources are frozen, and briefly. Empty partitions that an
+ * interrupted run left are used first.
  */
 public final class PartitionSplitter {
   private static final int MAX_PART_COUNT = 256;
+
+  /** From each partition. Moving them holds its event loop for about 10 ms. */
+  private static final int MAX_BATCH_SOURCE_COUNT = 2_048;
+
   private static final long SAMPLE_DURATION_NS = 2_000_000_000L;
 
   /** Events a second that each source counts as, so that an idle site is split by size. */
@@ -107,14 +117,54 @@ public final class PartitionSplitter {
           progressListener.accept("moving views to " + newCount + " new partitions");
           return createPartitions(
                   before, siteIndex, newCount - listEmptyPartitions(before, siteIndex).size())
-              .thenCompose(ignored ->
-                  editor.applyChange(
-                      partCounts::containsKey,
-                      current ->
-                          TopologyPlanner.planMove(
-                              current, planDestinations(current, siteIndex, partCounts))));
+              .thenCompose(ignored -> editor.readTopology(partCounts::containsKey))
+              .thenCompose(current ->
+                  moveBatches(editor, current, planDestinations(current, siteIndex, partCounts)));
         })
         .thenCompose(ignored -> admin.readSite(site));
+  }
+
+  private CompletableFuture<?> moveBatches(
+      TopologyEditor editor, ClusterTopology initial, Map<ActorAddress, Integer> destinations) {
+    Map<ActorAddress, Integer> origins = initial.locateViews();
+    CompletableFuture<?> result = CompletableFuture.completedFuture(true);
+    for (Set<ActorAddress> batch : listBatches(initial, origins, destinations.keySet())) {
+      result =
+          result.thenCompose(ignored ->
+              editor.applyQueriedChange(
+                  _ -> new TopologyQuery(0, batch),
+                  current -> {
+                    Map<ActorAddress, Integer> locations = current.locateViews();
+                    // Another change may have moved or removed a view meanwhile.
+                    return TopologyPlanner.planMove(
+                        current,
+                        batch.stream()
+                            .filter(view -> Objects.equals(origins.get(view), locations.get(view)))
+                            .collect(Collectors.toMap(view -> view, destinations::get)));
+                  }));
+    }
+    return result;
+  }
+
+  private List<Set<ActorAddress>> listBatches(
+      ClusterTopology topology, Map<ActorAddress, Integer> origins, Set<ActorAddress> views) {
+    Map<ActorAddress, Integer> sourceCounts = new HashMap<>();
+    topology
+        .toGraph()
+        .views()
+        .forEach(view -> sourceCounts.put(view.address(), view.sourceIds().size()));
+    int maxSourceCount = admin.getLoop().varyConstant(MAX_BATCH_SOURCE_COUNT, 4, 16);
+    Map<Integer, Integer> movedCounts = new HashMap<>();
+    Map<Integer, Set<ActorAddress>> batches = new TreeMap<>();
+    for (ActorAddress view : views) {
+      int movedCount =
+          movedCounts.merge(
+              Objects.requireNonNull(origins.get(view)),
+              Objects.requireNonNull(sourceCounts.get(view)),
+              Integer::sum);
+      batches.computeIfAbsent(movedCount / maxSourceCount, _ -> new LinkedHashSet<>()).add(view);
+    }
+    return List.copyOf(batches.values());
   }
 
   private CompletableFuture<?> createPartitions(
@@ -130,7 +180,7 @@ public final class PartitionSplitter {
       ClusterTopology topology, int siteIndex, Map<Integer, Integer> partCounts) {
     ArrayDeque<Integer> emptyIds = new ArrayDeque<>(listEmptyPartitions(topology, siteIndex));
     Map<Integer, List<ViewDefinition>> viewsByPartition = topology.listViews();
-    Map<ActorAddress, Integer> destinations = new HashMap<>();
+    Map<ActorAddress, Integer> destinations = new LinkedHashMap<>();
     partCounts.forEach((partitionId, partCount) -> {
       List<ViewDefinition> views = Objects.requireNonNull(viewsByPartition.get(partitionId));
       for (List<ActorAddress> part :

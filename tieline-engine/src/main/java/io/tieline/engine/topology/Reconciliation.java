@@ -1,11 +1,11 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.partition.state.HistoryEntries;
@@ -166,7 +166,9 @@ final class Reconciliation {
   }
 
   private CompletableFuture<ClusterTopology> readTopology(boolean listsSources) {
-    ClusterReader reader = new ClusterReader(admin, map, _ -> listsSources ? TopologyQuery.ALL_SOURCES : TopologyQuery.NO_SOURCES);
+    ClusterReader reader =
+        new ClusterReader(
+            admin, map, _ -> listsSources ? TopologyQuery.ALL_SOURCES : TopologyQuery.NO_SOURCES);
     reader.allowUnfinishedChanges(progress);
     return reader.readTopology(homeSite);
   }

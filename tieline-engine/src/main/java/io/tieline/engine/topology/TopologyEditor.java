@@ -1,19 +1,17 @@
 package io.tieline.engine.topology;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashSet;
-import java.util.function.IntFunction;
-import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.TopologyChanges;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +19,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -79,8 +79,11 @@ public final class TopologyEditor {
 
   /** Fails with {@link AdminException} where {@link #readTopology} would wait. */
   public CompletableFuture<ClusterTopology> readTopologyOnce(IntPredicate listsSources) {
-    return queryTopology(
-        id -> listsSources.test(id) ? TopologyQuery.ALL_SOURCES : TopologyQuery.NO_SOURCES);
+    return queryTopology(createQueries(listsSources));
+  }
+
+  private static IntFunction<TopologyQuery> createQueries(IntPredicate listsSources) {
+    return id -> listsSources.test(id) ? TopologyQuery.ALL_SOURCES : TopologyQuery.NO_SOURCES;
   }
 
   private CompletableFuture<ClusterTopology> queryTopology(IntFunction<TopologyQuery> queries) {
@@ -131,7 +134,9 @@ public final class TopologyEditor {
                 .orElseGet(() -> planFromViews(changes)));
   }
 
-  /** Reads every view, but only the sources of those that {@code changes} name, if that suffices. */
+  /**
+   * Reads every view, but only the sources of those that {@code changes} name, if that suffices.
+   */
   private CompletableFuture<TopologyPlan> planFromViews(TopologyChanges changes) {
     Set<ActorAddress> namedViews =
         changes.listLinks().stream()
@@ -175,13 +180,18 @@ public final class TopologyEditor {
    */
   public CompletableFuture<TopologyPlan> applyChange(
       IntPredicate listsSources, Function<ClusterTopology, TopologyPlan> planner) {
+    return applyQueriedChange(createQueries(listsSources), planner);
+  }
+
+  CompletableFuture<TopologyPlan> applyQueriedChange(
+      IntFunction<TopologyQuery> queries, Function<ClusterTopology, TopologyPlan> planner) {
     return admin.retryStep(
         "change the topology",
         attempt ->
             admin
                 .waitForDuration(
                     attempt == 0 ? 0 : admin.getLoop().getRandom().nextLong(MAX_BACKOFF_NS))
-                .thenCompose(ignored -> readTopologyOnce(listsSources))
+                .thenCompose(ignored -> queryTopology(queries))
                 .thenApply(planner)
                 .thenCompose(plan ->
                     commitPlanOnce(plan)

@@ -1,6 +1,5 @@
 package io.tieline.engine.topology;
 
-import java.util.Optional;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ReportIntervals;
@@ -22,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -212,7 +212,8 @@ public final class TopologyPlanner {
             .collect(Collectors.toSet());
     if (!current.unreachableSites().isEmpty()
         || !current.listPartitionsBehind().isEmpty()
-        || current.map().getSites().stream().anyMatch(site -> !site.summary().skippedSites().isEmpty())
+        || current.map().getSites().stream()
+            .anyMatch(site -> !site.summary().skippedSites().isEmpty())
         || !changes.listLinks().stream().allMatch(link -> namedSources.contains(link.source()))) {
       return Optional.empty();
     }
@@ -234,12 +235,15 @@ public final class TopologyPlanner {
         new SiteDigests(
             graph,
             current.map().getSites().size(),
-            view -> PartitionInfo.getSiteIndex(Objects.requireNonNull(planner.oldPartitionIds.get(view))));
+            view ->
+                PartitionInfo.getSiteIndex(
+                    Objects.requireNonNull(planner.oldPartitionIds.get(view))));
     return Optional.of(planner.planTarget(target, placer, former));
   }
 
   /** {@code former} has the digests of the present graph if that lacks sources; otherwise null. */
-  private TopologyPlan planTarget(Graph wholeTarget, ViewPlacer placer, @Nullable SiteDigests former) {
+  private TopologyPlan planTarget(
+      Graph wholeTarget, ViewPlacer placer, @Nullable SiteDigests former) {
     Graph target = cutChecker.omitDeferredViews(wholeTarget, placer::getSiteIndex);
     long sourceCount = current.countSources();
     List<SiteLink> cutLinks = new ArrayList<>();
@@ -273,9 +277,10 @@ public final class TopologyPlanner {
             : new SiteDigests(wholeTarget, current.map().getSites().size(), placer::getSiteIndex);
     return assembler.createPlan(
         index ->
-            former != null ? digests.createUpdatedSummary(current.map().getSites().get(index), former) :
-            (current.unreachableSites().contains(index) ? wholeDigests : digests)
-                .createSummary(index),
+            former != null
+                ? digests.createUpdatedSummary(current.map().getSites().get(index), former)
+                : (current.unreachableSites().contains(index) ? wholeDigests : digests)
+                    .createSummary(index),
         diff);
   }
 

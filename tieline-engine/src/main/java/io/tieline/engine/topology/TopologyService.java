@@ -1,6 +1,5 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
@@ -10,6 +9,7 @@ import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ExportedStates;
 import io.tieline.engine.partition.state.PartitionState;
@@ -82,8 +82,8 @@ public final class TopologyService {
   private static final long RETRY_DELAY_NS = 100_000_000;
 
   /**
-   * A large edit removes and adds many sources on the event loop. This is longer than its commit, so
-   * that a node's other partitions are served between two of them.
+   * A large edit removes and adds many sources on the event loop. This is longer than its commit,
+   * so that a node's other partitions are served between two of them.
    */
   private static final long ACTIVATION_INTERVAL_NS = 30_000_000;
 
@@ -350,7 +350,13 @@ public final class TopologyService {
 
   private void writeTopology(
       int partitionId, PartitionState state, WireReader request, WireWriter reply) {
-    WireWriter topology = state.describeTopology(TopologyQuery.read(request), request.readVarInt(), loop.varyConstant(MAX_PAGE_WEIGHT, 16, 256)).write(new WireWriter());
+    WireWriter topology =
+        state
+            .describeTopology(
+                TopologyQuery.read(request),
+                request.readVarInt(),
+                loop.varyConstant(MAX_PAGE_WEIGHT, 16, 256))
+            .write(new WireWriter());
     int offset = Math.min(request.readVarInt(), topology.getLength());
     state
         .getChange()

@@ -1,10 +1,10 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.ArrayList;

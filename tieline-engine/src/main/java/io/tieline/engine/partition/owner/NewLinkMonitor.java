@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Logs when a view that a topology change gave new inputs may stop being stale.
  *
  * <p>Readers keep the proofs from before the change, which say nothing about the new inputs. Once
- * the view has a proof from after the activation, its row satisfies all of those too. A view
- * that has moved here also needs a proof from after its former owner stopped, and gets a second
- * record for that; its parents wait only for the first.
+ * the view has a proof from after the activation, its row satisfies all of those too. A view that
+ * has moved here also needs a proof from after its former owner stopped, and gets a second record
+ * for that; its parents wait only for the first.
  */
 final class NewLinkMonitor {
   private final OwnerLog log;

@@ -59,6 +59,10 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   private final OwnerLog log;
   private final Map<Combiner, OwnedPartial> partials = new HashMap<>();
   private final WithheldViews withheldViews;
+
+  /** The views that have just moved here. Their readers keep the former owner's last row. */
+  private final WithheldViews withheldArrivals;
+
   private final List<@Nullable Slot> slots = new ArrayList<>();
   private final IntArrayList freeNumbers = new IntArrayList();
   private final Map<ActorAddress, Slot> slotsByAddress = new HashMap<>();
@@ -77,6 +81,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     this.feeds = feeds;
     this.log = log;
     withheldViews = new WithheldViews(log);
+    withheldArrivals = new WithheldViews(log);
     this.graph = graph;
     this.groups = groups;
     slotsByView = new int[graph.getViews().getCount()];
@@ -171,7 +176,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     }
     int view = viewsBySlot.getInt(number);
     if (view != NONE) {
-      return withheldViews.containsView(view) ? State.PENDING : State.PRESENT;
+      return withheldViews.containsView(view) || withheldArrivals.containsView(view)
+          ? State.PENDING
+          : State.PRESENT;
     }
     OwnedPartial partial = getSlot(number).partial;
     if (partial != null) {
@@ -278,6 +285,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     partlyPublished = true;
     if ((changedMask & 1L << RowLayout.TOPOLOGY_VERSION) != 0) {
       withheldViews.setWithheld(view, graph.getViews().hasMixedInputs(view));
+      if (!graph.getViews().hasMixedTopology(view)) {
+        withheldArrivals.setWithheld(view, false);
+      }
     }
     if ((changedMask & listenerMask) != 0) {
       viewListener.accept(view);
@@ -332,16 +342,21 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   void withholdMixedViews(ViewTable formerViews) {
     ViewTable views = graph.getViews();
     for (int view = 0; view < views.getCount(); view++) {
-      if (views.hasMixedInputs(view)) {
+      if (views.hasMixedTopology(view) && !views.getNode(view).isRemote()) {
         int formerView = formerViews.findOwnedView(views.getNode(view).address());
+        withheldArrivals.setWithheld(view, formerView < 0 && views.findArrivingView(view) == view);
         withheldViews.setWithheld(
-            view, formerView >= 0 && !formerViews.hasMixedTopology(formerView));
+            view,
+            views.hasMixedInputs(view)
+                && formerView >= 0
+                && !formerViews.hasMixedTopology(formerView));
       }
     }
   }
 
   void publishExpiredViews() {
     withheldViews.removeExpiredViews(this::republishView);
+    withheldArrivals.removeExpiredViews(this::republishView);
   }
 
   /** Reports a change of the view's state or proof group. */

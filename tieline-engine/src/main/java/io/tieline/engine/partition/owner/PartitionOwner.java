@@ -114,7 +114,13 @@ public final class PartitionOwner implements IngestTarget {
             getInheritedProofMs(graph),
             elapsedMs);
     BatchProposer batches = new BatchProposer(loop, replica, graph, log, history);
-    this(loop, replica, graph, change, rowTables, new WritePath(log, feeds, new FeedRemovals(log), batches));
+    this(
+        loop,
+        replica,
+        graph,
+        change,
+        rowTables,
+        new WritePath(log, feeds, new FeedRemovals(log), batches));
   }
 
   private PartitionOwner(
@@ -165,7 +171,12 @@ public final class PartitionOwner implements IngestTarget {
     feeds.onGraphReplaced();
     PartitionOwner successor =
         new PartitionOwner(
-            loop, replica, edited, change, rowTables, new WritePath(log, feeds, feedRemovals, batches));
+            loop,
+            replica,
+            edited,
+            change,
+            rowTables,
+            new WritePath(log, feeds, feedRemovals, batches));
     successor.tickIndex = tickIndex;
     successor.ready = ready;
     successor.table.withholdMixedViews(graph.getViews());

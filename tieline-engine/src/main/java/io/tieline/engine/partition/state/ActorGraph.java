@@ -54,7 +54,14 @@ public final class ActorGraph {
       Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings settings, long index) {
     ActorTypes types = typeFactory.apply(settings);
     ViewTable views = new ViewTable(types);
-    this(settings, types, new SourceTable(types), new FeedTable(), views, new PartialTable(views), index);
+    this(
+        settings,
+        types,
+        new SourceTable(types),
+        new FeedTable(),
+        views,
+        new PartialTable(views),
+        index);
   }
 
   private ActorGraph(
@@ -103,7 +110,8 @@ public final class ActorGraph {
 
   /** Returns a graph with other views. */
   ActorGraph createSuccessor(ViewTable newViews, PartialTable newPartials, long index) {
-    ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, newPartials, index);
+    ActorGraph graph =
+        new ActorGraph(settings, types, sources, feeds, newViews, newPartials, index);
     graph.topologyVersion = topologyVersion;
     graph.history = history;
     graph.versionOffset = versionOffset;

@@ -95,23 +95,27 @@ public final class ExportedStates {
     return graph.isSourceType(graph.getSettings().findTypeIndex(actor.type()));
   }
 
-  /** {@code histories} replace a prefix of {@link #listReferences}, with which the chunk ends. */
-  public Chunk encodeChunk(int position, List<HistoryReference> histories) {
+  /**
+   * {@code histories} replace a prefix of {@link #listReferences}, with which the chunk ends.
+   * Without them, {@link Chunk#statesWithReadings} is empty.
+   */
+  public Chunk encodeChunk(int position, @Nullable List<HistoryReference> histories) {
     WireWriter states = new WireWriter();
     WireWriter statesWithReadings = new WireWriter();
-    Iterator<HistoryReference> remaining = histories.iterator();
+    Iterator<HistoryReference> remaining = histories == null ? null : histories.iterator();
     int next = position;
     for (; next < actors.size(); next++) {
       boolean source = isSource(actors.get(next));
-      if (states.getLength() >= ChangeCommands.CHUNK_BYTES || (source && !remaining.hasNext())) {
+      if (states.getLength() >= ChangeCommands.CHUNK_BYTES
+          || (source && remaining != null && !remaining.hasNext())) {
         return new Chunk(next, states.toByteArray(), statesWithReadings.toByteArray(), new byte[0]);
       }
       ActorState state = ActorState.export(graph, partitionId, actors.get(next));
       state.write(states, graph.getTimeMs());
-      if (source) {
-        state.history = remaining.next();
+      if (remaining != null) {
+        state.history = source ? remaining.next() : state.history;
+        state.write(statesWithReadings, graph.getTimeMs());
       }
-      state.write(statesWithReadings, graph.getTimeMs());
     }
     List<byte[]> ruleExports = rules.exportRules(new HashSet<>(actors), graph);
     WireWriter ruleOutput = new WireWriter();

@@ -11,14 +11,12 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a {@link PartitionEdit} that changes views or links. The result is a new graph with a new
- * {@link ViewTable} over the same sources, so view indexes change and handles do not. A view
- * that links only sources, and keeps them, keeps its row, so those sources are not read.
+ * {@link ViewTable} over the same sources, so view indexes change and handles do not. A view that
+ * links only sources, and keeps them, keeps its row, so those sources are not read.
  */
 final class GraphEditor {
   private final ActorGraph graph;
@@ -73,7 +71,9 @@ final class GraphEditor {
       ViewNode node = views.getNode(view);
       views.unprovenViews.set(
           view,
-          !node.isRemote() && (unprovenViews.contains(node.address()) || hasNewInput(findOldOwnedView(view), node)));
+          !node.isRemote()
+              && (unprovenViews.contains(node.address())
+                  || hasNewInput(findOldOwnedView(view), node)));
     }
   }
 

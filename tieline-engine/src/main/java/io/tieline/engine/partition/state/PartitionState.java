@@ -1,10 +1,10 @@
 package io.tieline.engine.partition.state;
 
-import io.tieline.engine.partition.change.SiteLink;
-import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.rule.RuleBook;
@@ -83,7 +83,9 @@ public final class PartitionState {
     return change;
   }
 
-  /** Returns one page. A position counts the views, and then the site links. Page 0 has the rules. */
+  /**
+   * Returns one page. A position counts the views, and then the site links. Page 0 has the rules.
+   */
   public PartitionTopology describeTopology(TopologyQuery query, int position, int maxWeight) {
     ActorGraph current = Objects.requireNonNull(graph);
     List<ViewEntry> views = TopologyLister.listViews(current, query, position, maxWeight);
@@ -91,10 +93,13 @@ public final class PartitionState {
     int firstLink = Math.clamp(position - current.getViews().getCount(), 0, links.size());
     int linkCount =
         views.isEmpty()
-            ? Math.min(links.size() - firstLink, Math.ceilDiv(maxWeight, TopologyLister.VIEW_WEIGHT))
+            ? Math.min(
+                links.size() - firstLink, Math.ceilDiv(maxWeight, TopologyLister.VIEW_WEIGHT))
             : 0;
     return createTopology(
-        views, links.subList(firstLink, firstLink + linkCount), position == 0 ? rules.listRuleActors() : Map.of());
+        views,
+        links.subList(firstLink, firstLink + linkCount),
+        position == 0 ? rules.listRuleActors() : Map.of());
   }
 
   /** Returns the position after the last page of {@link #describeTopology}. */

@@ -55,7 +55,7 @@ public final class RetainedExports {
     for (int destinationId : destinationIds) {
       ExportedStates export = new ExportedStates(edit, graph, rules, destinationId);
       for (int position = 0; position >= 0; ) {
-        ExportedStates.Chunk chunk = export.encodeChunk(position, export.listReferences(position));
+        ExportedStates.Chunk chunk = export.encodeChunk(position, null);
         List<Integer> partitionIds = List.of(destinationId, edit.partitionId());
         addRecord(change, ArchiveKey.Kind.STATES, partitionIds, position, chunk.states());
         addRecord(change, ArchiveKey.Kind.RULES, partitionIds, position, chunk.rules());

@@ -343,7 +343,8 @@ public final class SourceTable {
     for (int offset = METADATA, end = getCount() * stride; offset < end; offset += stride) {
       long metadata = rows[offset];
       if ((metadata & REMOVED) == 0) {
-        rows[offset] = metadata & -(1L << TYPE_SHIFT) | Math.max(0, newViews[extractView(metadata)]);
+        rows[offset] =
+            metadata & -(1L << TYPE_SHIFT) | Math.max(0, newViews[extractView(metadata)]);
       }
     }
   }

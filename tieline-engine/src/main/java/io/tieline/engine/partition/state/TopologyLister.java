@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.state;
 
-import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.ViewEntry;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -35,7 +35,8 @@ public record ViewNode(
   }
 
   ViewNode withSources(IntArrayList handles) {
-    return new ViewNode(address, typeIndex, remotePartitionId, handles, inputs, localInputs, parents);
+    return new ViewNode(
+        address, typeIndex, remotePartitionId, handles, inputs, localInputs, parents);
   }
 
   public boolean isRemote() {

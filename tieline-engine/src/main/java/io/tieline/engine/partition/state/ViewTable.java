@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import org.jspecify.annotations.Nullable;
 import static io.tieline.api.ActorSchema.NULL;
 
 import io.tieline.api.ActorAddress;
@@ -16,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The views and remote inputs of a partition, by view index.
