@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.protocol.cluster.SiteMap;
@@ -18,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
  *       activate their edits when they see it.
  *   <li>When all have activated, they release the actors that have moved within the site.
  * </ol>
+ *
+ * <p>It then releases the actors from other sites as soon as it sees that those have activated,
+ * which is a round trip before {@link ChangeCoordinator} would.
  */
 final class SiteCoordinator {
   private final ChangeSteps steps;
@@ -43,8 +47,30 @@ final class SiteCoordinator {
                     .toList()))
         .thenCompose(ignored -> steps.enterPhase(ids, Phase.SEALED))
         .thenCompose(ignored -> steps.updateSite(siteIndex, this::publishVersion))
-        .thenCompose(ignored -> steps.waitForPhase(ids, Phase.ACTIVATED))
-        .thenCompose(ignored -> steps.enterLastPhase(ids, Phase.SITE_RELEASED));
+        .thenCompose(ignored -> {
+          CompletableFuture<?> siteRelease =
+              steps
+                  .waitForPhase(ids, Phase.ACTIVATED)
+                  .thenCompose(activated -> steps.enterLastPhase(ids, Phase.SITE_RELEASED));
+          releaseArrivals(ids, siteRelease);
+          return siteRelease;
+        });
+  }
+
+  /** A failure needs no handling, because {@link ChangeCoordinator} repeats the step. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void releaseArrivals(List<Integer> ids, CompletableFuture<?> siteRelease) {
+    List<Integer> destinationIds =
+        schedule.transfers().stream()
+            .filter(Transfer::crossesSites)
+            .map(Transfer::destinationId)
+            .filter(ids::contains)
+            .distinct()
+            .toList();
+    if (!destinationIds.isEmpty()) {
+      ChangeSteps.waitForAll(siteRelease, steps.waitForPhase(schedule.partitionIds(), Phase.ACTIVATED))
+          .thenCompose(ignored -> steps.enterPhase(destinationIds, Phase.RELEASED));
+    }
   }
 
   private SiteMap publishVersion(SiteMap site) {

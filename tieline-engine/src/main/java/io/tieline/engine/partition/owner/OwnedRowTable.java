@@ -338,18 +338,23 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     groups.markOutdated(view);
   }
 
-  /** Withholds the views that became mixed when the graph replaced one with {@code formerViews}. */
-  void withholdMixedViews(ViewTable formerViews) {
+  /** Withholds the views that are mixed since {@code former}'s graph was replaced, or just before. */
+  void withholdMixedViews(OwnedRowTable former) {
     ViewTable views = graph.getViews();
+    ViewTable formerViews = former.graph.getViews();
     for (int view = 0; view < views.getCount(); view++) {
-      if (views.hasMixedTopology(view) && !views.getNode(view).isRemote()) {
-        int formerView = formerViews.findOwnedView(views.getNode(view).address());
-        withheldArrivals.setWithheld(view, formerView < 0 && views.findArrivingView(view) == view);
-        withheldViews.setWithheld(
-            view,
-            views.hasMixedInputs(view)
-                && formerView >= 0
-                && !formerViews.hasMixedTopology(formerView));
+      if (!views.hasMixedTopology(view) || views.getNode(view).isRemote()) {
+        continue;
+      }
+      int formerView = formerViews.findOwnedView(views.getNode(view).address());
+      if (formerView < 0) {
+        withheldArrivals.setWithheld(view, views.findArrivingView(view) == view);
+        continue;
+      }
+      withheldArrivals.continueFrom(former.withheldArrivals, formerView, view);
+      if (views.hasMixedInputs(view)) {
+        withheldViews.setWithheld(view, !formerViews.hasMixedTopology(formerView));
+        withheldViews.continueFrom(former.withheldViews, formerView, view);
       }
     }
   }

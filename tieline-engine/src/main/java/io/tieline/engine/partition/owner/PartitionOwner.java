@@ -179,7 +179,7 @@ public final class PartitionOwner implements IngestTarget {
             new WritePath(log, feeds, feedRemovals, batches));
     successor.tickIndex = tickIndex;
     successor.ready = ready;
-    successor.table.withholdMixedViews(graph.getViews());
+    successor.table.withholdMixedViews(table);
     replaced = true;
     closeReadPath();
     return successor;
@@ -203,7 +203,7 @@ public final class PartitionOwner implements IngestTarget {
   /** Continues from the owner that this leader closed for another application. */
   public void continueFrom(PartitionOwner predecessor) {
     feeds.continueFrom(predecessor.feeds);
-    table.withholdMixedViews(predecessor.graph.getViews());
+    table.withholdMixedViews(predecessor.table);
   }
 
   /** Returns whether the first tick is applied and published, so that rows may be served. */

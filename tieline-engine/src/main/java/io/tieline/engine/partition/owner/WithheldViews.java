@@ -1,8 +1,9 @@
 package io.tieline.engine.partition.owner;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import java.util.function.IntConsumer;
 
 /**
@@ -17,8 +18,10 @@ final class WithheldViews {
   private final OwnerLog log;
   private final BitSet views = new BitSet();
 
-  /** By view, in ascending order of the values. */
-  private final SequencedMap<Integer, Long> deadlinesNs = new LinkedHashMap<>();
+  private final Map<Integer, Long> deadlinesNs = new TreeMap<>();
+
+  /** A lower bound on {@link #deadlinesNs}. */
+  private long nextDeadlineNs = Long.MAX_VALUE;
 
   WithheldViews(OwnerLog log) {
     this.log = log;
@@ -33,18 +36,39 @@ final class WithheldViews {
   }
 
   void setWithheld(int view, boolean withheld) {
-    views.set(view, withheld);
     if (withheld) {
-      deadlinesNs.putIfAbsent(view, log.getNowNs() + log.getStaleAfterNs() / 100 * TIMEOUT_PERCENT);
-    } else {
+      withholdUntil(view, log.getNowNs() + log.getStaleAfterNs() / 100 * TIMEOUT_PERCENT);
+    } else if (views.get(view)) {
+      views.clear(view);
       deadlinesNs.remove(view);
     }
   }
 
+  /** Gives {@code view} the deadline that it had as {@code formerView}, if any. */
+  void continueFrom(WithheldViews former, int formerView, int view) {
+    Long deadlineNs = former.deadlinesNs.get(formerView);
+    if (deadlineNs != null) {
+      withholdUntil(view, deadlineNs);
+    }
+  }
+
+  private void withholdUntil(int view, long deadlineNs) {
+    views.set(view);
+    nextDeadlineNs = Math.min(nextDeadlineNs, deadlinesNs.merge(view, deadlineNs, Math::min));
+  }
+
   void removeExpiredViews(IntConsumer listener) {
-    while (!deadlinesNs.isEmpty() && deadlinesNs.firstEntry().getValue() <= log.getNowNs()) {
-      int view = deadlinesNs.pollFirstEntry().getKey();
-      views.clear(view);
+    if (log.getNowNs() < nextDeadlineNs) {
+      return;
+    }
+    List<Integer> expiredViews =
+        deadlinesNs.entrySet().stream()
+            .filter(entry -> entry.getValue() <= log.getNowNs())
+            .map(Map.Entry::getKey)
+            .toList();
+    expiredViews.forEach(view -> setWithheld(view, false));
+    nextDeadlineNs = deadlinesNs.values().stream().reduce(Long.MAX_VALUE, Math::min);
+    for (int view : expiredViews) {
       listener.accept(view);
     }
   }
