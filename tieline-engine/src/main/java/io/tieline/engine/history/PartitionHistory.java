@@ -1,5 +1,6 @@
 package io.tieline.engine.history;
 
+import java.util.stream.IntStream;
 import io.tieline.engine.recording.Recording;
 import io.tieline.raft.Replica;
 import io.tieline.store.CatalogEdit;
@@ -138,13 +139,10 @@ public final class PartitionHistory {
    *
    * @param references results of {@link ReadingHistory#exportSource}
    * @param standbyLagMs the readings of at least this period are included
-   * @param sourceCount the size of the whole transfer
    */
   public CompletableFuture<List<HistoryReference>> includeRecentReadings(
-      List<HistoryReference> references, long standbyLagMs, int sourceCount) {
-    return references.isEmpty()
-        ? CompletableFuture.completedFuture(references)
-        : new RecentReadingExport(service, this, standbyLagMs, sourceCount)
+      List<HistoryReference> references, long standbyLagMs, DepartingReadings departing) {
+    return new RecentReadingExport(service, this, standbyLagMs, departing)
             .readReadings(references, reader.getBatchIndex());
   }
 
@@ -154,6 +152,35 @@ public final class PartitionHistory {
   public boolean prepareSegment(Segment segment) {
     repairer.demandSegment(segment);
     return service.getFiles().hasFile(segment);
+  }
+
+  /** Returns an empty cache for {@link #includeRecentReadings} of the sources {@code handles}. */
+  public DepartingReadings createDepartingReadings(IntStream handles, long standbyLagMs) {
+    long[] series = handles.mapToLong(getState()::getSeries).sorted().toArray();
+    return new DepartingReadings(
+        service,
+        series,
+        RecentReadingExport.estimateStartMs(service, standbyLagMs, series.length));
+  }
+
+  /** Reads one segment at a time, so that look-ups pass. The export meets any problem again. */
+  public CompletableFuture<Boolean> prefetchReadings(DepartingReadings departing) {
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
+    for (Segment segment : getState().getCatalog().segments()) {
+      if (departing.getSourceCount() > 0 && departing.isRecent(segment)) {
+        result =
+            result.thenCompose(ignored -> {
+              CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+              if (service.getFiles().hasFile(segment)) {
+                service.getFiles().runSearch(opener -> departing.loadSegment(segment, opener), loaded::complete);
+              } else {
+                loaded.complete(false);
+              }
+              return loaded;
+            });
+      }
+    }
+    return result;
   }
 
   /** Returns the catalog after the last committed entry, which a follower may not have applied. */

@@ -23,11 +23,14 @@ final class RecentReadingExport {
   /** The period beyond the standby's lag, which covers a takeover from a recent backup. */
   private static final int MAX_MARGIN_MS = 30_000;
 
-  /** Limits the product of a transfer's sources and its period beyond the standby's lag. */
-  private static final long MAX_MARGIN_SOURCE_MS = 200_000_000;
+  /** Limits the product of a partition's departing sources and their period beyond the standby's lag. */
+  private static final long MAX_MARGIN_SOURCE_MS = 20_000_000;
 
   /** The same for the lag, since the destination holds the readings in memory. */
-  private static final long MAX_LAG_SOURCE_MS = 8_000_000_000L;
+  private static final long MAX_LAG_SOURCE_MS = 4_000_000_000L;
+
+  /** The clocks of the node and of the log may differ by this much without a cache miss. */
+  private static final long CLOCK_TOLERANCE_MS = 1_000;
 
   /** With the limit on one source, this keeps the result within a log entry. */
   private static final int MAX_RESULT_BYTES = 512 << 10;
@@ -47,6 +50,7 @@ final class RecentReadingExport {
   private final HistoryService service;
   private final PartitionHistory history;
   private final ReadingHistory state;
+  private final DepartingReadings departing;
   private final long requiredAfterMs;
   private final long periodMs;
   private final List<Source> sources = new ArrayList<>();
@@ -54,15 +58,31 @@ final class RecentReadingExport {
   private final long nowMs;
 
   RecentReadingExport(
-      HistoryService service, PartitionHistory history, long standbyLagMs, int sourceCount) {
+      HistoryService service, PartitionHistory history, long standbyLagMs, DepartingReadings departing) {
+    this.departing = departing;
     this.service = service;
     this.history = history;
     state = history.getState();
     segments = state.getCatalog().listPrimarySegments();
     nowMs = Math.min(state.freezeIds.getLastTimeMs(), service.loop.getWallClockMs());
-    long lagMs = Math.min(standbyLagMs, MAX_LAG_SOURCE_MS / sourceCount);
-    requiredAfterMs = nowMs - lagMs;
-    periodMs = lagMs + Math.min(MAX_MARGIN_MS, MAX_MARGIN_SOURCE_MS / sourceCount);
+    requiredAfterMs = nowMs - limitLagMs(standbyLagMs, departing.getSourceCount());
+    periodMs = computePeriodMs(standbyLagMs, departing.getSourceCount());
+  }
+
+  private static long limitLagMs(long standbyLagMs, int sourceCount) {
+    return Math.min(standbyLagMs, MAX_LAG_SOURCE_MS / Math.max(1, sourceCount));
+  }
+
+  private static long computePeriodMs(long standbyLagMs, int sourceCount) {
+    return limitLagMs(standbyLagMs, sourceCount)
+        + Math.min(MAX_MARGIN_MS, MAX_MARGIN_SOURCE_MS / Math.max(1, sourceCount));
+  }
+
+  /** Returns the saved time after which a later export will probably include readings. */
+  static long estimateStartMs(HistoryService service, long standbyLagMs, int sourceCount) {
+    return service.loop.getWallClockMs()
+        - computePeriodMs(standbyLagMs, sourceCount)
+        - CLOCK_TOLERANCE_MS;
   }
 
   /** Implements {@link PartitionHistory#includeRecentReadings}. */
@@ -146,7 +166,7 @@ final class RecentReadingExport {
     List<RowSource> inputs = new ArrayList<>(List.of(new RowSorter(unsealed)));
     for (Segment segment : segments) {
       if (segment.kind() == Segment.Kind.ROWS && segment.maxSavedMs() > afterMs) {
-        inputs.add(opener.openSegment(segment).openSeries(series));
+        inputs.add(departing.openSeries(segment, series, afterMs, opener));
       }
     }
     RowSource merged = new RowMerger(inputs);

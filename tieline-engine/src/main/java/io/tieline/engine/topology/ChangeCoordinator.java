@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * coordinator partition. Every step is idempotent, so the next owner starts again from the first.
  *
  * <ol>
- *   <li>Each site marks its topology as unstable. Nothing is frozen until all have answered.
+ *   <li>Each site marks its topology as unstable, and each origin reads the recent readings that will move. Nothing is frozen until all have answered.
  *   <li>Each partition freezes the sources that move to another site.
  *   <li>Their states are exported, and committed in the destinations' logs.
  *   <li>Each site completes its part by itself; see {@link SiteCoordinator}.
@@ -39,7 +39,8 @@ final class ChangeCoordinator {
     return ChangeSteps.waitForAll(
             AdminClient.runForEach(
                 siteIndexes, index -> steps.updateSite(index, this::markUnstable)),
-            steps.waitForPhase(ids, Phase.PREPARED))
+            steps.waitForPhase(ids, Phase.PREPARED),
+            steps.prefetchReadings(schedule.transfers()))
         .thenCompose(ignored ->
             ChangeSteps.waitForAll(
                 steps.enterPhase(ids, Phase.FROZEN), steps.transferStates(transfers)))

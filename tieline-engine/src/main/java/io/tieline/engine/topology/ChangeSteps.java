@@ -59,6 +59,13 @@ final class ChangeSteps {
     return AdminClient.runForEach(partitionIds, id -> partitions.waitForPhase(id, change, phase));
   }
 
+  CompletableFuture<?> prefetchReadings(List<Transfer> transfers) {
+    WireWriter request = change.withPhase(Phase.PREPARED).write(new WireWriter());
+    return AdminClient.runForEach(
+        transfers.stream().map(Transfer::originId).distinct().toList(),
+        id -> partitions.callOwner(id, StateExporter.PREFETCH_METHOD, request, reply -> true));
+  }
+
   CompletableFuture<?> transferStates(List<Transfer> transfers) {
     return AdminClient.runForEach(transfers, transfer -> transferChunks(transfer, 0));
   }
@@ -85,7 +92,7 @@ final class ChangeSteps {
               return partitions
                   .callOwnerOnce(
                       transfer.originId(),
-                      TopologyService.EXPORT_METHOD,
+                      StateExporter.EXPORT_METHOD,
                       request,
                       reply ->
                           new ExportChunk(

@@ -46,7 +46,9 @@ final class StandbyLagMonitor {
   }
 
   /** Returns 0 for a site without a standby, and {@link Long#MAX_VALUE} without a report. */
-  long getMaxLagMs(ClusterMap map, SiteMap site) {
+  long getMaxLagMs(int partitionId) {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    SiteMap site = map.getHomeSite(partitionId);
     if (StandbyLayout.findStandbySite(map, site).isEmpty()) {
       return 0;
     }

@@ -1,8 +1,11 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.history.DepartingReadings;
 import io.tieline.engine.history.HistoryReference;
+import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.owner.TransitAge;
 import io.tieline.engine.partition.state.ExportedStates;
@@ -10,57 +13,122 @@ import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers one request of {@link TopologyService#EXPORT_METHOD}. */
+/** Exports the departing actors of this node's partitions, with their recent readings. */
 final class StateExporter {
+  /** Request: a partition id, the change. Empty reply, once its recent readings are in memory. */
+  static final String PREFETCH_METHOD = "topology.prefetch";
+
+  /**
+   * Request: a partition id, the change, a destination, a position. Reply: next position, states.
+   */
+  static final String EXPORT_METHOD = "topology.export";
+
+  private record Departures(ChangeStatus change, DepartingReadings readings) {}
+
+  private record Request(
+      int partitionId, PartitionState state, ChangeStatus change, int destinationId, int position) {}
+
   private final EventLoop loop;
   private final PartitionHost host;
-  private final int partitionId;
-  private final PartitionState state;
-  private final ChangeStatus change;
-  private final int destinationId;
-  private final int position;
+  private final StandbyLagMonitor standbyLags;
+  private final Map<Integer, Departures> departuresByPartition = new HashMap<>();
 
-  StateExporter(
-      EventLoop loop,
-      PartitionHost host,
-      int partitionId,
-      PartitionState state,
-      WireReader request) {
+  StateExporter(EventLoop loop, PartitionHost host, StandbyLagMonitor standbyLags) {
     this.loop = loop;
     this.host = host;
-    this.partitionId = partitionId;
-    this.state = state;
-    change = ChangeStatus.read(request);
-    destinationId = request.readVarInt();
-    position = request.readVarInt();
+    this.standbyLags = standbyLags;
+  }
+
+  /** Call this when a topology change has advanced, or this node's ownership has changed. */
+  void releaseReadings() {
+    departuresByPartition
+        .entrySet()
+        .removeIf(entry -> {
+          PartitionState state = host.findOwnedState(entry.getKey());
+          return state == null || !isExporting(state, entry.getValue().change());
+        });
+  }
+
+  private static boolean isExporting(PartitionState state, ChangeStatus change) {
+    ChangeStatus status = state.getChange().getStatus();
+    return status.isSameChange(change)
+        && status.phase() != Phase.LOCKED
+        && status.phase().isBefore(Phase.SEALED);
+  }
+
+  CompletableFuture<WireWriter> prefetchReadings(
+      int partitionId, PartitionState state, WireReader input) {
+    ChangeStatus change = ChangeStatus.read(input);
+    return (isExporting(state, change)
+            ? getHistory(partitionId).prefetchReadings(getReadings(partitionId, state, change))
+            : CompletableFuture.completedFuture(true))
+        .thenApply(ignored -> new WireWriter(0));
   }
 
   /** Reads the recent readings first, because the states hold ages. */
-  CompletableFuture<WireWriter> exportChunk(long standbyLagMs, long arrivalNs) {
-    ExportedStates export = openExport();
-    List<HistoryReference> references = export.listReferences(position);
-    return Objects.requireNonNull(host.findHistory(partitionId))
-        .includeRecentReadings(references, standbyLagMs, export.getActorCount())
-        .thenApply(histories -> writeReply(histories, arrivalNs));
+  CompletableFuture<WireWriter> exportChunk(
+      int partitionId, PartitionState state, WireReader input, long arrivalNs) {
+    Request request =
+        new Request(
+            partitionId, state, ChangeStatus.read(input), input.readVarInt(), input.readVarInt());
+    List<HistoryReference> references = openExport(request).listReferences(request.position());
+    return (references.isEmpty()
+            ? CompletableFuture.completedFuture(references)
+            : getHistory(partitionId)
+                .includeRecentReadings(
+                    references,
+                    standbyLags.getMaxLagMs(partitionId),
+                    getReadings(partitionId, state, request.change())))
+        .thenApply(histories -> writeReply(request, histories, arrivalNs));
   }
 
-  private ExportedStates openExport() {
-    if (host.findOwnedState(partitionId) != state) {
-      throw new IllegalArgumentException("this node does not own partition " + partitionId);
+  private PartitionHistory getHistory(int partitionId) {
+    return Objects.requireNonNull(host.findHistory(partitionId));
+  }
+
+  private DepartingReadings getReadings(
+      int partitionId, PartitionState state, ChangeStatus change) {
+    releaseReadings();
+    return departuresByPartition
+        .computeIfAbsent(
+            partitionId,
+            _ ->
+                new Departures(
+                    change,
+                    getHistory(partitionId)
+                        .createDepartingReadings(
+                            state
+                                .getChange()
+                                .listMovingHandles(Objects.requireNonNull(state.getGraph())),
+                            standbyLags.getMaxLagMs(partitionId))))
+        .readings();
+  }
+
+  private ExportedStates openExport(Request request) {
+    PartitionState state = request.state();
+    if (host.findOwnedState(request.partitionId()) != state) {
+      throw new IllegalArgumentException(
+          "this node does not own partition " + request.partitionId());
     }
     return state
         .getChange()
         .openExport(
-            change, Objects.requireNonNull(state.getGraph()), state.getRules(), destinationId);
+            request.change(),
+            Objects.requireNonNull(state.getGraph()),
+            state.getRules(),
+            request.destinationId());
   }
 
-  private WireWriter writeReply(List<HistoryReference> histories, long arrivalNs) {
-    ExportedStates.Chunk chunk = openExport().encodeChunk(position, histories);
-    PartitionOwner owner = Objects.requireNonNull(host.findOwner(partitionId));
+  private WireWriter writeReply(
+      Request request, List<HistoryReference> histories, long arrivalNs) {
+    ExportedStates.Chunk chunk = openExport(request).encodeChunk(request.position(), histories);
+    PartitionOwner owner = Objects.requireNonNull(host.findOwner(request.partitionId()));
     WireWriter reply =
         new WireWriter()
             .writeVarLong(chunk.nextPosition() + 1)

@@ -51,11 +51,6 @@ public final class TopologyService {
   static final String READ_METHOD = "topology.read";
 
   /**
-   * Request: a partition id, the change, a destination, a position. Reply: next position, states.
-   */
-  static final String EXPORT_METHOD = "topology.export";
-
-  /**
    * Request: a partition id, addresses. Reply: status, newest version, their ancestors, source
    * count.
    */
@@ -111,6 +106,7 @@ public final class TopologyService {
   private final MapSizeLimiter mapSizeLimiter;
   private final PhaseWaiter phaseWaiter;
   private final StandbyLagMonitor standbyLags;
+  private final StateExporter exporter;
 
   // The ids of the changes for which a coordinator is running.
   private final Set<Long> coordinatedChangeIds = new HashSet<>();
@@ -146,6 +142,7 @@ public final class TopologyService {
     host.setChangeListener(requestCheck);
     phaseWaiter = new PhaseWaiter(loop, host);
     standbyLags = new StandbyLagMonitor(directory, host, admin);
+    exporter = new StateExporter(loop, host, standbyLags);
     registerWaitingMethod(
         server,
         STATUS_METHOD,
@@ -155,13 +152,11 @@ public final class TopologyService {
                     state.getChange().getStatus().write(new WireWriter())));
     registerWaitingMethod(
         server,
-        EXPORT_METHOD,
+        StateExporter.EXPORT_METHOD,
         arrivalNs ->
             (partitionId, state, request) ->
-                new StateExporter(loop, host, partitionId, state, request)
-                    .exportChunk(
-                        standbyLags.getMaxLagMs(getMap(), getMap().getHomeSite(partitionId)),
-                        arrivalNs));
+                exporter.exportChunk(partitionId, state, request, arrivalNs));
+    registerWaitingMethod(server, StateExporter.PREFETCH_METHOD, _ -> exporter::prefetchReadings);
     registerMethod(
         server,
         PROGRESS_METHOD,
@@ -378,6 +373,7 @@ public final class TopologyService {
     archiveCopier.checkSites();
     exportReleaser.scheduleCheck();
     standbyLags.schedulePoll();
+    exporter.releaseReadings();
     watchdog.checkPartitions();
     mapSizeLimiter.checkMap();
     phaseWaiter.checkRequests();

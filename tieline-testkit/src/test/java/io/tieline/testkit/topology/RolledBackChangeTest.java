@@ -72,7 +72,9 @@ final class RolledBackChangeTest {
     CompletableFuture<?> commit = editor.commitPlan(plan);
     waitForPhase(coordinatorId, Phase.LOCKED);
     Runnable rollback = fixture.captureDisks("a");
-    waitForPhase(coordinatorId, Phase.PREPARED);
+    plan.edits().keySet().stream()
+        .filter(id -> PartitionInfo.getSiteIndex(id) == 0)
+        .forEach(id -> waitForPhase(id, Phase.PREPARED));
     fixture.world.runFor(5 * MS);
 
     rollback.run();

@@ -231,6 +231,10 @@ public final class ActorGraph {
     return types.isSource(typeIndex);
   }
 
+  boolean isSource(ActorAddress actor) {
+    return types.isSource(settings.findTypeIndex(actor.type()));
+  }
+
   /** Returns the handle of a source, or the index of a view that this partition owns; or -1. */
   public int findHandle(int typeIndex, String id) {
     return findHandle(new ActorKey(typeIndex, id));

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import java.util.stream.IntStream;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeProgress;
@@ -121,6 +122,13 @@ public final class ChangeState {
   /** Returns the partitions from which the prepared edit imports actors. */
   public Set<Integer> listOriginIds() {
     return getEdit().arrivals().stream().map(Move::peerId).collect(Collectors.toSet());
+  }
+
+  /** Returns the handles of the sources that the prepared edit moves to other partitions. */
+  public IntStream listMovingHandles(ActorGraph graph) {
+    return getEdit().departures().stream()
+        .filter(move -> move.peerId() != Move.REMOVED && graph.isSource(move.address()))
+        .mapToInt(move -> graph.findHandle(move.address()));
   }
 
   public boolean isEditInPlace() {

@@ -61,7 +61,7 @@ public final class ExportedStates {
   public static HistoryReference findReference(
       ActorGraph graph, int partitionId, ActorAddress actor) {
     int handle = graph.findHandle(actor);
-    if (handle < 0 || !graph.isSourceType(graph.getSettings().findTypeIndex(actor.type()))) {
+    if (handle < 0 || !graph.isSource(actor)) {
       return HistoryReference.EMPTY;
     }
     SourceTable sources = graph.getSources();
@@ -77,22 +77,14 @@ public final class ExportedStates {
     return output.toByteArray();
   }
 
-  public int getActorCount() {
-    return actors.size();
-  }
-
   /** Returns the references of the sources that the chunk at {@code position} can have. */
   public List<HistoryReference> listReferences(int position) {
     return actors.stream()
         .skip(position)
         .limit(MAX_CHUNK_ACTOR_COUNT)
-        .filter(this::isSource)
+        .filter(graph::isSource)
         .map(actor -> findReference(graph, partitionId, actor))
         .toList();
-  }
-
-  private boolean isSource(ActorAddress actor) {
-    return graph.isSourceType(graph.getSettings().findTypeIndex(actor.type()));
   }
 
   /**
@@ -105,7 +97,7 @@ public final class ExportedStates {
     Iterator<HistoryReference> remaining = histories == null ? null : histories.iterator();
     int next = position;
     for (; next < actors.size(); next++) {
-      boolean source = isSource(actors.get(next));
+      boolean source = graph.isSource(actors.get(next));
       if (states.getLength() >= ChangeCommands.CHUNK_BYTES
           || (source && remaining != null && !remaining.hasNext())) {
         return new Chunk(next, states.toByteArray(), statesWithReadings.toByteArray(), new byte[0]);

@@ -70,7 +70,7 @@ final class InPlaceEditor {
   /** Removes, adds and relinks sources. Returns the owned views whose rows are now outdated. */
   BitSet editSources(Map<ActorAddress, ActorState> imports, long version) {
     for (ActorAddress actor : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
-      if (graph.isSourceType(graph.getSettings().findTypeIndex(actor.type()))) {
+      if (graph.isSource(actor)) {
         int handle = graph.findHandle(actor);
         changedViews.set(sources.getView(handle));
         SourceEditor.removeSource(graph, handle);

@@ -1,0 +1,92 @@
+package io.tieline.engine.history;
+
+import io.tieline.store.RowSource;
+import io.tieline.store.Rows;
+import io.tieline.store.Segment;
+import io.tieline.store.file.SegmentOpener;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Caches the recent sealed readings of all sources that one change takes from a partition. Each
+ * segment is read once, and most before the sources are frozen. Disk jobs may use it concurrently.
+ */
+public final class DepartingReadings {
+  /** Further segments are read for each source. */
+  private static final int MAX_ROW_COUNT = 1 << 20;
+
+  /** The rows of {@code series[i]} start at {@code starts[i]}. Both are empty beyond the limit. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Extract(Rows rows, int[] starts) {}
+
+  private final long[] series;
+  private final long afterMs;
+  private final Map<Long, Extract> extractsBySegmentId = new HashMap<>();
+  private int freeRowCount;
+
+  /** Holds the readings of the ascending {@code series} that were saved after {@code afterMs}. */
+  DepartingReadings(HistoryService service, long[] series, long afterMs) {
+    this.series = series;
+    this.afterMs = afterMs;
+    freeRowCount = service.loop.varyConstant(MAX_ROW_COUNT, 16, 256);
+  }
+
+  int getSourceCount() {
+    return series.length;
+  }
+
+  boolean isRecent(Segment segment) {
+    return segment.kind() == Segment.Kind.ROWS && segment.maxSavedMs() > afterMs;
+  }
+
+  void loadSegment(Segment segment, SegmentOpener opener) {
+    getExtract(segment, opener);
+  }
+
+  /** Returns at least the rows of {@code oneSeries} that were saved after {@code fromMs}. */
+  RowSource openSeries(Segment segment, long oneSeries, long fromMs, SegmentOpener opener) {
+    int index = Arrays.binarySearch(series, oneSeries);
+    Extract extract = index < 0 || fromMs < afterMs ? null : getExtract(segment, opener);
+    if (extract == null || extract.starts().length == 0) {
+      return opener.openSegment(segment).openSeries(oneSeries);
+    }
+    return new RowSource() {
+      private int start = extract.starts()[index];
+
+      @Override
+      public boolean readRows(Rows output) {
+        int first = start;
+        start = extract.starts()[index + 1];
+        output.addRows(extract.rows(), first, start);
+        return first < start;
+      }
+    };
+  }
+
+  private synchronized Extract getExtract(Segment segment, SegmentOpener opener) {
+    return extractsBySegmentId.computeIfAbsent(segment.id(), _ -> readExtract(segment, opener));
+  }
+
+  private Extract readExtract(Segment segment, SegmentOpener opener) {
+    var reader = opener.openSegment(segment);
+    Rows rows = new Rows();
+    Rows chunk = new Rows();
+    int[] starts = new int[series.length + 1];
+    for (int index = 0; index < series.length; index++) {
+      for (RowSource source = reader.openSeries(series[index]); source.readRows(chunk.clear()); ) {
+        for (int row = 0; row < chunk.getCount(); row++) {
+          if (chunk.get(row, Rows.SAVED) > afterMs) {
+            rows.addRows(chunk, row, row + 1);
+          }
+        }
+        if (rows.getCount() > freeRowCount) {
+          return new Extract(new Rows(), new int[0]);
+        }
+      }
+      starts[index + 1] = rows.getCount();
+    }
+    freeRowCount -= rows.getCount();
+    return new Extract(rows, starts);
+  }
+}
