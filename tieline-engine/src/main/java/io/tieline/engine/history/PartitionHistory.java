@@ -1,6 +1,5 @@
 package io.tieline.engine.history;
 
-import java.util.stream.IntStream;
 import io.tieline.engine.recording.Recording;
 import io.tieline.raft.Replica;
 import io.tieline.store.CatalogEdit;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +143,7 @@ public final class PartitionHistory {
   public CompletableFuture<List<HistoryReference>> includeRecentReadings(
       List<HistoryReference> references, long standbyLagMs, DepartingReadings departing) {
     return new RecentReadingExport(service, this, standbyLagMs, departing)
-            .readReadings(references, reader.getBatchIndex());
+        .readReadings(references, reader.getBatchIndex());
   }
 
   /**
@@ -158,9 +158,7 @@ public final class PartitionHistory {
   public DepartingReadings createDepartingReadings(IntStream handles, long standbyLagMs) {
     long[] series = handles.mapToLong(getState()::getSeries).sorted().toArray();
     return new DepartingReadings(
-        service,
-        series,
-        RecentReadingExport.estimateStartMs(service, standbyLagMs, series.length));
+        service, series, RecentReadingExport.estimateStartMs(service, standbyLagMs, series.length));
   }
 
   /** Reads one segment at a time, so that look-ups pass. The export meets any problem again. */
@@ -172,7 +170,9 @@ public final class PartitionHistory {
             result.thenCompose(ignored -> {
               CompletableFuture<Boolean> loaded = new CompletableFuture<>();
               if (service.getFiles().hasFile(segment)) {
-                service.getFiles().runSearch(opener -> departing.loadSegment(segment, opener), loaded::complete);
+                service
+                    .getFiles()
+                    .runSearch(opener -> departing.loadSegment(segment, opener), loaded::complete);
               } else {
                 loaded.complete(false);
               }

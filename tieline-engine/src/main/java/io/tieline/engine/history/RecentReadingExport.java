@@ -23,7 +23,10 @@ final class RecentReadingExport {
   /** The period beyond the standby's lag, which covers a takeover from a recent backup. */
   private static final int MAX_MARGIN_MS = 30_000;
 
-  /** Limits the product of a partition's departing sources and their period beyond the standby's lag. */
+  /**
+   * Limits the product of a partition's departing sources and their period beyond the standby's
+   * lag.
+   */
   private static final long MAX_MARGIN_SOURCE_MS = 20_000_000;
 
   /** The same for the lag, since the destination holds the readings in memory. */
@@ -58,7 +61,10 @@ final class RecentReadingExport {
   private final long nowMs;
 
   RecentReadingExport(
-      HistoryService service, PartitionHistory history, long standbyLagMs, DepartingReadings departing) {
+      HistoryService service,
+      PartitionHistory history,
+      long standbyLagMs,
+      DepartingReadings departing) {
     this.departing = departing;
     this.service = service;
     this.history = history;

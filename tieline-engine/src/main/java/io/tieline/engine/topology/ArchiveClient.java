@@ -70,14 +70,20 @@ final class ArchiveClient {
    */
   CompletableFuture<?> writeEdits(
       List<SiteMap> sites, ChangeStatus change, Map<Integer, PartitionEdit> edits) {
-    byte[] bytes =
-        deflateBytes(
-            new WireWriter()
-                .writeList(
-                    edits.values(),
-                    (writer, edit) -> writer.writeBytes(edit.write(new WireWriter()).toByteArray()))
-                .toByteArray());
-    List<Integer> partitionIds = List.copyOf(edits.keySet());
+    return admin
+        .computeInBackground(() ->
+            deflateBytes(
+                new WireWriter()
+                    .writeList(
+                        edits.values(),
+                        (writer, edit) ->
+                            writer.writeBytes(edit.write(new WireWriter()).toByteArray()))
+                    .toByteArray()))
+        .thenCompose(bytes -> writeChunks(sites, change, List.copyOf(edits.keySet()), bytes));
+  }
+
+  private CompletableFuture<?> writeChunks(
+      List<SiteMap> sites, ChangeStatus change, List<Integer> partitionIds, byte[] bytes) {
     return AdminClient.runForEach(
         sites,
         site -> {

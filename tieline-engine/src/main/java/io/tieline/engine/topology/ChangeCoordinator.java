@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * coordinator partition. Every step is idempotent, so the next owner starts again from the first.
  *
  * <ol>
- *   <li>Each site marks its topology as unstable, and each origin reads the recent readings that will move. Nothing is frozen until all have answered.
+ *   <li>Each site marks its topology as unstable, and each origin reads the recent readings that
+ *       will move. Nothing is frozen until all have answered.
  *   <li>Each partition freezes the sources that move to another site.
  *   <li>Their states are exported, and committed in the destinations' logs.
  *   <li>Each site completes its part by itself; see {@link SiteCoordinator}.

@@ -15,16 +15,13 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * Splits partitions: it creates empty ones, then moves views into them. Each topology change moves
@@ -42,6 +39,9 @@ public final class PartitionSplitter {
   /** Events a second that each source counts as, so that an idle site is split by size. */
   private static final double IDLE_SOURCE_RATE = 0.05;
 
+  private record Move(int originId, int destinationId) {}
+
+  private final int batchSourceCount;
   private final AdminClient admin;
   private final ClusterMap map;
   private final Consumer<String> progressListener;
@@ -50,6 +50,7 @@ public final class PartitionSplitter {
     this.admin = admin;
     this.map = map;
     this.progressListener = progressListener;
+    batchSourceCount = admin.getLoop().varyConstant(MAX_BATCH_SOURCE_COUNT, 4, 16);
   }
 
   /** Splits one partition into {@code partCount} parts, and returns its site's new map. */
@@ -107,64 +108,45 @@ public final class PartitionSplitter {
     TopologyEditor editor = new TopologyEditor(admin, map, site.name());
     return editor
         .readTopology(id -> false)
-        .thenCompose(before -> {
-          Map<Integer, Integer> partCounts = partCounter.apply(before);
-          int newCount = partCounts.values().stream().mapToInt(count -> count - 1).sum();
-          if (newCount == 0) {
-            progressListener.accept("site " + site.name() + " needs no split");
-            return CompletableFuture.completedFuture(null);
-          }
-          progressListener.accept("moving views to " + newCount + " new partitions");
-          return createPartitions(
-                  before, siteIndex, newCount - listEmptyPartitions(before, siteIndex).size())
-              .thenCompose(ignored -> editor.readTopology(partCounts::containsKey))
-              .thenCompose(current ->
-                  moveBatches(editor, current, planDestinations(current, siteIndex, partCounts)));
-        })
+        .thenCompose(before ->
+            admin
+                .computeInBackground(() -> partCounter.apply(before))
+                .thenCompose(partCounts -> {
+                  int newCount = partCounts.values().stream().mapToInt(count -> count - 1).sum();
+                  if (newCount == 0) {
+                    progressListener.accept("site " + site.name() + " needs no split");
+                    return CompletableFuture.completedFuture(List.<Map<ActorAddress, Move>>of());
+                  }
+                  progressListener.accept("moving views to " + newCount + " new partitions");
+                  return createPartitions(
+                          before,
+                          siteIndex,
+                          newCount - listEmptyPartitions(before, siteIndex).size())
+                      .thenCompose(ignored -> editor.readTopology(partCounts::containsKey))
+                      .thenCompose(current ->
+                          admin.computeInBackground(
+                              () -> planBatches(current, siteIndex, partCounts)));
+                }))
+        .thenCompose(batches ->
+            AdminClient.runInLanes(batches.iterator(), 1, batch -> moveBatch(editor, batch)))
         .thenCompose(ignored -> admin.readSite(site));
   }
 
-  private CompletableFuture<?> moveBatches(
-      TopologyEditor editor, ClusterTopology initial, Map<ActorAddress, Integer> destinations) {
-    Map<ActorAddress, Integer> origins = initial.locateViews();
-    CompletableFuture<?> result = CompletableFuture.completedFuture(true);
-    for (Set<ActorAddress> batch : listBatches(initial, origins, destinations.keySet())) {
-      result =
-          result.thenCompose(ignored ->
-              editor.applyQueriedChange(
-                  _ -> new TopologyQuery(0, batch),
-                  current -> {
-                    Map<ActorAddress, Integer> locations = current.locateViews();
-                    // Another change may have moved or removed a view meanwhile.
-                    return TopologyPlanner.planMove(
-                        current,
-                        batch.stream()
-                            .filter(view -> Objects.equals(origins.get(view), locations.get(view)))
-                            .collect(Collectors.toMap(view -> view, destinations::get)));
-                  }));
-    }
-    return result;
-  }
-
-  private List<Set<ActorAddress>> listBatches(
-      ClusterTopology topology, Map<ActorAddress, Integer> origins, Set<ActorAddress> views) {
-    Map<ActorAddress, Integer> sourceCounts = new HashMap<>();
-    topology
-        .toGraph()
-        .views()
-        .forEach(view -> sourceCounts.put(view.address(), view.sourceIds().size()));
-    int maxSourceCount = admin.getLoop().varyConstant(MAX_BATCH_SOURCE_COUNT, 4, 16);
-    Map<Integer, Integer> movedCounts = new HashMap<>();
-    Map<Integer, Set<ActorAddress>> batches = new TreeMap<>();
-    for (ActorAddress view : views) {
-      int movedCount =
-          movedCounts.merge(
-              Objects.requireNonNull(origins.get(view)),
-              Objects.requireNonNull(sourceCounts.get(view)),
-              Integer::sum);
-      batches.computeIfAbsent(movedCount / maxSourceCount, _ -> new LinkedHashSet<>()).add(view);
-    }
-    return List.copyOf(batches.values());
+  private static CompletableFuture<?> moveBatch(
+      TopologyEditor editor, Map<ActorAddress, Move> batch) {
+    return editor.applyQueriedChange(
+        _ -> new TopologyQuery(0, batch.keySet()),
+        current -> {
+          Map<ActorAddress, Integer> locations = current.locateViews();
+          Map<ActorAddress, Integer> destinations = new HashMap<>();
+          batch.forEach((view, move) -> {
+            // Another change may have moved or removed the view meanwhile.
+            if (Objects.equals(move.originId(), locations.get(view))) {
+              destinations.put(view, move.destinationId());
+            }
+          });
+          return TopologyPlanner.planMove(current, destinations);
+        });
   }
 
   private CompletableFuture<?> createPartitions(
@@ -176,13 +158,16 @@ public final class PartitionSplitter {
             .createPartitions(site, count, site.topologyVersion());
   }
 
-  private static Map<ActorAddress, Integer> planDestinations(
+  private List<Map<ActorAddress, Move>> planBatches(
       ClusterTopology topology, int siteIndex, Map<Integer, Integer> partCounts) {
     ArrayDeque<Integer> emptyIds = new ArrayDeque<>(listEmptyPartitions(topology, siteIndex));
     Map<Integer, List<ViewDefinition>> viewsByPartition = topology.listViews();
-    Map<ActorAddress, Integer> destinations = new LinkedHashMap<>();
+    Map<Integer, Map<ActorAddress, Move>> batches = new TreeMap<>();
     partCounts.forEach((partitionId, partCount) -> {
       List<ViewDefinition> views = Objects.requireNonNull(viewsByPartition.get(partitionId));
+      Map<ActorAddress, Integer> sourceCounts = new HashMap<>();
+      views.forEach(view -> sourceCounts.put(view.address(), view.sourceIds().size()));
+      int movedCount = 0;
       for (List<ActorAddress> part :
           SplitPlanner.splitViews(views, partCount).stream().skip(1).toList()) {
         Integer destination = emptyIds.poll();
@@ -190,17 +175,22 @@ public final class PartitionSplitter {
           throw new IllegalArgumentException(
               "another topology change used the new partitions; run the split again");
         }
-        part.forEach(address -> destinations.put(address, destination));
+        for (ActorAddress view : part) {
+          movedCount += Objects.requireNonNull(sourceCounts.get(view));
+          batches
+              .computeIfAbsent(movedCount / batchSourceCount, _ -> new LinkedHashMap<>())
+              .put(view, new Move(partitionId, destination));
+        }
       }
     });
-    return destinations;
+    return List.copyOf(batches.values());
   }
 
   private static List<Integer> listEmptyPartitions(ClusterTopology topology, int siteIndex) {
-    return topology.listViews().entrySet().stream()
-        .filter(entry ->
-            PartitionInfo.getSiteIndex(entry.getKey()) == siteIndex && entry.getValue().isEmpty())
-        .map(Map.Entry::getKey)
+    return topology.partitions().keySet().stream()
+        .filter(id ->
+            PartitionInfo.getSiteIndex(id) == siteIndex
+                && topology.getTopology(id).views().isEmpty())
         .toList();
   }
 

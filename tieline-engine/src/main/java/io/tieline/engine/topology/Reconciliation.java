@@ -162,7 +162,9 @@ final class Reconciliation {
                     }));
       }
     }
-    return result.thenApply(ignored -> new ReconciliationPlanner(actual, missedEdits, references));
+    return result.thenCompose(ignored ->
+        admin.computeInBackground(
+            () -> new ReconciliationPlanner(actual, missedEdits, references)));
   }
 
   private CompletableFuture<ClusterTopology> readTopology(boolean listsSources) {
@@ -175,18 +177,21 @@ final class Reconciliation {
 
   private CompletableFuture<TopologyPlan> planMerge() {
     return readTopology(true)
-        .thenApply(whole -> {
+        .thenCompose(whole -> {
           if (hasChanged(whole)) {
             throw new AdminException(CHANGED_MESSAGE);
           }
-          return new ConflictMerger(whole, missedEdits).createPlan(brokenChanges);
+          return admin.computeInBackground(
+              () -> new ConflictMerger(whole, missedEdits).createPlan(brokenChanges));
         });
   }
 
   private CompletableFuture<TopologyPlan> planReplay(ReconciliationPlanner planner) {
-    TopologyPlan plan = planner.createPlan(brokenChanges, maskingPartitionIds);
-    return reportLosses(List.copyOf(planner.listPartitionsWithOutdatedSources()))
-        .thenApply(ignored -> plan);
+    return admin
+        .computeInBackground(() -> planner.createPlan(brokenChanges, maskingPartitionIds))
+        .thenCompose(plan ->
+            reportLosses(List.copyOf(planner.listPartitionsWithOutdatedSources()))
+                .thenApply(ignored -> plan));
   }
 
   private CompletableFuture<?> reportLosses(List<Integer> partitionIds) {

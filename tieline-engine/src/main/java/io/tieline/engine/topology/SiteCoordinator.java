@@ -1,7 +1,7 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeSchedule;
+import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
@@ -68,7 +68,8 @@ final class SiteCoordinator {
             .distinct()
             .toList();
     if (!destinationIds.isEmpty()) {
-      ChangeSteps.waitForAll(siteRelease, steps.waitForPhase(schedule.partitionIds(), Phase.ACTIVATED))
+      ChangeSteps.waitForAll(
+              siteRelease, steps.waitForPhase(schedule.partitionIds(), Phase.ACTIVATED))
           .thenCompose(ignored -> steps.enterPhase(destinationIds, Phase.RELEASED));
     }
   }

@@ -32,7 +32,11 @@ final class StateExporter {
   private record Departures(ChangeStatus change, DepartingReadings readings) {}
 
   private record Request(
-      int partitionId, PartitionState state, ChangeStatus change, int destinationId, int position) {}
+      int partitionId,
+      PartitionState state,
+      ChangeStatus change,
+      int destinationId,
+      int position) {}
 
   private final EventLoop loop;
   private final PartitionHost host;
@@ -125,8 +129,7 @@ final class StateExporter {
             request.destinationId());
   }
 
-  private WireWriter writeReply(
-      Request request, List<HistoryReference> histories, long arrivalNs) {
+  private WireWriter writeReply(Request request, List<HistoryReference> histories, long arrivalNs) {
     ExportedStates.Chunk chunk = openExport(request).encodeChunk(request.position(), histories);
     PartitionOwner owner = Objects.requireNonNull(host.findOwner(request.partitionId()));
     WireWriter reply =

@@ -192,7 +192,7 @@ public final class TopologyEditor {
                 .waitForDuration(
                     attempt == 0 ? 0 : admin.getLoop().getRandom().nextLong(MAX_BACKOFF_NS))
                 .thenCompose(ignored -> queryTopology(queries))
-                .thenApply(planner)
+                .thenCompose(current -> admin.computeInBackground(() -> planner.apply(current)))
                 .thenCompose(plan ->
                     commitPlanOnce(plan)
                         .thenCompose(change -> waitUntilFinished(plan, change))
@@ -316,10 +316,13 @@ public final class TopologyEditor {
 
   private static CompletableFuture<Boolean> stageEdit(
       PartitionClient preparer, ChangeStatus change, PartitionEdit edit) {
-    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
-    for (byte[] command : ChangeCommands.encodeEdit(change, edit)) {
-      result = result.thenCompose(ignored -> preparer.submitCommand(edit.partitionId(), command));
-    }
-    return result;
+    return preparer
+        .getAdmin()
+        .computeInBackground(() -> ChangeCommands.encodeEdit(change, edit))
+        .thenCompose(commands ->
+            AdminClient.runInLanes(
+                commands.iterator(),
+                1,
+                command -> preparer.submitCommand(edit.partitionId(), command)));
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -183,6 +184,15 @@ public final class AdminClient {
     CompletableFuture<T> result = new CompletableFuture<>();
     runAttempt(action, attempt, 0, loop.getNowNs() + retryTimeoutNs, result);
     return result;
+  }
+
+  /** Runs {@code task} as {@link EventLoop#runInBackground} does, and completes on the loop. */
+  public <T> CompletableFuture<T> computeInBackground(Supplier<T> task) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    CompletableFuture<Boolean> start = new CompletableFuture<>();
+    CompletableFuture<T> computed = start.thenApply(ignored -> task.get());
+    loop.runInBackground(() -> start.complete(true), () -> done.complete(true));
+    return done.thenCompose(ignored -> computed);
   }
 
   /** Completes after {@code durationNs}. */

@@ -338,7 +338,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     groups.markOutdated(view);
   }
 
-  /** Withholds the views that are mixed since {@code former}'s graph was replaced, or just before. */
+  /**
+   * Withholds the views that are mixed since {@code former}'s graph was replaced, or just before.
+   */
   void withholdMixedViews(OwnedRowTable former) {
     ViewTable views = graph.getViews();
     ViewTable formerViews = former.graph.getViews();

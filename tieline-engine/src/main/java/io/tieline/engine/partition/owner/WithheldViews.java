@@ -1,9 +1,9 @@
 package io.tieline.engine.partition.owner;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 
 /**

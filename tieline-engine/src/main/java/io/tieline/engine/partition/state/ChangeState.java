@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import java.util.stream.IntStream;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeProgress;
@@ -27,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
