@@ -69,8 +69,7 @@ final class Leader {
             ? earlierLineage
             : earlierLineage.withFork(
                 lastEntry, group.getTerm(), group.election.getApprovedRegisterNumber());
-    boolean seeded = log.getLastPosition().term() == GroupEpoch.getFirstTerm(group.getEpoch());
-    if ((seeded || !continuesHistory) && log.getLastIndex() > 0) {
+    if (!continuesHistory && log.getLastIndex() > 0) {
       // It precedes the configuration, so no voter joins with a log that lacks it.
       ByteBuffer payload =
           Discontinuity.create(context.loop.getRandom(), group).write(new WireWriter()).toBuffer();
