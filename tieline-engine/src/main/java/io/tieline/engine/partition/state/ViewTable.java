@@ -207,7 +207,8 @@ public final class ViewTable {
         return false;
       }
     }
-    return true;
+    return !(parameters.hasReportIntervals() || oldViews.parameters.hasReportIntervals())
+        || listParameters(view).equals(oldViews.listParameters(oldView));
   }
 
   /** Empties the row of a remote input, which a {@link Partial} has superseded. */
