@@ -32,7 +32,7 @@ final class StreamCompactor {
   private static final int MAX_UNSEALED_BYTES = 256 << 10;
 
   private static final int MAX_UNSEALED_AGE_MS = 600_000;
-  private static final int MAX_SEAL_BYTES = 8 << 20;
+  private static final int MAX_SEAL_BYTES = 2 << 20;
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
   private static final int FAN_IN = 8;
 
@@ -75,7 +75,7 @@ final class StreamCompactor {
   private boolean sealRows(RecordStream stream) {
     List<RecordStream.Batch> batches = stream.listBatches();
     if (batches.isEmpty()
-        || (stream.getUnsealedBytes() < loop.varyConstant(MAX_UNSEALED_BYTES, 500, 50_000)
+        || (stream.getUnsealedBytes() < loop.varyConstant(MAX_UNSEALED_BYTES, 100, 10_000)
             && replica.getMedianWallClockMs() - batches.getFirst().savedMs()
                 < MAX_UNSEALED_AGE_MS)) {
       return false;

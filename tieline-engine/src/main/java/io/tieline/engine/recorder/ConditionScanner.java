@@ -55,6 +55,9 @@ final class ConditionScanner {
   /** Those in which such a source was reporting, so that it may soon leave the condition. */
   private final BitSet activeViews = new BitSet();
 
+  /** By view: the version with which {@link #verifyView} last saw it. */
+  private final long[] verifiedVersions;
+
   private final ScannedView scanned = new ScannedView();
   private final List<Transition> transitions = new ArrayList<>();
   private long triggerMask;
@@ -77,6 +80,7 @@ final class ConditionScanner {
             .forEach(field -> triggerMask |= 1L << (RowLayout.FIRST_FIELD + field));
       }
     }
+    verifiedVersions = new long[views.getCount()];
     markedViews.set(0, views.getCount());
   }
 
@@ -119,6 +123,11 @@ final class ConditionScanner {
   }
 
   private void verifyView(int view) {
+    long version = views.getPublishedVersion(view);
+    if (verifiedVersions[view] == version) {
+      return;
+    }
+    verifiedVersions[view] = version;
     try {
       if (hasEndedSource(view)) {
         markedViews.set(view);
@@ -232,7 +241,8 @@ final class ConditionScanner {
     private long scanFeeds(ViewNode node, ViewPeriods periods) {
       int count = 0;
       FeedTable.Feed newestFeed = null;
-      for (int index = 0; index < node.sources().size(); index++) {
+      int sourceCount = row[RowLayout.UNREACHABLE_COUNT] == 0 ? 0 : node.sources().size();
+      for (int index = 0; index < sourceCount; index++) {
         FeedTable.Feed feed = findLostFeed(node.sources().getInt(index));
         if (feed != null) {
           count++;

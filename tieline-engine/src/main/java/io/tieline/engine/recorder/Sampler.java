@@ -169,9 +169,8 @@ final class Sampler {
             Math.max(0, finishedRows.size() - MAX_ENTRY_ROW_COUNT), finishedRows.size());
     taken.sort(Comparator.comparingLong(FinishedRow::series));
     encodedRows.reset();
-    taken.forEach(finished ->
-        RecordStream.writeRow(
-            encodedRows, finished.series(), finished.columns(), finished.columns().length));
+    taken.forEach(
+        finished -> RecordStream.writeRow(encodedRows, finished.series(), finished.columns()));
     Recording.encodeSamples(entry, nowMs, taken.size(), encodedRows);
     taken.clear();
   }

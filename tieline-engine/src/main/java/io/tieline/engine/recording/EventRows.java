@@ -1,5 +1,7 @@
 package io.tieline.engine.recording;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.recording.EventBatch.Period;
 import io.tieline.protocol.event.EventValues;
 import io.tieline.protocol.event.RecordedEvent;
 import io.tieline.runtime.wire.WireReader;
@@ -8,6 +10,7 @@ import io.tieline.store.Rows;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row of an event. Filters and reports read only the fixed columns, which hold a key in place
@@ -52,20 +55,16 @@ public final class EventRows {
   private static final int FIRST_TEXT = 13;
   private static final int BYTES_PER_COLUMN = 7;
 
-  /** The period that an event ends. Each value may be {@link Rows#ABSENT}. */
-  record Period(long startMs, long unknownMs, long sourceCount) {
-    static final Period NONE = new Period(Rows.ABSENT, Rows.ABSENT, Rows.ABSENT);
-  }
-
   /**
-   * {@code actor} is empty for an event of the partition, and {@code parent} unless of a source.
+   * The type of {@code actor} is empty for an event of the partition, and {@code parent} unless it
+   * is a source.
    */
-  record Draft(
+  record Content(
       String type,
-      String actor,
+      ActorAddress actor,
       String parent,
       long unixMs,
-      Period period,
+      @Nullable Period period,
       Map<String, Object> value) {}
 
   private EventRows() {}
@@ -83,8 +82,9 @@ public final class EventRows {
     return rows.get(row, RECORDED) - rows.get(row, DELAY);
   }
 
-  static void writeRow(WireWriter output, long number, int lineage, long recordedMs, Draft event) {
-    WireWriter text = new WireWriter(96).writeString(event.type()).writeString(event.actor());
+  static void addRow(Rows rows, long number, int lineage, long recordedMs, Content event) {
+    String actor = event.actor().type().isEmpty() ? "" : event.actor().toString();
+    WireWriter text = new WireWriter(96).writeString(event.type()).writeString(actor);
     EventValues.write(text.writeString(event.parent()), event.value());
     long[] columns = new long[FIRST_TEXT + Math.ceilDiv(text.getLength(), BYTES_PER_COLUMN)];
     columns[RECORDED] = recordedMs;
@@ -93,24 +93,19 @@ public final class EventRows {
     columns[LINEAGE] = lineage;
     columns[DELAY] = recordedMs - event.unixMs();
     columns[TYPE_KEY] = computeKey(event.type());
-    columns[ACTOR_TYPE_KEY] =
-        computeKey(
-            event.actor().isEmpty()
-                ? "site"
-                : event.actor().substring(0, event.actor().indexOf('/')));
-    columns[ACTOR_KEY] = event.actor().isEmpty() ? Rows.ABSENT : computeKey(event.actor());
+    columns[ACTOR_TYPE_KEY] = computeKey(actor.isEmpty() ? "site" : event.actor().type());
+    columns[ACTOR_KEY] = actor.isEmpty() ? Rows.ABSENT : computeKey(actor);
     columns[PARENT_KEY] = event.parent().isEmpty() ? Rows.ABSENT : computeKey(event.parent());
     Period period = event.period();
-    columns[DURATION] =
-        period.startMs() == Rows.ABSENT ? Rows.ABSENT : event.unixMs() - period.startMs();
-    columns[UNKNOWN] = period.unknownMs();
-    columns[SOURCE_COUNT] = period.sourceCount();
+    columns[DURATION] = period == null ? Rows.ABSENT : event.unixMs() - period.startMs();
+    columns[UNKNOWN] = period == null ? Rows.ABSENT : period.unknownMs();
+    columns[SOURCE_COUNT] = period == null ? Rows.ABSENT : period.sourceCount();
     columns[TEXT_LENGTH] = text.getLength();
     for (int index = 0; index < text.getLength(); index++) {
       columns[FIRST_TEXT + index / BYTES_PER_COLUMN] |=
           Byte.toUnsignedLong(text.getArray()[index]) << getShift(index);
     }
-    RecordStream.writeRow(output, number >> SERIES_SHIFT, columns, columns.length);
+    rows.addRow(number >> SERIES_SHIFT, columns);
   }
 
   private static int getShift(int textIndex) {

@@ -19,12 +19,17 @@ import java.util.List;
 public final class RecordStream {
   /** Immutable rows in the order of a segment. Any thread may read them. */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Batch(long firstNumber, int rowCount, long savedMs, byte[] bytes) {
+  public record Batch(
+      Segment.Kind kind, long firstNumber, int rowCount, long savedMs, byte[] bytes) {
     public long getLastNumber() {
       return firstNumber + rowCount - 1;
     }
 
     public void readRows(Rows output) {
+      if (kind == Segment.Kind.EVENTS) {
+        EventBatch.readRows(this, output);
+        return;
+      }
       WireReader input = new WireReader(bytes);
       long[] columns = new long[0];
       for (int row = 0; row < rowCount; row++) {
@@ -32,8 +37,7 @@ public final class RecordStream {
         int columnCount = input.readCount();
         columns = columns.length == columnCount ? columns : new long[columnCount];
         for (int column = 0; column < columnCount; column++) {
-          long value = input.readSignedVarLong();
-          columns[column] = value == 0 ? Rows.ABSENT : value > 0 ? value - 1 : value;
+          columns[column] = readValue(input);
         }
         output.addRow(series, columns);
       }
@@ -62,13 +66,23 @@ public final class RecordStream {
     this.kind = kind;
   }
 
-  /** Appends one row to the bytes of a {@link Batch}. An absent value takes one byte. */
-  public static void writeRow(WireWriter output, long series, long[] columns, int columnCount) {
-    output.writeVarLong(series).writeVarLong(columnCount);
-    for (int column = 0; column < columnCount; column++) {
-      long value = Math.min(columns[column], Long.MAX_VALUE - 1);
-      output.writeSignedVarLong(value == Rows.ABSENT ? 0 : value >= 0 ? value + 1 : value);
+  /** Appends one row to the bytes of a {@link Batch} of samples. */
+  public static void writeRow(WireWriter output, long series, long[] columns) {
+    output.writeVarLong(series).writeVarLong(columns.length);
+    for (long value : columns) {
+      writeValue(output, value);
     }
+  }
+
+  /** {@link Rows#ABSENT} takes one byte. */
+  static WireWriter writeValue(WireWriter output, long value) {
+    return output.writeSignedVarLong(
+        value == Rows.ABSENT ? 0 : value >= 0 ? Math.max(value, value + 1) : value);
+  }
+
+  static long readValue(WireReader input) {
+    long value = input.readSignedVarLong();
+    return value == 0 ? Rows.ABSENT : value > 0 ? value - 1 : value;
   }
 
   /** Returns all rows of {@code batches}, in the order of a segment. */
@@ -101,7 +115,7 @@ public final class RecordStream {
   }
 
   void appendBatch(int rowCount, long savedMs, byte[] bytes) {
-    addBatch(new Batch(lastNumber + 1, rowCount, savedMs, bytes));
+    addBatch(new Batch(kind, lastNumber + 1, rowCount, savedMs, bytes));
     lastNumber += rowCount;
   }
 
@@ -141,7 +155,11 @@ public final class RecordStream {
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       addBatch(
           new Batch(
-              input.readVarLong(), input.readVarInt(), input.readVarLong(), input.readBytes()));
+              kind,
+              input.readVarLong(),
+              input.readVarInt(),
+              input.readVarLong(),
+              input.readBytes()));
     }
   }
 }

@@ -1,8 +1,7 @@
 package io.tieline.engine.recording;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.recording.EventRows.Draft;
-import io.tieline.engine.recording.EventRows.Period;
+import io.tieline.engine.recording.EventBatch.Period;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.event.EventValues;
 import io.tieline.runtime.wire.WireReader;
@@ -11,7 +10,6 @@ import io.tieline.store.CatalogEdit;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +54,7 @@ public final class Recording {
   private final RecordStream samples = new RecordStream(Segment.Kind.SAMPLES);
   private final SortedMap<String, SourcePeriods> sourcePeriods = new TreeMap<>();
   private final Map<ActorAddress, ViewPeriods> viewPeriods = new LinkedHashMap<>();
-  private final List<Draft> drafts = new ArrayList<>();
+  private final EventBatch batch = new EventBatch();
 
   /** Changes whenever events may have been lost, so that their numbers may be used again. */
   private int lineage;
@@ -67,8 +65,11 @@ public final class Recording {
 
   public static WireWriter encodeTransitions(
       WireWriter output, long nowMs, List<Transition> transitions) {
-    return startBody(output, Body.TRANSITIONS, nowMs)
-        .writeList(transitions, (writer, transition) -> transition.write(writer));
+    startBody(output, Body.TRANSITIONS, nowMs);
+    for (int index = 0; index < transitions.size(); index++) {
+      transitions.get(index).write(index == 0 ? null : transitions.get(index - 1), output);
+    }
+    return output;
   }
 
   /** {@code rows} has {@code rowCount} rows of {@link RecordStream#writeRow}, in order. */
@@ -122,8 +123,7 @@ public final class Recording {
    */
   public void appendEvent(
       String type, @Nullable ActorAddress view, long unixMs, Map<String, Object> value) {
-    drafts.add(
-        new Draft(type, view == null ? "" : view.toString(), "", unixMs, Period.NONE, value));
+    batch.addEvent(type, "", view, null, unixMs, null, value);
     flushEvents(unixMs);
   }
 
@@ -132,10 +132,12 @@ public final class Recording {
     Body body = input.readEnum(Body.values());
     long nowMs = input.readVarLong();
     switch (body) {
-      case TRANSITIONS ->
-          input
-              .readList(Transition::read)
-              .forEach(transition -> applyTransition(transition, actors));
+      case TRANSITIONS -> {
+        for (Transition transition = null; input.hasRemaining(); ) {
+          transition = Transition.read(transition, input);
+          applyTransition(transition, actors);
+        }
+      }
       case SAMPLES ->
           samples.appendBatch(input.readVarInt(), nowMs, input.readRaw(input.getRemaining()));
     }
@@ -164,11 +166,11 @@ public final class Recording {
     }
     if (kind == Transition.Kind.START) {
       periods.addSource(handle, unixMs);
-      addDraft(transition, source, unixMs, Period.NONE);
+      addEvent(transition, source, unixMs, null);
     } else if (kind == Transition.Kind.END) {
       long startMs = periods.getStartMs(handle);
       long endMs = Math.max(unixMs, startMs);
-      addDraft(
+      addEvent(
           transition,
           source,
           endMs,
@@ -187,14 +189,14 @@ public final class Recording {
     } else if (transition.kind() == Transition.Kind.END) {
       Long startMs = periods.startsMs.remove(transition.name());
       if (startMs != null) {
-        addDraft(
+        addEvent(
             transition,
             view,
             Math.max(transition.unixMs(), startMs),
             new Period(startMs, Rows.ABSENT, Rows.ABSENT));
       }
     } else if (periods.startsMs.putIfAbsent(transition.name(), transition.unixMs()) == null) {
-      addDraft(transition, view, transition.unixMs(), Period.NONE);
+      addEvent(transition, view, transition.unixMs(), null);
     }
   }
 
@@ -210,47 +212,32 @@ public final class Recording {
     if (!transition.name().isEmpty()) {
       value.put("feed", transition.name());
     }
-    drafts.add(
-        new Draft(
-            count > formerCount ? EventRows.FEED_LOST_TYPE : EventRows.FEED_RESTORED_TYPE,
-            transition.view().toString(),
-            "",
-            unixMs,
-            formerCount == 0
-                ? Period.NONE
-                : new Period(periods.countChangeMs, Rows.ABSENT, formerCount),
-            value));
+    batch.addEvent(
+        count > formerCount ? EventRows.FEED_LOST_TYPE : EventRows.FEED_RESTORED_TYPE,
+        "",
+        transition.view(),
+        null,
+        unixMs,
+        formerCount == 0 ? null : new Period(periods.countChangeMs, Rows.ABSENT, formerCount),
+        value);
     periods.unreachableCount = count;
     periods.countChangeMs = unixMs;
   }
 
-  private void addDraft(Transition transition, ActorAddress actor, long unixMs, Period period) {
+  private void addEvent(
+      Transition transition, ActorAddress actor, long unixMs, @Nullable Period period) {
     String suffix =
         transition.kind() == Transition.Kind.START ? EventRows.START_SUFFIX : EventRows.END_SUFFIX;
-    String parent = actor.equals(transition.view()) ? "" : transition.view().toString();
-    drafts.add(
-        new Draft(
-            transition.name() + suffix,
-            actor.toString(),
-            parent,
-            unixMs,
-            period,
-            transition.value()));
+    ActorAddress parent = transition.argument() == Transition.NO_SOURCE ? null : transition.view();
+    batch.addEvent(transition.name(), suffix, actor, parent, unixMs, period, transition.value());
   }
 
-  /** Appends the drafts as one batch. The recorded time never falls, so the rows are in order. */
+  /** Appends the collected events. The recorded time never falls, so the rows are in order. */
   private void flushEvents(long nowMs) {
-    if (drafts.isEmpty()) {
-      return;
+    if (batch.getCount() > 0) {
+      lastRecordedMs = Math.max(lastRecordedMs, nowMs);
+      events.appendBatch(batch.getCount(), lastRecordedMs, batch.takeBytes(lineage));
     }
-    lastRecordedMs = Math.max(lastRecordedMs, nowMs);
-    WireWriter rows = new WireWriter();
-    long number = events.getLastNumber();
-    for (Draft draft : drafts) {
-      EventRows.writeRow(rows, ++number, lineage, lastRecordedMs, draft);
-    }
-    events.appendBatch(drafts.size(), lastRecordedMs, rows.toByteArray());
-    drafts.clear();
   }
 
   /** Returns whether a step of the owner time is so long that silence after it proves nothing. */
@@ -268,7 +255,7 @@ public final class Recording {
     long unreachableCount =
         viewPeriods.values().stream().mapToLong(ViewPeriods::getUnreachableCount).sum();
     Period period = new Period(startMs, Rows.ABSENT, Math.max(0, sourceCount - unreachableCount));
-    drafts.add(new Draft(EventRows.GAP_TYPE, "", "", lastGapEndMs, period, Map.of()));
+    batch.addEvent(EventRows.GAP_TYPE, "", null, null, lastGapEndMs, period, Map.of());
     flushEvents(endMs);
   }
 

@@ -6,6 +6,7 @@ import io.tieline.protocol.event.EventValues;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A difference between an actor and its recorded state, which the owner has found and logs.
@@ -34,16 +35,25 @@ public record Transition(
     UNREACHABLE_COUNT
   }
 
-  public void write(WireWriter output) {
-    MapCodec.writeAddress(output.writeVarLong(kind.ordinal()).writeString(name), view);
+  private static final Kind[] KINDS = Kind.values();
+
+  /** Omits the name and the view if {@code previous} has them too. */
+  void write(@Nullable Transition previous, WireWriter output) {
+    boolean repeats = previous != null && previous.name.equals(name) && previous.view.equals(view);
+    output.writeVarLong(kind.ordinal()).writeBoolean(repeats);
+    if (!repeats) {
+      MapCodec.writeAddress(output.writeString(name), view);
+    }
     EventValues.write(output.writeSignedVarLong(argument).writeVarLong(unixMs), value);
   }
 
-  static Transition read(WireReader input) {
+  static Transition read(@Nullable Transition previous, WireReader input) {
+    Kind kind = input.readEnum(KINDS);
+    Transition repeated = input.readBoolean() ? previous : null;
     return new Transition(
-        input.readEnum(Kind.values()),
-        input.readString(),
-        MapCodec.readAddress(input),
+        kind,
+        repeated == null ? input.readString() : repeated.name,
+        repeated == null ? MapCodec.readAddress(input) : repeated.view,
         (int) input.readSignedVarLong(),
         input.readVarLong(),
         EventValues.read(input));

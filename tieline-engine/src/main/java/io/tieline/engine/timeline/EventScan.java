@@ -114,8 +114,12 @@ final class EventScan {
         return;
       }
       if (nextNumber >= batch.firstNumber() && nextNumber <= batch.getLastNumber()) {
-        batch.readRows(rows.clear());
-        visitRows();
+        if (batch.savedMs() < fromMs) {
+          nextNumber = step < 0 ? 0 : batch.getLastNumber() + 1;
+        } else {
+          batch.readRows(rows.clear());
+          visitRows();
+        }
       }
     }
   }

@@ -37,8 +37,9 @@ public final class EventValues {
   }
 
   public static Map<String, Object> read(WireReader input) {
-    Map<String, Object> value = new LinkedHashMap<>();
-    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+    int count = input.readCount();
+    Map<String, Object> value = count == 0 ? Map.of() : new LinkedHashMap<>();
+    for (int remaining = count; remaining > 0; remaining--) {
       value.put(input.readString(), readMember(input));
     }
     return value;

@@ -6,6 +6,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.fault.FaultInjector;
 import io.tieline.testkit.simulation.fault.FaultKind;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.EventChecker;
 import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import io.tieline.testkit.simulation.oracle.StoreChecker;
 import io.tieline.testkit.simulation.oracle.Violation;
@@ -86,6 +87,7 @@ public final class Simulation implements SeedRun {
     faults.scheduleFaults(scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
     world.runFor(phaseNs);
     long recoveryNs = checkRecovery();
+    EventChecker.checkEvents(cluster);
     StoreChecker stores = new StoreChecker(cluster);
     stores.checkStores(Collections.disjoint(scenario.faultKinds(), KINDS_WITHOUT_RULES));
     if (world.getRandom().nextInt(4) == 0

@@ -110,7 +110,7 @@ public final class SampleBenchmark {
           meterCount);
       setField(columns, 4, 226_000, 500, 1_000);
       setField(columns, 5, 234_000, 500, 1_000);
-      RecordStream.writeRow(rows, series, columns, columns.length);
+      RecordStream.writeRow(rows, series, columns);
     }
     WireWriter entry = new WireWriter().writeByte(EntryType.RECORDING.ordinal());
     Recording.encodeSamples(entry, columns[SampleRows.END], views.length, rows);

@@ -2,6 +2,7 @@ package io.tieline.testkit.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.timeline.Report;
@@ -114,9 +115,8 @@ class EventLogTest {
 
     assertThat(page.gap()).isTrue();
     assertThat(page.events().getFirst().unixMs()).isGreaterThan(fixture.getWallClockMs() - 115_000);
-    // Each partition expires its own segments, and the report has the latest of their times.
-    assertThat(computeReport(fixture).retainedFromUnixMs - page.events().getFirst().unixMs())
-        .isBetween(-1_000L, 8_000L);
+    assertThat(computeReport(fixture).retainedFromUnixMs)
+        .isCloseTo(page.events().getFirst().unixMs(), within(1_000L));
     assertThat(readPage(fixture, METER_EVENTS.withCursor(page.nextCursor())).gap()).isFalse();
   }
 

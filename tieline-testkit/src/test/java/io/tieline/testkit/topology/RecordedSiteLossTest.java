@@ -20,8 +20,8 @@ final class RecordedSiteLossTest {
   private static final long MS = 1_000_000;
   private static final EventQuery QUERY = EventQuery.ALL.withLimit(10_000);
 
-  /** With these constants, the streams are sealed at a few kilobytes. */
-  private final SiteLossFixture fixture = new SiteLossFixture(1, 46);
+  /** With these constants, the streams are sealed at under 200 bytes. */
+  private final SiteLossFixture fixture = new SiteLossFixture(1, 431);
 
   private final SimulatedCluster cluster = fixture.cluster;
 
