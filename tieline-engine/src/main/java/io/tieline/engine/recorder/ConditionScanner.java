@@ -321,7 +321,7 @@ final class ConditionScanner {
       }
       if (!recorded
           && !source.isReporting()
-          && graph.getWallClockMs() < observedSinceMs + graph.getSettings().silentAfterMs()) {
+          && graph.getWallClockMs() < observedSinceMs + graph.getSilenceTimeoutMs(handle)) {
         // Its silence may be that of its feed or of this partition.
         deferredViews.set(view);
         return false;

@@ -64,6 +64,22 @@ class EventLogTest {
   }
 
   @Test
+  void aSlowMeterHasItsOwnTimeoutAfterAGap() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    fixture.reportIntervalsS.put("M10", 10);
+    fixture.applyTopology();
+    EventFollower follower = new EventFollower(fixture.cluster, "a", METER_EVENTS);
+    fixture.silentMeters.set(10);
+    fixture.cluster.listNodes("b").forEach(SimulatedNode::kill);
+    fixture.runForMs(30_000);
+    fixture.cluster.listNodes("b").forEach(SimulatedNode::start);
+    fixture.runForMs(20_000);
+    assertThat(follower.events).isEmpty();
+    fixture.runForMs(20_000);
+    assertThat(describeEvents(follower.events)).containsExactly("outage_start meter/M10");
+  }
+
+  @Test
   void aRollbackIsAGapAfterWhichNoEventIsSkipped() {
     QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
     List<SimulatedNode> nodes = fixture.cluster.listNodes("b");

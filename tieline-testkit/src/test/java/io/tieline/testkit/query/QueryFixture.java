@@ -56,6 +56,7 @@ final class QueryFixture {
   /** These report 0 V together with their power. */
   final BitSet zeroVoltageMeters = new BitSet();
 
+  final Map<String, Integer> reportIntervalsS = new HashMap<>();
   final BitSet removedMeters = new BitSet();
   final BitSet stoppedGateways = new BitSet();
   final BitSet backfillingGateways = new BitSet();
@@ -119,7 +120,9 @@ final class QueryFixture {
         IntStream.range(10 * index, 10 * index + 10)
             .filter(meter -> !removedMeters.get(meter))
             .mapToObj(meter -> "M" + meter)
-            .toList());
+            .toList(),
+        false,
+        reportIntervalsS);
   }
 
   QueryFixture startGateways() {

@@ -267,6 +267,10 @@ public final class ActorGraph {
     return timeoutMs > settings.silentAfterMs() ? timeoutMs : 0;
   }
 
+  public long getSilenceTimeoutMs(int handle) {
+    return Math.max(settings.silentAfterMs(), getExtendedTimeoutMs(handle));
+  }
+
   public ActorAddress getSourceAddress(int handle) {
     return new ActorAddress(
         types.getSchema(sources.getTypeIndex(handle)).name(), sources.getId(handle));

@@ -29,7 +29,6 @@ final class SourceStatuses {
   private final SourceTable sources;
   private final ViewTable views;
   private final SourceCursor source;
-  private final long silentAfterMs;
   private final StatusSweep sweep;
   int activeCount;
 
@@ -45,7 +44,6 @@ final class SourceStatuses {
     views = graph.getViews();
     sweep = sources.sweep;
     source = new SourceCursor(sources, graph.types);
-    silentAfterMs = graph.getSettings().silentAfterMs();
   }
 
   /** Returns the status of a source whose current event just came from {@code feed}. */
@@ -153,7 +151,8 @@ final class SourceStatuses {
       }
       long deadlineMs = getDeadlineMs(handle);
       if (deadlineMs <= timeMs) {
-        boolean reporting = sources.getReportMs(handle) + getTimeoutMs(handle) > timeMs;
+        boolean reporting =
+            sources.getReportMs(handle) + graph.getSilenceTimeoutMs(handle) > timeMs;
         changeStatus(handle, REPORTING, SILENT | (reporting ? REPORTING : 0), version);
         deadlineMs = getDeadlineMs(handle);
       }
@@ -178,15 +177,11 @@ final class SourceStatuses {
   private long getDeadlineMs(int handle) {
     long metadata = sources.rows[handle * sources.stride + SourceTable.METADATA];
     if ((metadata & SILENT) == 0) {
-      return sources.identities.getActivityMs(handle) + getTimeoutMs(handle);
+      return sources.identities.getActivityMs(handle) + graph.getSilenceTimeoutMs(handle);
     }
     return (metadata & REPORTING) != 0
-        ? sources.getReportMs(handle) + getTimeoutMs(handle)
+        ? sources.getReportMs(handle) + graph.getSilenceTimeoutMs(handle)
         : Long.MAX_VALUE;
-  }
-
-  private long getTimeoutMs(int handle) {
-    return Math.max(silentAfterMs, graph.getExtendedTimeoutMs(handle));
   }
 
   /** Applies the records of a {@link EntryType#TICK} entry. */
