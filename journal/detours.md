@@ -41,3 +41,9 @@ so every site was fresh again within 1.7 s. There was no run without detours on 
 | Both directions, TLS | 675, 769 | 175, 192 |
 | One direction, TLS | 560, 605 | 326, 171 |
 | Both and one, with 24 nodes on the same cores | 1,313 and 940 | 477 and 471; 396 and 451 before the faults |
+
+## Links try the transit first
+
+A link waited for the verdict that all three nodes of a site were unreachable. A silent link now redials through the transit as soon as one ping is overdue; if the site then answers, it returns at once.
+In the simulator a region's highest age after a cut fell from 1,617-1,681 ms to 1,313-1,360 ms, in three phases of the pings. Its usual age is 300 ms, so **a cut pair of sites still makes views stale for about 0.3 s**.
+The rest is the detection, the dial through two hops and the subscription. Avoiding it would need a second, idle link through a transit for every pair of nodes, which was not built.

@@ -84,6 +84,11 @@ final class SiteMonitor implements ConnectionListener {
     return !candidates.isEmpty() && !responsive && nowNs - healthChangeNs > timeoutNs && isSilent();
   }
 
+  /** Returns whether a reply is overdue on an open connection, and no dial has replaced it. */
+  boolean hasTimedOut() {
+    return connection != null && loop.getNowNs() > replyDeadlineNs;
+  }
+
   private boolean isSilent() {
     return connection == null || loop.getNowNs() > replyDeadlineNs;
   }

@@ -50,11 +50,21 @@ final class SiteRoute {
   }
 
   Connection connectNode(NodeInfo target, Service service, ConnectionListener listener) {
+    // A link redials several times a second while it is silent, so it need not wait for the verdict.
+    boolean usesTransit = detoured || (service == Service.LINK && isSuspected());
     RoutedConnection connection =
         new RoutedConnection(
-            loop, target, detoured ? transit : null, service, listener, connections::remove);
+            loop, target, usesTransit ? transit : null, service, listener, connections::remove);
     connections.add(connection);
     return connection;
+  }
+
+  private boolean isSuspected() {
+    return monitor.hasTimedOut() && transit != null && isOfferStable();
+  }
+
+  private boolean isOfferStable() {
+    return loop.getNowNs() - offerStartNs >= MIN_OFFER_DURATION_NS;
   }
 
   /** Re-evaluates the path. {@code transits} are the nodes that offer the site, best first. */
@@ -65,7 +75,7 @@ final class SiteRoute {
     }
     transit = bestTransit;
     if (bestTransit != null && monitor.isUnreachable()) {
-      if (!detoured && loop.getNowNs() - offerStartNs >= MIN_OFFER_DURATION_NS) {
+      if (!detoured && isOfferStable()) {
         detoured = true;
         loop.getLog()
             .logWarning(
@@ -91,6 +101,6 @@ final class SiteRoute {
       // A direct connection that works again is kept: replacing it would gain nothing.
       return isDetoured() && !monitor.isResponsive();
     }
-    return !detoured || (isDetoured() && !transits.contains(usedTransit));
+    return (!detoured && !isSuspected()) || (isDetoured() && !transits.contains(usedTransit));
   }
 }

@@ -76,6 +76,16 @@ final class DetourTest {
     traffic.stopAndCheckCounts();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70, 140})
+  void linksResumeSoonAfterAPairIsCut(int phaseMs) {
+    grid.world.runFor(phaseMs * MS);
+    blockDirection(HOME, REMOTE);
+    blockDirection(REMOTE, HOME);
+    grid.world.runFor(1_300 * MS);
+    checkFreshness(2 * SECOND);
+  }
+
   @Test
   void lookupsAndExplanationsCrossACutPair() {
     Node node = grid.cluster.listNodes(HOME).getLast().getNode();
