@@ -50,7 +50,8 @@ final class SiteRoute {
   }
 
   Connection connectNode(NodeInfo target, Service service, ConnectionListener listener) {
-    // A link redials several times a second while it is silent, so it need not wait for the verdict.
+    // A link redials several times a second while it is silent, so it need not wait for the
+    // verdict.
     boolean usesTransit = detoured || (service == Service.LINK && isSuspected());
     RoutedConnection connection =
         new RoutedConnection(

@@ -56,13 +56,13 @@ final class ReplicaSetTest {
   @Test
   void followersDivideThePartitionsOfAFailedLeader() {
     GridFixture grid = startWithOneLeader(1, 3);
-    grid.world.runFor(2 * SECOND);
+    grid.world.runFor(3 * SECOND);
 
     grid.cluster.getNode("site-a-1").kill();
     grid.world.runFor(SECOND);
 
     assertThat(grid.collectStatus().sites().getFirst().nodes().subList(1, 3))
-        .allSatisfy(node -> assertThat(node.ownedCount()).isBetween(2L, 4L));
+        .allSatisfy(node -> assertThat(node.ownedCount()).isEqualTo(3L));
   }
 
   @Test

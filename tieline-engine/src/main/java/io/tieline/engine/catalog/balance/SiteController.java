@@ -81,6 +81,7 @@ public final class SiteController {
   private final ReplicationHost replication;
   private final Catalog catalog;
   private final StatusCollector collector;
+  private final SuccessorAssigner successorAssigner;
   private final Timer timer;
   private final Map<Integer, Transfer> lastTransfers = new HashMap<>();
   private final Map<Integer, Ownership> ownerships = new HashMap<>();
@@ -102,6 +103,7 @@ public final class SiteController {
     this.replication = replication;
     this.catalog = catalog;
     collector = new StatusCollector(server, control, directory);
+    successorAssigner = new SuccessorAssigner(directory, server, control, replication);
     server.register(RECONCILE_METHOD, Role.NODE, this::handleReconcile);
     timer = loop.createTimer(this::startRound);
     timer.scheduleBy(loop.getNowNs());
@@ -143,6 +145,7 @@ public final class SiteController {
           new Ownership(owner == null ? "" : owner.nodeName(), loop.getNowNs()),
           (known, seen) -> known.nodeName().equals(seen.nodeName()) ? known : seen);
     }
+    successorAssigner.assignSuccessors(site, termObserver);
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
     long featureLevel =
         Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));

@@ -41,7 +41,9 @@ final class SuccessorPlanner {
     this.formerSuccessors = formerSuccessors;
   }
 
-  /** Returns the successors by partition id. One without an owner or a usable follower has none. */
+  /**
+   * Returns the successors by partition id. One whose owner has not answered keeps its former one.
+   */
   static Map<Integer, String> planSuccessors(
       SiteMap site, SiteObserver observer, Map<Integer, String> formerSuccessors) {
     SuccessorPlanner planner = new SuccessorPlanner(site, observer, formerSuccessors);
@@ -63,6 +65,9 @@ final class SuccessorPlanner {
       }
     });
     owners.forEach(this::assignSuccessor);
+    site.partitions().stream()
+        .filter(group -> !owners.containsKey(group) && formerSuccessors.containsKey(group.id()))
+        .forEach(group -> successors.put(group.id(), formerSuccessors.get(group.id())));
   }
 
   private void assignSuccessor(PartitionInfo group, SiteObserver.Owner owner) {
@@ -99,7 +104,10 @@ final class SuccessorPlanner {
   private List<String> listCandidates(PartitionInfo group, SiteObserver.Owner owner) {
     return group.replicas().stream()
         .filter(name -> !name.equals(owner.nodeName()) && owner.replica().voters().contains(name))
-        .filter(name -> observer.isReady(name) && observer.isServing(name, group.id()))
+        // One late status must not cost a warm successor; the owner replaces one that lags.
+        .filter(name ->
+            (observer.isReady(name) && observer.isServing(name, group.id()))
+                || (name.equals(formerSuccessors.get(group.id())) && !observer.isDead(name)))
         .filter(name -> !observer.isSlow(name) && !site.drainingNodes().contains(name))
         .toList();
   }

@@ -162,17 +162,18 @@ class MovePlannerTest {
   }
 
   @Test
-  void aFailedSuccessorIsReplaced() {
-    SiteObserver observer = new SiteObserver(30 * SECOND);
+  void aSuccessorIsReplacedOnlyOnceItIsDead() {
+    SiteObserver observer = new SiteObserver(5 * SECOND);
     observer.recordRound(site, createStatuses(), 0);
     Map<Integer, String> successors = SuccessorPlanner.planSuccessors(site, observer, Map.of());
     Map<String, NodeStatus> statuses = createStatuses();
     statuses.remove("c");
 
     observer.recordRound(site, statuses, SECOND);
+    assertThat(SuccessorPlanner.planSuccessors(site, observer, successors)).isEqualTo(successors);
 
+    observer.recordRound(site, statuses, 5 * SECOND);
     assertThat(SuccessorPlanner.planSuccessors(site, observer, successors))
-        .hasSize(8)
         .doesNotContainValue("c");
   }
 
