@@ -82,6 +82,7 @@ public final class IngestRouter {
   private int abandonedIdCount;
   private int maxBufferedCount;
   private long nextFlushNs;
+  private volatile boolean backfillCongested;
 
   /** Creates a router with the default options, and a smaller buffer if the heap requires that. */
   public IngestRouter(EventLoop loop, Directory directory) {
@@ -202,6 +203,14 @@ public final class IngestRouter {
     return feedClosers.stream().anyMatch(FeedCloser::expectsAnswer);
   }
 
+  /**
+   * Returns whether further backfill would probably wait until its deadline. Any thread may call
+   * this.
+   */
+  public boolean isBackfillCongested() {
+    return backfillCongested;
+  }
+
   /** Returns the number of events that have no result yet. */
   public int getBufferedCount() {
     return bufferedCount;
@@ -270,15 +279,18 @@ public final class IngestRouter {
     updateBudgets();
     restoreReserve();
     boolean active = !feeds.isEmpty();
+    boolean congested = false;
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
         queue.verifyRoutes(false);
+        congested |= queue.isBackfillCongested();
         if (queue.hasWork()) {
           scheduleFlush(queue);
         }
         active = true;
       }
     }
+    backfillCongested = congested;
     if (active || !channels.isEmpty()) {
       scheduleTick(active ? ACTIVE_TICK_NS : IDLE_TICK_NS);
     }

@@ -38,6 +38,8 @@ final class PartitionQueue {
    */
   private static final long MAX_BACKFILL_PAUSE_NS = 320_000_000L;
 
+  private static final long MAX_BACKFILL_DELAY_NS = 300_000_000L;
+
   /** How long the search for an owner continues after the last use. */
   private static final long ACTIVE_NS = 2_000_000_000L;
 
@@ -76,6 +78,7 @@ final class PartitionQueue {
   private long currentResumeNs;
   private long backfillResumeNs;
   private long backfillPauseNs;
+  private long backfillAnswerNs = Long.MIN_VALUE / 2;
   private long activeUntilNs;
   private long nextSealNs;
 
@@ -227,6 +230,15 @@ final class PartitionQueue {
         || !unsentConfirmations.isEmpty()
         || !unsentClosures.isEmpty()
         || route.needsSearch();
+  }
+
+  /** Returns whether backfill is queued up for an owner that answers. */
+  boolean isBackfillCongested() {
+    Batch batch = waitingBatches.peek();
+    return batch != null
+        && batch.isBackfill()
+        && router.loop.getNowNs() - batch.oldestNs() > MAX_BACKFILL_DELAY_NS
+        && router.loop.getNowNs() - backfillAnswerNs < MAX_BACKFILL_PAUSE_NS;
   }
 
   boolean isActive() {
@@ -393,7 +405,10 @@ final class PartitionQueue {
     if (batch != null) {
       sentBatches.remove(number);
       window.onApplied(batch.getCount(), bufferedCount, router.loop.getNowNs());
-      backfillPauseNs /= batch.isBackfill() ? 2 : 1;
+      if (batch.isBackfill()) {
+        backfillPauseNs /= 2;
+        backfillAnswerNs = router.loop.getNowNs();
+      }
       if (!waitingBatches.isEmpty() || !openLanes.isEmpty()) {
         router.scheduleFlush(this);
       }
@@ -434,6 +449,7 @@ final class PartitionQueue {
 
   private void pauseBackfill() {
     long nowNs = router.loop.getNowNs();
+    backfillAnswerNs = nowNs;
     if (nowNs >= backfillResumeNs) {
       backfillPauseNs = Math.clamp(2 * backfillPauseNs, REFUSAL_PAUSE_NS, MAX_BACKFILL_PAUSE_NS);
       backfillResumeNs =

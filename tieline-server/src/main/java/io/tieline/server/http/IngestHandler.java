@@ -111,6 +111,12 @@ final class IngestHandler {
         request,
         body -> {
           RequestGuard.repeatCheck(request);
+          if (submission.backfill() && router.isBackfillCongested()) {
+            throw new HttpProblem(
+                503,
+                "overloaded",
+                "the node has other backfill queued; nothing of this body was saved");
+          }
           long startNs = NettyLoop.readClockNs();
           EventBuffer buffer = buffers.acquireBuffer(submission.layout().getFieldCount());
           Future<ParsedEvents> parsed =

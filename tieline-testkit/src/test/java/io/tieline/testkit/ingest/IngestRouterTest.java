@@ -55,6 +55,15 @@ class IngestRouterTest {
   }
 
   @Test
+  void backfillForASilentOwnerIsNoCongestion() {
+    ScriptedGateway backlog = new ScriptedGateway(cluster, router, "", true);
+    backlog.writeFor(200, "a1");
+    cluster.getNode("a-1").pause();
+    backlog.writeFor(3_000, "a1");
+    assertThat(router.isBackfillCongested()).isFalse();
+  }
+
+  @Test
   void findsASuccessorWithoutPollingTheReplicas() {
     gateway.writeFor(200, "a1");
     cluster.getNode("a-1").pause();
@@ -78,9 +87,11 @@ class IngestRouterTest {
     long frameCount = client.getSentFrameCount();
     backlog.writeFor(2_000, "a1");
     assertThat(client.getSentFrameCount() - frameCount).isLessThan(50);
+    assertThat(router.isBackfillCongested()).isTrue();
 
     local.refusesBackfill = false;
     backlog.writeFor(400);
+    assertThat(router.isBackfillCongested()).isFalse();
 
     assertThat(backlog.writes).allMatch(write -> write.result == SAVED);
   }
