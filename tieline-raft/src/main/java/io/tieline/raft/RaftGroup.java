@@ -92,7 +92,6 @@ final class RaftGroup implements Replica {
 
   void start(StateMachineFactory factory) {
     applier.start(factory.create(this));
-    snapshots.restoreRecoveredState();
   }
 
   void stop() {

@@ -11,9 +11,13 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -65,6 +69,7 @@ public final class ReplicationHost {
 
   /** Starts the replicas that the disk holds, and accepts connections. Call it once, first. */
   public void start() {
+    List<RaftGroup> started = new ArrayList<>();
     for (RecoveredGroup recovered : context.store.recover(SnapshotManager::findLoggedSnapshot)) {
       GroupMetadata metadata = GroupMetadata.decode(recovered.metadata());
       RaftGroup group = new RaftGroup(context, recovered.groupId(), metadata, recovered);
@@ -75,11 +80,25 @@ public final class ReplicationHost {
           context.store.deleteLog(recovered.groupId());
         }
       } else {
-        startGroup(group);
+        started.add(startGroup(group));
       }
     }
+    restoreRecoveredStates(started);
     context.network.listen();
     tickTimer.scheduleBy(context.clock.getNextTickNs());
+  }
+
+  private void restoreRecoveredStates(List<RaftGroup> started) {
+    Queue<Runnable> decoders = new ConcurrentLinkedQueue<>();
+    started.forEach(group -> decoders.add(group.snapshots.createRecoveryDecoder()));
+    Runnable worker =
+        () -> {
+          for (Runnable decoder = decoders.poll(); decoder != null; decoder = decoders.poll()) {
+            decoder.run();
+          }
+        };
+    context.loop.runInParallel(Collections.nCopies(context.loop.getParallelism(), worker));
+    started.forEach(group -> group.snapshots.restoreRecoveredState());
   }
 
   /**

@@ -81,6 +81,15 @@ final class SnapshotManager {
     return Configuration.read(input);
   }
 
+  /** Returns the part of {@link #restoreRecoveredState} that can run beside other groups'. */
+  Runnable createRecoveryDecoder() {
+    return recoveredState == null
+        ? () -> {}
+        : applier
+            .getStateMachine()
+            .createDecoder(applier.getAppliedIndex(), recoveredState.createDuplicate());
+  }
+
   void restoreRecoveredState() {
     if (recoveredState != null) {
       applier.getStateMachine().restoreSnapshot(applier.getAppliedIndex(), recoveredState);
@@ -170,11 +179,11 @@ final class SnapshotManager {
       captureListener.run();
       LogPosition position = log.getPosition(applier.getResumeIndex());
       writeSnapshot(log.getConfigurationAt(position.index()), output);
+      // The last section sees all bytes, so the worker also allocates the snapshot.
+      byte[][] data = new byte[1][];
+      output.writeLater(encoded -> data[0] = encoded.toByteArray());
       return capture ->
-          callback.accept(
-              logCheck.getAsBoolean()
-                  ? toSnapshot(position, capture.getBytes().toByteArray())
-                  : null);
+          callback.accept(logCheck.getAsBoolean() ? toSnapshot(position, data[0]) : null);
     });
   }
 

@@ -1,11 +1,11 @@
 package io.tieline.runtime.wire;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -14,11 +14,6 @@ import java.util.function.Consumer;
  * #encodeSections}. An instance is reusable, and keeps its memory.
  */
 public final class StateCapture {
-  /** Shorter copies are left to the garbage collector. */
-  private static final int MIN_POOLED_LENGTH = 16 << 10;
-
-  private static final int MAX_SPARE_COUNT = 12;
-
   private static final class Section {
     final int capturedOffset;
     final Consumer<WireWriter> writer;
@@ -35,8 +30,11 @@ public final class StateCapture {
   private final List<Section> sections = new ArrayList<>();
   private final Map<long[], long[]> copiesByOriginal = new IdentityHashMap<>();
 
-  /** Allocating megabytes for each capture would start marking cycles. Ordered by length. */
-  private final List<long[]> spareArrays = new ArrayList<>();
+  /** Allocating megabytes for each capture would start marking cycles. By length. */
+  private final TreeMap<Integer, ArrayDeque<long[]>> spareArrays = new TreeMap<>();
+
+  private long spareValueCount;
+  private long maxUsedValueCount;
 
   /** Returns the empty writer for the state. */
   public WireWriter startCapture() {
@@ -46,9 +44,16 @@ public final class StateCapture {
 
   /** Drops the references to the captured state. */
   public void endCapture() {
-    spareArrays.addAll(copiesByOriginal.values());
-    spareArrays.sort(Comparator.comparingInt(array -> array.length));
-    spareArrays.subList(0, Math.max(0, spareArrays.size() - MAX_SPARE_COUNT)).clear();
+    long usedValueCount = copiesByOriginal.values().stream().mapToLong(copy -> copy.length).sum();
+    maxUsedValueCount = Math.max(maxUsedValueCount, usedValueCount);
+    if (spareValueCount + usedValueCount > maxUsedValueCount * 3 / 2) {
+      spareArrays.clear();
+      spareValueCount = 0;
+    }
+    for (long[] copy : copiesByOriginal.values()) {
+      spareArrays.computeIfAbsent(copy.length, _ -> new ArrayDeque<>()).add(copy);
+    }
+    spareValueCount += usedValueCount;
     copiesByOriginal.clear();
     sections.clear();
   }
@@ -58,9 +63,7 @@ public final class StateCapture {
   }
 
   long[] copyValues(long[] values, int count) {
-    if (count < MIN_POOLED_LENGTH) {
-      return Arrays.copyOf(values, count);
-    }
+
     return copiesByOriginal.computeIfAbsent(
         values,
         _ -> {
@@ -71,15 +74,15 @@ public final class StateCapture {
   }
 
   private long[] takeArray(int minLength) {
-    for (int index = 0; index < spareArrays.size(); index++) {
-      if (spareArrays.get(index).length >= minLength) {
-        return spareArrays.remove(index);
-      }
+    Map.Entry<Integer, ArrayDeque<long[]>> spares = spareArrays.ceilingEntry(minLength);
+    if (spares == null || spares.getKey() / 4 > minLength) {
+      return new long[minLength + minLength / 8];
     }
-    if (!spareArrays.isEmpty()) {
-      spareArrays.removeLast();
+    if (spares.getValue().size() == 1) {
+      spareArrays.remove(spares.getKey());
     }
-    return new long[minLength + minLength / 8];
+    spareValueCount -= spares.getKey();
+    return spares.getValue().remove();
   }
 
   /** Produces {@link #getBytes}. It reads nothing that the state's owner changes. */

@@ -43,10 +43,7 @@ final class SourceIds {
   private int[] checksums = new int[0];
   private int count;
 
-  /** The first {@link #encodedCount} keys as a snapshot holds them. Keys are only appended. */
-  private byte[] encodedKeys = new byte[0];
-
-  private int encodedCount;
+  private EncodedKeys encodedKeys = new EncodedKeys(keys, 0);
 
   /** Handles plus one; 0 marks an empty bucket. At most three quarters full. */
   private int[] buckets = new int[16];
@@ -245,13 +242,13 @@ final class SourceIds {
   }
 
   void writeSnapshot(WireWriter output) {
-    output.writeBytes(getEncodedKeys());
+    EncodedKeys present = getEncodedKeys();
+    output.writeLater(section -> section.writeBytes(present.getBytes()));
   }
 
-  private byte[] getEncodedKeys() {
-    if (encodedCount != count) {
-      encodedKeys = IdCodec.encodeKeys(keys, keysLength);
-      encodedCount = count;
+  private EncodedKeys getEncodedKeys() {
+    if (encodedKeys.keysLength != keysLength) {
+      encodedKeys = new EncodedKeys(keys, keysLength);
     }
     return encodedKeys;
   }
@@ -259,7 +256,7 @@ final class SourceIds {
   /** Fills an empty instance. If {@code replaced} has the same ids, it takes its arrays. */
   void restoreSnapshot(WireReader input, int formatVersion, SourceIds replaced) {
     byte[] stored = input.readBytes();
-    if (formatVersion > 1 && Arrays.equals(stored, replaced.getEncodedKeys())) {
+    if (formatVersion > 1 && Arrays.equals(stored, replaced.getEncodedKeys().getBytes())) {
       keys = replaced.keys;
       keysLength = replaced.keysLength;
       keyOffsets = replaced.keyOffsets;
@@ -268,7 +265,6 @@ final class SourceIds {
       buckets = replaced.buckets;
       tags = replaced.tags;
       encodedKeys = replaced.encodedKeys;
-      encodedCount = count;
       return;
     }
     WireReader keyInput = formatVersion > 1 ? IdCodec.decodeKeys(stored) : new WireReader(stored);
@@ -326,7 +322,7 @@ final class SourceIds {
   long countMinHeapBytes() {
     return (long) Integer.BYTES * (keyOffsets.length + checksums.length + buckets.length)
         + keys.length
-        + encodedKeys.length
+        + encodedKeys.countBytes()
         + tags.length;
   }
 }
