@@ -324,7 +324,8 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
    */
   @Override
   public void runInBackground(Runnable task, Runnable callback) {
-    long maxDelayNs = random.nextInt(16) == 0 ? SLOW_TASK_DELAY_NS : TASK_DELAY_NS;
+    boolean slow = random.nextInt(16) == 0 && world.slowTasksEnabled;
+    long maxDelayNs = slow ? SLOW_TASK_DELAY_NS : TASK_DELAY_NS;
     long callbackDelayNs = random.nextLong(maxDelayNs);
     world.schedule(
         random.nextLong(maxDelayNs),

@@ -39,6 +39,7 @@ public final class SimulatedWorld {
 
   int frameLimitBytes = Connection.MAX_FRAME_BYTES;
   long maxHeapBytes = 4L << 30;
+  boolean slowTasksEnabled = true;
   BiConsumer<@Nullable SimulatedLoop, Runnable> taskRunner = (process, task) -> task.run();
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -137,6 +138,11 @@ public final class SimulatedWorld {
    */
   public void setTaskRunner(BiConsumer<@Nullable SimulatedLoop, Runnable> taskRunner) {
     this.taskRunner = taskRunner;
+  }
+
+  /** By default, one background task in 16 takes up to 600 ms. */
+  public void disableSlowTasks() {
+    slowTasksEnabled = false;
   }
 
   public void setFrameFilter(FrameFilter frameFilter) {

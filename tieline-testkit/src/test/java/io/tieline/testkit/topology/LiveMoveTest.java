@@ -45,6 +45,8 @@ final class LiveMoveTest {
   @ValueSource(longs = {1, 2})
   void aSiteMoves(long seed) {
     SiteLossFixture fixture = new SiteLossFixture(seed);
+    // The site is suspended while its checkpoints are encoded and decoded.
+    fixture.world.disableSlowTasks();
 
     checkLiveDuring(fixture.topology, fixture.startMove("a", "b"));
   }

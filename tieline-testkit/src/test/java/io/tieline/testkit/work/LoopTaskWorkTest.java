@@ -14,7 +14,7 @@ import org.junit.jupiter.api.TestFactory;
 /** No task of a node's event loop may do work in proportion to the size of a partition. */
 class LoopTaskWorkTest {
   /** The phases that still have a long task. The README lists the issue. */
-  private static final Set<String> KNOWN_FAILURES = Set.of("restart", "move", "split");
+  private static final Set<String> KNOWN_FAILURES = Set.of("restart", "split");
 
   @TestFactory
   @SuppressWarnings("unchecked")
