@@ -15,10 +15,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ public final class IngestRouter {
   final List<FeedCloser> feedClosers = new ArrayList<>();
 
   /** The start times of the look-ups that have outlived their request without any answer. */
-  final SequencedMap<Object, Long> overdueLookups = new LinkedHashMap<>();
+  final Map<Object, Long> overdueLookups = new LinkedHashMap<>();
 
   final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
@@ -165,7 +165,8 @@ public final class IngestRouter {
       return () -> {};
     }
     PartitionQueue queue = getQueue(partitionId);
-    PartitionQueue.TokenListener listener = (_, presence, _) -> callback.accept(presence);
+    PartitionQueue.TokenListener listener =
+        (replyingQueue, presence, token) -> callback.accept(presence);
     queue.requestToken(feedKey, listener);
     return () -> queue.removeTokenListener(feedKey, listener);
   }
@@ -397,9 +398,9 @@ public final class IngestRouter {
    * behind their first look-up, and keep the site too slow to answer either in time.
    */
   boolean hasOverdueLookups() {
-    while (!overdueLookups.isEmpty()
-        && loop.getNowNs() - overdueLookups.firstEntry().getValue() > MAX_LOOKUP_PAUSE_NS) {
-      overdueLookups.pollFirstEntry();
+    Iterator<Long> startsNs = overdueLookups.values().iterator();
+    while (startsNs.hasNext() && loop.getNowNs() - startsNs.next() > MAX_LOOKUP_PAUSE_NS) {
+      startsNs.remove();
     }
     return !overdueLookups.isEmpty();
   }

@@ -66,7 +66,7 @@ public final class StateCapture {
 
     return copiesByOriginal.computeIfAbsent(
         values,
-        _ -> {
+        original -> {
           long[] copy = takeArray(count);
           System.arraycopy(values, 0, copy, 0, count);
           return copy;
