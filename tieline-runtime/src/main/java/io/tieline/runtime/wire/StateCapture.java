@@ -51,7 +51,7 @@ public final class StateCapture {
       spareValueCount = 0;
     }
     for (long[] copy : copiesByOriginal.values()) {
-      spareArrays.computeIfAbsent(copy.length, _ -> new ArrayDeque<>()).add(copy);
+      spareArrays.computeIfAbsent(copy.length, length -> new ArrayDeque<>()).add(copy);
     }
     spareValueCount += usedValueCount;
     copiesByOriginal.clear();
