@@ -451,7 +451,8 @@ final class PartitionQueue {
     long nowNs = router.loop.getNowNs();
     backfillAnswerNs = nowNs;
     if (nowNs >= backfillResumeNs) {
-      backfillPauseNs = Math.clamp(2 * backfillPauseNs, REFUSAL_PAUSE_NS, MAX_BACKFILL_PAUSE_NS);
+      backfillPauseNs =
+          Math.min(Math.max(2 * backfillPauseNs, REFUSAL_PAUSE_NS), MAX_BACKFILL_PAUSE_NS);
       backfillResumeNs =
           nowNs + router.loop.getRandom().nextLong(backfillPauseNs / 2, backfillPauseNs);
     }
