@@ -32,6 +32,9 @@ public abstract class LinkCache implements RowTables, ViewSource {
   private static final long NODE_SILENCE_TIMEOUT_NS = 200_000_000L;
   private static final long CLIENT_SILENCE_TIMEOUT_NS = 300_000_000L;
 
+  /** A client whose routes all work visits its tables this often, instead of on each tick. */
+  private static final long SETTLED_CLIENT_CHECK_INTERVAL_NS = 250_000_000L;
+
   /** A leader whose partition has stopped publishes no rows. */
   private static final long SYNCHRONIZATION_TIMEOUT_NS = 1_000_000_000L;
 
@@ -60,6 +63,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
   private long tickDueNs;
 
   private Predicate<String> failedLeaderCheck = peerName -> false;
+  private long nextTableCheckNs;
   private long sleptNs;
   private boolean closed;
   private long synchronizationDeadlineNs = Long.MAX_VALUE;
@@ -312,6 +316,17 @@ public abstract class LinkCache implements RowTables, ViewSource {
       }
     }
     SubscriberConnection.sampleDelays(connections.values(), nowNs);
+    if (nowNs >= nextTableCheckNs
+        || !connections.values().stream().allMatch(connection -> connection.isHealthy(nowNs))) {
+      checkTables(nowNs);
+    }
+    if (!isAnsweringReads() || !tables.isEmpty() || !connections.isEmpty()) {
+      scheduleTick();
+    }
+  }
+
+  private void checkTables(long nowNs) {
+    nextTableCheckNs = nodeName.isEmpty() ? nowNs + SETTLED_CLIENT_CHECK_INTERVAL_NS : 0;
     for (CopyTable table : List.copyOf(tables.values())) {
       table.runMaintenance(nowNs);
       table.routeSelector.checkUpstream(nowNs);
@@ -321,9 +336,11 @@ public abstract class LinkCache implements RowTables, ViewSource {
         tables.remove(table.partitionId);
       }
     }
-    if (!isAnsweringReads() || !tables.isEmpty() || !connections.isEmpty()) {
-      scheduleTick();
-    }
+  }
+
+  /** Makes the next tick visit every table. */
+  void requestTableCheck() {
+    nextTableCheckNs = 0;
   }
 
   boolean isClosed() {

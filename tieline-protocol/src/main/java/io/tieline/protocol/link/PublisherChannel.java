@@ -13,6 +13,9 @@ final class PublisherChannel {
   private final Runnable statusListener;
   private final List<PublisherStream> streams = new ArrayList<>(1);
 
+  /** Whether every stream knows of changed proofs and is scheduled, so no commit need visit it. */
+  private boolean awaitsSweep;
+
   /** Opens a channel; {@code statusListener} runs when the table's path or holdings change. */
   PublisherChannel(Publisher publisher, int id, CopyTable table, Runnable statusListener) {
     this.publisher = publisher;
@@ -49,6 +52,7 @@ final class PublisherChannel {
     }
     PublisherStream stream = new PublisherStream(publisher, this, kind);
     streams.add(stream);
+    watchProofs();
     return stream;
   }
 
@@ -57,7 +61,18 @@ final class PublisherChannel {
   }
 
   void onProofsChanged() {
-    streams.forEach(PublisherStream::onProofsChanged);
+    if (!awaitsSweep) {
+      awaitsSweep = !streams.isEmpty();
+      for (PublisherStream stream : streams) {
+        stream.onProofsChanged();
+        awaitsSweep &= stream.scheduled;
+      }
+    }
+  }
+
+  /** Call this when a stream sweeps, or is added. */
+  void watchProofs() {
+    awaitsSweep = false;
   }
 
   void scheduleDueStreams() {

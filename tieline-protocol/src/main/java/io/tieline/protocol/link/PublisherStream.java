@@ -125,6 +125,7 @@ final class PublisherStream {
 
   /** Continues or starts a sweep, until it ends or the frame has {@code limitBytes}. */
   void writeSweep(FrameEncoder encoder, int limitBytes) {
+    channel.watchProofs();
     if (!isSweeping()) {
       beginSweep();
     }

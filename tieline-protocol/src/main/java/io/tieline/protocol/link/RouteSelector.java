@@ -145,12 +145,18 @@ final class RouteSelector {
         && table.isInUse()
         && !table.getPath().isEmpty()
         && cache.directory.getMap() == routedMap
-        && !active.connection.hopMonitor.isSuspected()
-        && !isCongested(active)
+        && active.connection.isHealthy(cache.loop.getNowNs())
         && !cache.isNodeSlow(active.connection.nodeName);
   }
 
   void updateUpstream() {
+    selectUpstream();
+    if (!isSettled()) {
+      cache.requestTableCheck();
+    }
+  }
+
+  private void selectUpstream() {
     if (!table.isInUse() || cache.isClosed()) {
       close();
       table.setChain(List.of(), false);

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition on one connection. Until it is activated it is a probe, which has no links and only
@@ -40,6 +41,10 @@ final class SubscriberChannel implements Upstream {
   /** By the publisher's group number and the stream, since each stream sweeps by itself. */
   private final Map<Long, ProofSource> sources = new HashMap<>();
 
+  /** Most channels have one source, which this finds without the map. */
+  private @Nullable ProofSource lastSource;
+
+  private long lastSourceKey;
   private StreamKind selectedKind = StreamKind.HIGH;
   private boolean active;
   private boolean statusKnown;
@@ -101,6 +106,7 @@ final class SubscriberChannel implements Upstream {
   void resetState() {
     statusKnown = false;
     sources.clear();
+    lastSource = null;
     unsentCopiesByPriority.forEach(ArrayDeque::clear);
     unsentReleasedSlots.clear();
     refusedCopies.clear();
@@ -215,10 +221,12 @@ final class SubscriberChannel implements Upstream {
   }
 
   void onProof(int group, Proof proof) {
-    ProofSource source = sources.putIfAbsent(getSourceKey(group), new ProofSource(proof));
-    if (source != null) {
-      table.setProof(source, proof);
+    long key = getSourceKey(group);
+    if (lastSource == null || key != lastSourceKey) {
+      lastSource = sources.computeIfAbsent(key, _ -> new ProofSource(proof));
+      lastSourceKey = key;
     }
+    table.setProof(lastSource, proof);
   }
 
   /** Handles a subscription that the publisher has no memory for. It is repeated later. */

@@ -87,6 +87,14 @@ final class SubscriberConnection implements Dialer.Listener {
     sendTimer.scheduleBy(0);
   }
 
+  /** Returns whether nothing about this connection is a reason to probe other routes. */
+  boolean isHealthy(long nowNs) {
+    return !dialer.hasFailed()
+        && !hopMonitor.isSuspected()
+        && !hopMonitor.isCongested(dialer.getRoundTripNs())
+        && !hopMonitor.isSlow(nowNs);
+  }
+
   boolean isExpired(long nowNs) {
     return channels.isEmpty() && nowNs - idleSinceNs > IDLE_TIMEOUT_NS;
   }
