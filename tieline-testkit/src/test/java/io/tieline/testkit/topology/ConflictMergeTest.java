@@ -11,10 +11,12 @@ import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,10 +45,11 @@ final class ConflictMergeTest {
     fixture.destroySite("a");
     cluster.getNetwork().heal();
     cluster.getNetwork().isolate("c");
+    ClusterMap mapOfB =
+        Objects.requireNonNull(cluster.getNode("b-1").getNode().getDirectory().getMap());
     SiteTakeover.Result result =
         cluster.waitForResult(
-            new SiteTakeover(cluster.createAdminClient("b"), cluster.getNewestMap("b"), "a", backup)
-                .takeOverSite());
+            new SiteTakeover(cluster.createAdminClient("b"), mapOfB, "a", backup).takeOverSite());
     cluster.waitForResult(
         LossAcknowledgement.skipVerification(cluster.createAdminClient("b"), result.map(), "a"));
     topology.draft.copyFrom(new GridDraft());
