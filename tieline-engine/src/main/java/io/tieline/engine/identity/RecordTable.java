@@ -55,6 +55,12 @@ final class RecordTable {
     return getPage(handle)[getOffset(handle) + index];
   }
 
+  /** Loads both ends of a valid record into the cache, and returns a value that depends on them. */
+  long loadRecord(int handle) {
+    long[] page = pages[handle >> PAGE_SHIFT];
+    return page[getOffset(handle)] + page[getOffset(handle) + length - 1];
+  }
+
   void setValue(int handle, int index, long value) {
     getPage(handle)[getOffset(handle) + index] = value;
   }

@@ -76,6 +76,23 @@ public final class SourceIdentities {
     return rows;
   }
 
+  /**
+   * Loads the records that a delayed event or a restarted counter needs, for each handle that is
+   * not negative, so that their cache misses overlap. Returns a value that depends on them.
+   */
+  public long loadRecords(long[] handles, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      int handle = (int) handles[index];
+      long flags = handle < 0 ? 0 : rows[handle * ROW_LENGTH + FLAGS];
+      if ((flags & (HAS_PROBATION | HAS_MARKS)) != 0) {
+        sum += (flags & HAS_PROBATION) == 0 ? 0 : probations.loadRecord(handle);
+        sum += (flags & HAS_MARKS) == 0 ? 0 : marks.loadRecord(handle);
+      }
+    }
+    return sum;
+  }
+
   /** Gives an empty instance the rows of {@code replaced}, which becomes invalid. */
   public void takeMemory(SourceIdentities replaced) {
     rows = replaced.rows;

@@ -239,6 +239,10 @@ final class ConditionScanner {
 
     /** Returns when the number of unreachable sources last changed. */
     private long scanFeeds(ViewNode node, ViewPeriods periods) {
+      if (node.inputs().isEmpty()
+          && row[RowLayout.UNREACHABLE_COUNT] == periods.getUnreachableCount()) {
+        return periods.getCountChangeMs();
+      }
       int count = 0;
       FeedTable.Feed newestFeed = null;
       int sourceCount = row[RowLayout.UNREACHABLE_COUNT] == 0 ? 0 : node.sources().size();
@@ -266,7 +270,7 @@ final class ConditionScanner {
     }
 
     private FeedTable.@Nullable Feed findLostFeed(int handle) {
-      return graph.readSource(handle).isUnreachable()
+      return sources.isUnreachable(handle)
           ? graph.getFeeds().findFeed(sources.getFeedId(handle))
           : null;
     }

@@ -248,6 +248,10 @@ public final class SourceTable {
     legacy.shiftClocks(identities.getClock().advanceTime(timeMs, stepMs, wallClockStepMs, jumpMs));
   }
 
+  public boolean isUnreachable(int handle) {
+    return (getMetadata(handle) & FEED_LOST) != 0;
+  }
+
   public boolean isSilent(int handle) {
     return (getMetadata(handle) & SILENT) != 0;
   }

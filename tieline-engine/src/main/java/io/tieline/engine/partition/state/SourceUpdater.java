@@ -230,6 +230,7 @@ final class SourceUpdater {
     } else {
       sources.loadRows(handles, count);
     }
+    sources.loader.loadedSum = sources.identities.loadRecords(handles, count);
   }
 
   /** Lists the runs of events that have one view, and returns their number. */

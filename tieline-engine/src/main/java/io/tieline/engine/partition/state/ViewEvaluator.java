@@ -211,7 +211,7 @@ final class ViewEvaluator {
    */
   void repairSomeExtremes(int eventCount) {
     for (unrepairedEventCount += eventCount;
-        unrepairedEventCount >= EVENTS_PER_REPAIR;
+        unrepairedEventCount >= EVENTS_PER_REPAIR && views.getCount() > 0;
         unrepairedEventCount -= EVENTS_PER_REPAIR) {
       repairedView = repairedView + 1 < views.getCount() ? repairedView + 1 : 0;
       if (views.isDirty(repairedView) && !links.hasViewInputs(repairedView)) {
