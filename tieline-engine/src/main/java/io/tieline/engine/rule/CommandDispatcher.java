@@ -202,13 +202,7 @@ final class CommandDispatcher {
     }
     int remaining = TASK_COMMAND_COUNT;
     for (Webhook webhook : List.copyOf(webhooks.values())) {
-      // The first command that still has to wait ends the loop, and those after it expire later.
-      while (remaining > 0
-          && !webhook.waitingReceivers.isEmpty()
-          && handleReceiver(webhook.waitingReceivers.getFirst())) {
-        webhook.waitingReceivers.removeFirst();
-        remaining--;
-      }
+      remaining = serveWebhook(webhook, remaining);
     }
     for (; remaining > 0 && !dueReceivers.isEmpty(); remaining--) {
       handleReceiver(dueReceivers.remove());
@@ -222,6 +216,19 @@ final class CommandDispatcher {
     } else if (!polledReceivers.isEmpty() || !webhooks.isEmpty()) {
       timer.scheduleBy(nextPollNs);
     }
+  }
+
+  /** Handles up to {@code count} waiting commands, and returns the rest of that number. */
+  private int serveWebhook(Webhook webhook, int count) {
+    int remaining = count;
+    // The first command that still has to wait ends the loop, and those after it expire later.
+    while (remaining > 0
+        && !webhook.waitingReceivers.isEmpty()
+        && handleReceiver(webhook.waitingReceivers.getFirst())) {
+      webhook.waitingReceivers.removeFirst();
+      remaining--;
+    }
+    return remaining;
   }
 
   /** Returns false if {@code receiver} stays the first that waits for its webhook. */
@@ -310,6 +317,10 @@ final class CommandDispatcher {
                   attempts.lastStartNs + attempts.openCount * ANSWER_WAIT_NS);
           logFailure(command, attempts, failure);
           enqueueReceiver(receiver);
+          if (!closed) {
+            // Under load, the timer would leave the connection idle for a turn of the loop.
+            serveWebhook(webhook, 1);
+          }
         };
     context.sender().get().send(rule, command, callback);
   }

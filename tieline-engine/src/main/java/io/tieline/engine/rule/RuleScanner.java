@@ -30,8 +30,6 @@ final class RuleScanner {
   /** The number of consecutive scans, up to the last, that a partition did not answer. */
   int failureCount;
 
-  long startedCount;
-
   private final RuleContext context;
   private final RuleState state;
   private final WatchedView view;
@@ -79,7 +77,7 @@ final class RuleScanner {
    * other sources than the view's row.
    */
   void startScan(ScanRequest request, long nowMs, Consumer<@Nullable ScanResult> callback) {
-    startedCount++;
+
     lastScope = request.scope();
     lastStartMs = nowMs;
     long rowValue = request.condition().getLiveValue(view.row);

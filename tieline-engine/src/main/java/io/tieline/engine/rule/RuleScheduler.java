@@ -33,21 +33,14 @@ final class RuleScheduler implements RowTable.Listener {
   /** This many holds add a millisecond to the time between the urgent scans of each. */
   private static final int HOLDS_PER_MS = 5;
 
-  /** The work of one task, in units of one evaluation, which takes a few microseconds. */
-  private static final int MIN_TASK_WORK = 256;
+  /** The evaluations of one task. Each takes a few microseconds. */
+  private static final int TASK_WATCH_COUNT = 512;
 
-  private static final int MAX_TASK_WORK = 2_048;
+  /** The scans that one task starts, in sources. Each source takes about a microsecond. */
+  private static final int TASK_SCAN_WORK = 3_072;
 
-  /**
-   * A backlog gets a unit per this time since the last task, so that long turns of the loop do not
-   * starve it.
-   */
-  private static final long WORK_INTERVAL_NS = 16_000;
-
-  /** A scan costs this, and a unit for each four sources of its first slice. */
-  private static final int SCAN_WORK = 8;
-
-  private static final int MAX_SCAN_WORK = 2_048;
+  /** The fixed cost of a scan, in sources. */
+  private static final int SCAN_WORK = 32;
 
   /**
    * The watches that the sweep visits per tick. One that has nothing to decide counts four times.
@@ -67,6 +60,13 @@ final class RuleScheduler implements RowTable.Listener {
   private final SequencedSet<RuleWatch> sweepOrder = new LinkedHashSet<>();
   private final ArrayDeque<RuleWatch> dueWatches = new ArrayDeque<>();
 
+  /**
+   * Those that wait to start a scan. They delay no evaluation, without which a hold would pause.
+   */
+  private final ArrayDeque<RuleWatch> scanningWatches = new ArrayDeque<>();
+
+  private long remainingScanWork;
+
   /** Those with a hold that have yet to observe a version. */
   private final List<RuleWatch> changedWatches = new ArrayList<>();
 
@@ -77,7 +77,7 @@ final class RuleScheduler implements RowTable.Listener {
   private long nextTickNs = Long.MIN_VALUE;
   private long earliestPassNs = Long.MIN_VALUE;
   private long earliestCheckNs = Long.MIN_VALUE;
-  private long lastTaskNs;
+
   private boolean passRequested;
 
   RuleScheduler(RuleContext context, PolicyReplicator replicator) {
@@ -231,13 +231,20 @@ final class RuleScheduler implements RowTable.Listener {
       }
       confirmedWatches.clear();
     }
-    int maxWork = Math.clamp((nowNs - lastTaskNs) / WORK_INTERVAL_NS, MIN_TASK_WORK, MAX_TASK_WORK);
-    lastTaskNs = nowNs;
-    for (int work = 0; work < maxWork && !dueWatches.isEmpty(); work++) {
-      work += evaluateWatch(dueWatches.remove());
+    remainingScanWork = TASK_SCAN_WORK;
+    int remaining = TASK_WATCH_COUNT;
+    for (; remaining > 0 && remainingScanWork > 0 && !scanningWatches.isEmpty(); remaining--) {
+      RuleWatch watch = scanningWatches.remove();
+      watch.awaitsScan = false;
+      evaluateWatch(watch);
+    }
+    for (; remaining > 0 && !dueWatches.isEmpty(); remaining--) {
+      RuleWatch watch = dueWatches.remove();
+      watch.queued = false;
+      evaluateWatch(watch);
     }
     holdLogger.proposeHolds();
-    if (!dueWatches.isEmpty() || holdLogger.hasEndedHolds()) {
+    if (!dueWatches.isEmpty() || !scanningWatches.isEmpty() || holdLogger.hasEndedHolds()) {
       // A deadline in the future lets the event loop read its sockets between tasks.
       timer.scheduleBy(nowNs + 1);
     } else if (!sweepOrder.isEmpty()) {
@@ -263,12 +270,28 @@ final class RuleScheduler implements RowTable.Listener {
     }
   }
 
-  /** Returns the work of the scan that the evaluation has started. */
-  private int evaluateWatch(RuleWatch watch) {
-    boolean sweepDue = watch.sweepDue;
-    watch.queued = false;
-    watch.sweepDue = false;
-    long scannedCount = watch.isClosed() ? -1 : watch.evaluateRule(sweepDue);
-    return scannedCount < 0 ? 0 : SCAN_WORK + (int) Math.min(MAX_SCAN_WORK, scannedCount / 4);
+  private void evaluateWatch(RuleWatch watch) {
+    if (!watch.isClosed()) {
+      watch.evaluateRule(watch.sweepDue);
+      watch.sweepDue &= watch.awaitsScan;
+    }
+  }
+
+  /**
+   * Returns whether {@code watch} may start a scan now. Otherwise it is evaluated again in its
+   * turn.
+   */
+  boolean reserveScan(RuleWatch watch, long sourceCount) {
+    if (watch.awaitsScan) {
+      return false;
+    }
+    if (remainingScanWork > 0) {
+      remainingScanWork -= SCAN_WORK + sourceCount;
+      return true;
+    }
+    watch.awaitsScan = true;
+    scanningWatches.add(watch);
+    timer.scheduleBy(context.loop().getNowNs() + 1);
+    return false;
   }
 }

@@ -36,6 +36,7 @@ final class RuleWatch {
   boolean polled;
   boolean holding;
   boolean awaitsProof;
+  boolean awaitsScan;
   int filterOffset;
 
   /**
@@ -321,21 +322,19 @@ final class RuleWatch {
   }
 
   /**
-   * Observes the view, and then starts a scan or proposes a decision if one is due. Returns the
-   * number of sources in that scan; -1 without one.
+   * Observes the view, and then starts a scan or proposes a decision if one is due.
    *
    * @param inspects whether it may start a scan that no decision waits for
    */
-  long evaluateRule(boolean inspects) {
+  void evaluateRule(boolean inspects) {
     long nowMs = updateStatus();
-    long scanCount = scanner.startedCount;
+
     if (state.requestedRestore != null) {
       sendRequestedRestore(state.requestedRestore, nowMs);
     } else if (mayDecide()) {
       advanceRule(inspects, nowMs);
     }
     scheduler.onWatchEvaluated(this);
-    return scanner.startedCount == scanCount ? -1 : view.row[RowLayout.SOURCE_COUNT];
   }
 
   /** Returns the owner time. */
@@ -409,7 +408,9 @@ final class RuleWatch {
       scanner.renewRecording(action, getCondition(action), nowMs);
       return;
     }
-    if (scheduler.hasManyHolds() && tracker.isScanRedundant(getCondition(action), nowMs)) {
+    if (awaitsScan
+        || (scheduler.hasManyHolds() && tracker.isScanRedundant(getCondition(action), nowMs))
+        || !scheduler.reserveScan(this, view.row[RowLayout.SOURCE_COUNT])) {
       return;
     }
     HeldChange change = tracker.takeHeldChange();
@@ -436,7 +437,8 @@ final class RuleWatch {
     boolean blocked = action != Action.NONE && scanReason != Reason.NONE;
     Scope scope = blocked || state.lastAction != Action.RESTORE ? Scope.VALUE : Scope.COUNTS;
     Action next = state.lastAction == Action.RESTORE ? Action.SHED : Action.RESTORE;
-    if (scanner.isScanDue(scope, blocked && isUrgentlyBlocked(), nowMs)) {
+    if (scanner.isScanDue(scope, blocked && isUrgentlyBlocked(), nowMs)
+        && scheduler.reserveScan(this, view.row[RowLayout.SOURCE_COUNT])) {
       scanner.startScan(
           createRequest(scope, blocked ? action : next),
           nowMs,

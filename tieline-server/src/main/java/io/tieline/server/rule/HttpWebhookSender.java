@@ -6,6 +6,7 @@ import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.WebhookSender;
 import io.tieline.protocol.admin.AdminClient;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -27,7 +28,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Date;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLHandshakeException;
@@ -73,10 +75,20 @@ public final class HttpWebhookSender implements WebhookSender {
 
   private record Result(Delivery delivery, String failure, long retryAfterMs) {}
 
+  private record Target(URI url, List<InetAddress> addresses) {}
+
+  /**
+   * Requests start on {@code context}, so that all connections share its thread and no request
+   * changes threads.
+   */
+  private record Client(HttpClientAgent agent, Context context) {}
+
   private final Executor loop;
+  private final Map<String, CompletableFuture<Target>> targets = new HashMap<>();
+  private long targetsExpiryNs = System.nanoTime();
 
   /** By {@link Rule#webhookCa}. */
-  private final Map<String, CompletableFuture<HttpClientAgent>> clients = new HashMap<>();
+  private final Map<String, CompletableFuture<Client>> clients = new HashMap<>();
 
   /** The address that the next attempt tries first, by the URL's host and port. */
   private final Map<String, InetAddress> firstAddresses = new ConcurrentHashMap<>();
@@ -93,13 +105,16 @@ public final class HttpWebhookSender implements WebhookSender {
   }
 
   /** Creating a client takes too long for the loop. */
-  private CompletableFuture<HttpClientAgent> getClient(Rule rule) {
+  private CompletableFuture<Client> getClient(Rule rule) {
     if (vertx == null) {
       vertx = CompletableFuture.supplyAsync(HttpWebhookSender::createVertx);
     }
     CompletableFuture<Vertx> runtime = vertx;
     return clients.computeIfAbsent(
-        rule.webhookCa(), pem -> runtime.thenApplyAsync(created -> createClient(created, pem)));
+        rule.webhookCa(),
+        pem ->
+            runtime.thenApplyAsync(
+                created -> new Client(createClient(created, pem), created.getOrCreateContext())));
   }
 
   private static Vertx createVertx() {
@@ -139,14 +154,24 @@ public final class HttpWebhookSender implements WebhookSender {
   @Override
   public void send(Rule rule, Decision command, Callback callback) {
     getClient(rule)
-        .thenComposeAsync(
-            client -> {
-              URI url = URI.create(URI.create(rule.webhookUrl()).toASCIIString());
-              return postCommand(
-                      client, url, resolveAddresses(url), 0, command, rule.webhookSecret())
-                  .toCompletionStage();
-            },
-            Thread::startVirtualThread)
+        .thenCombine(
+            resolveTarget(rule.webhookUrl()),
+            (client, target) -> {
+              CompletableFuture<Result> result = new CompletableFuture<>();
+              client.context.runOnContext(ignored ->
+                  Future.succeededFuture()
+                      .compose(started ->
+                          postCommand(
+                              client.agent,
+                              target.url,
+                              orderAddresses(target),
+                              0,
+                              command,
+                              rule.webhookSecret()))
+                      .onComplete(result::complete, result::completeExceptionally));
+              return result;
+            })
+        .thenCompose(result -> result)
         .exceptionally(failure -> createFailure(Delivery.NOT_DELIVERED, failure))
         .thenAcceptAsync(
             result ->
@@ -154,15 +179,37 @@ public final class HttpWebhookSender implements WebhookSender {
             loop);
   }
 
-  private List<InetAddress> resolveAddresses(URI url) {
+  /** Shares one look-up among the attempts of a second. */
+  private CompletableFuture<Target> resolveTarget(String webhookUrl) {
+    if (System.nanoTime() - targetsExpiryNs >= 0) {
+      targetsExpiryNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+      targets.clear();
+    }
+    return targets.computeIfAbsent(
+        webhookUrl,
+        text ->
+            CompletableFuture.supplyAsync(() -> lookUpTarget(text), Thread::startVirtualThread));
+  }
+
+  private static Target lookUpTarget(String webhookUrl) {
+    URI url = URI.create(URI.create(webhookUrl).toASCIIString());
     try {
-      List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(url.getHost()));
-      Collections.rotate(
-          addresses, -Math.max(0, addresses.indexOf(firstAddresses.get(url.getAuthority()))));
-      return addresses;
+      // The pool compares servers by name, so these have only their numeric addresses.
+      return new Target(
+          url,
+          Stream.of(InetAddress.getAllByName(url.getHost()))
+              .map(address -> InetAddress.ofLiteral(address.getHostAddress()))
+              .toList());
     } catch (UnknownHostException exception) {
       throw new CompletionException(exception);
     }
+  }
+
+  private List<InetAddress> orderAddresses(Target target) {
+    List<InetAddress> addresses = new ArrayList<>(target.addresses);
+    Collections.rotate(
+        addresses, -Math.max(0, addresses.indexOf(firstAddresses.get(target.url.getAuthority()))));
+    return addresses;
   }
 
   /** Fails only if no address from {@code index} on accepts a connection. */
@@ -178,12 +225,8 @@ public final class HttpWebhookSender implements WebhookSender {
     String body = DecisionJson.formatCommand(command).toString();
     RequestOptions options =
         createOptions(url, command, secret, body)
-
-            // The pool compares servers by name, so this one has only its numeric address.
             .setServer(
-                SocketAddress.inetSocketAddress(
-                    new InetSocketAddress(
-                        InetAddress.ofLiteral(addresses.get(index).getHostAddress()), port)))
+                SocketAddress.inetSocketAddress(new InetSocketAddress(addresses.get(index), port)))
             .setHost(url.getHost())
             .setPort(port)
             .setSsl(usesTls);
