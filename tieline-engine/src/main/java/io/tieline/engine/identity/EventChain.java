@@ -5,6 +5,7 @@ import io.tieline.store.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +14,19 @@ import org.jspecify.annotations.Nullable;
  * encoded, so an event costs only its link until it is read.
  */
 public final class EventChain {
-  /** In a link: the event was above its source's {@link Marks}. The other bits are a distance. */
-  private static final int ABOVE_MARKS = Integer.MIN_VALUE;
+  /** The step of an event that was not above its source's {@link Marks}. */
+  static final int BELOW_MARKS = 0;
+
+  /** The step of an event above them that is no distance from a mark. */
+  static final int IRREGULAR = Integer.MIN_VALUE;
 
   /** One proposed batch. */
   public static final class Entry {
     private final long firstPosition;
-    private final int[] links;
+
+    /** Each has the distance to the previous event above the step. */
+    private final long[] links;
+
     private final long proposedMs;
     private @Nullable RowBatch rows;
 
@@ -27,7 +34,7 @@ public final class EventChain {
       this.firstPosition = firstPosition;
       this.rows = rows;
       this.proposedMs = proposedMs;
-      links = new int[rows.getPositionCount()];
+      links = new long[rows.getPositionCount()];
     }
 
     /** Replaces the proposed rows by those that were stored; null for none. */
@@ -40,44 +47,45 @@ public final class EventChain {
     }
   }
 
-  /** Reads a source's stored or proposed events, newest first. */
+  /** Visits a source's events, newest first. */
   final class Cursor {
     private final Rows row = new Rows();
-    private long position;
-    private boolean aboveMarks;
+    private long nextPosition;
+    private @Nullable Entry entry;
+    private int index;
 
-    Cursor moveTo(long newPosition) {
-      position = newPosition;
+    Cursor moveTo(long position) {
+      nextPosition = position;
       return this;
     }
 
     /** Returns false if the chain has no further event from {@code minPosition} on. */
-    boolean readNextEvent(long minPosition) {
-      row.clear();
-      while (row.getCount() == 0) {
-        Entry entry = position < minPosition ? null : findEntry(position);
-        if (entry == null) {
-          return false;
-        }
-        int index = (int) (position - entry.firstPosition);
-        int distance = entry.links[index] & ~ABOVE_MARKS;
-        aboveMarks = entry.links[index] < 0;
-        position = distance == 0 ? 0 : position - distance;
-        if (entry.rows != null) {
-          entry.rows.readRows(index, index + 1, row);
-        }
+    boolean moveToNextEvent(long minPosition) {
+      Entry next = nextPosition < minPosition ? null : findEntry(nextPosition);
+      entry = next;
+      if (next != null) {
+        index = (int) (nextPosition - next.firstPosition);
+        long distance = next.links[index] >>> Integer.SIZE;
+        nextPosition = distance == 0 ? 0 : nextPosition - distance;
       }
-      return true;
+      return next != null;
     }
 
-    /** Returns a table whose only row is the event. */
-    Rows getRow() {
+    /**
+     * Returns by how much the event raised the mark of sequences, or negated that of timestamps.
+     */
+    int getStep() {
+      return (int) Objects.requireNonNull(entry).links[index];
+    }
+
+    /** Returns a table that has only the event, or no row if that was not stored after all. */
+    Rows readRow() {
+      RowBatch rows = Objects.requireNonNull(entry).rows;
+      row.clear();
+      if (rows != null) {
+        rows.readRows(index, index + 1, row);
+      }
       return row;
-    }
-
-    /** Returns whether the event's key was above those of all that its source had saved before. */
-    boolean wasAboveMarks() {
-      return aboveMarks;
     }
   }
 
@@ -88,10 +96,13 @@ public final class EventChain {
   /** Those before {@link #firstIndex} are null. */
   private final List<@Nullable Entry> entries = new ArrayList<>();
 
+  /** By entry, so that a search reads no entry. */
+  private final LongArrayList firstPositions = new LongArrayList();
+
   private int firstIndex;
   private long endPosition = 1;
   private long appliedPosition = 1;
-  private int[] lastLinks = new int[0];
+  private long[] lastLinks = new long[0];
   private long lastFirstPosition;
 
   /** Applied events stay for {@code retentionMs}, up to {@code maxEventCount} of them. */
@@ -104,6 +115,7 @@ public final class EventChain {
   public Entry addBatch(RowBatch rows, long nowMs) {
     Entry entry = new Entry(endPosition, rows, nowMs);
     entries.add(entry);
+    firstPositions.addLong(endPosition);
     lastLinks = entry.links;
     lastFirstPosition = endPosition;
     endPosition = entry.getEndPosition();
@@ -113,6 +125,7 @@ public final class EventChain {
   /** Frees the last batch, in which no event was saved. Its positions stay used. */
   public void removeLastBatch() {
     entries.removeLast();
+    firstPositions.removeAt(entries.size());
   }
 
   /** Returns the position of the last batch's first event. */
@@ -126,10 +139,11 @@ public final class EventChain {
   }
 
   /** {@code position} is in the last batch, and {@code previousPosition} is 0 for none. */
-  void linkEvent(long position, long previousPosition, boolean aboveMarks) {
+  void linkEvent(long position, long previousPosition, int step) {
     long distance = position - previousPosition;
     lastLinks[(int) (position - lastFirstPosition)] =
-        (distance > Integer.MAX_VALUE ? 0 : (int) distance) | (aboveMarks ? ABOVE_MARKS : 0);
+        (distance > Integer.MAX_VALUE ? 0 : distance) << Integer.SIZE
+            | Integer.toUnsignedLong(step);
   }
 
   /** Records that {@code entry} is applied. The events from {@code neededPosition} on stay. */
@@ -144,6 +158,8 @@ public final class EventChain {
     }
     if (firstIndex > entries.size() / 2) {
       entries.subList(0, firstIndex).clear();
+      firstPositions.clear();
+      entries.forEach(kept -> firstPositions.addLong(Objects.requireNonNull(kept).firstPosition));
       firstIndex = 0;
     }
   }
@@ -155,14 +171,14 @@ public final class EventChain {
   private @Nullable Entry findEntry(long position) {
     int start = firstIndex;
     int end = entries.size() - 1;
-    if (end < start || position < getEntry(start).firstPosition) {
+    if (end < start || position < firstPositions.getLong(start)) {
       return null;
     }
     // A duplicate is usually in the batch of its original.
-    start = position >= getEntry(end).firstPosition ? end : start;
+    start = position >= firstPositions.getLong(end) ? end : start;
     while (start < end) {
       int middle = (start + end + 1) >>> 1;
-      if (getEntry(middle).firstPosition <= position) {
+      if (firstPositions.getLong(middle) <= position) {
         start = middle;
       } else {
         end = middle - 1;

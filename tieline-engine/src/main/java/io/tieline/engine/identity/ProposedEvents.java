@@ -40,7 +40,7 @@ public final class ProposedEvents {
   /** Shuffled backfill has no gap that repays a search. */
   private static final long GAP_SEARCH_INTERVAL_MS = 30_000;
 
-  /** The loop reads at most this many recent events to spare a look-up. */
+  /** The loop visits at most this many recent events to spare a look-up. */
   private static final int MAX_CHAIN_STEP_COUNT = 8;
 
   /** An event that precedes the marks by more is hardly among them. */
@@ -110,7 +110,10 @@ public final class ProposedEvents {
       table[offset + Marks.SEQUENCE] = Math.max(sequenceMark, sequence);
       table[offset + Marks.TIMESTAMP_MS] = Math.max(timestampMarkMs, timestampMs);
       table[offset + HEADER] = (position + index) << POSITION_SHIFT | status;
-      chain.linkEvent(position + index, header >>> POSITION_SHIFT, true);
+      chain.linkEvent(
+          position + index,
+          header >>> POSITION_SHIFT,
+          (int) ((skippedCount + 1 ^ unnumbered) - unnumbered));
     }
     return end;
   }
@@ -229,7 +232,7 @@ public final class ProposedEvents {
         : judgeByChain(stage, index, fieldCount, silentAfterMs);
   }
 
-  /** Reads back to an equal event, or to one whose key bounds all earlier ones from above. */
+  /** Follows the mark back by its steps, and reads only the events that may have the key. */
   private Verdict judgeByChain(EventStage stage, int index, int fieldCount, long silentAfterMs) {
     long sequence = stage.values[EventStage.SEQUENCES + index];
     long timestampMs = stage.values[EventStage.TIMESTAMPS + index];
@@ -239,20 +242,32 @@ public final class ProposedEvents {
             sequence == NULL ? NULL : state[Marks.SEQUENCE], state[Marks.TIMESTAMP_MS]);
     long distance = mark - key;
     EventChain.Cursor cursor = chain.cursor.moveTo(getLastPosition());
-    for (int step = 0; step < MAX_CHAIN_STEP_COUNT && cursor.readNextEvent(1); step++) {
-      Rows row = cursor.getRow();
-      long storedSequence = row.get(0, ReadingColumns.SEQUENCE);
-      long storedKey = KeyGap.encodeKey(storedSequence, row.get(0, ReadingColumns.TIMESTAMP));
-      if (row.get(0, ReadingColumns.GENERATION) != state[Marks.GENERATION]
-          || (storedSequence == NULL) != (sequence == NULL)) {
+    for (int count = 0; count < MAX_CHAIN_STEP_COUNT && cursor.moveToNextEvent(1); count++) {
+      int step = cursor.getStep();
+      if (step == EventChain.BELOW_MARKS || key == mark) {
+        Rows row = cursor.readRow();
+        if (row.getCount() == 0
+            || row.get(0, ReadingColumns.GENERATION) != state[Marks.GENERATION]
+            || (row.get(0, ReadingColumns.SEQUENCE) == NULL) != (sequence == NULL)) {
+          break;
+        }
+        long storedKey =
+            KeyGap.encodeKey(
+                row.get(0, ReadingColumns.SEQUENCE), row.get(0, ReadingColumns.TIMESTAMP));
+        if (storedKey == key) {
+          return isEqual(row, stage, index, fieldCount) ? Verdict.DUPLICATE : Verdict.UNDECIDED;
+        }
+        distance = storedKey > key ? Math.min(distance, storedKey - key) : distance;
+      }
+      if (step == EventChain.BELOW_MARKS) {
+        continue;
+      }
+      if (step == EventChain.IRREGULAR || (step < 0) != (sequence == NULL) || key == mark) {
         break;
       }
-      if (storedKey == key) {
-        return isEqual(row, stage, index, fieldCount) ? Verdict.DUPLICATE : Verdict.UNDECIDED;
-      }
-      if (storedKey > key) {
-        distance = Math.min(distance, storedKey - key);
-      } else if (cursor.wasAboveMarks()) {
+      distance = Math.min(distance, mark - key);
+      mark -= Math.abs(step);
+      if (key > mark) {
         return judgeFreeKey(sequence, timestampMs, distance, silentAfterMs);
       }
     }
@@ -303,10 +318,14 @@ public final class ProposedEvents {
             > (sequence == NULL ? KeyGap.MAX_USUAL_STEP_MS : KeyGap.MAX_USUAL_SEQUENCE_STEP)) {
       KeyGap.openGap(state, GAP, key - skippedCount, key, 0, nowMs);
     }
-    chain.linkEvent(
-        position,
-        getLastPosition(),
-        Marks.isAboveMarks(state, 0, generation, sequence, timestampMs));
+    int step = EventChain.BELOW_MARKS;
+    if (generation > state[Marks.GENERATION]
+        || (generation == state[Marks.GENERATION] && skippedCount >= 0)) {
+      boolean isRegular = generation == state[Marks.GENERATION] && skippedCount < Integer.MAX_VALUE;
+      step =
+          isRegular ? (int) (skippedCount + 1) * (sequence == NULL ? -1 : 1) : EventChain.IRREGULAR;
+    }
+    chain.linkEvent(position, getLastPosition(), step);
     Marks.addEvent(state, 0, generation, sequence, timestampMs);
     state[LAST_ARRIVAL] = Math.max(state[LAST_ARRIVAL], arrivalPosition);
     storeSource(position, nowMs);
@@ -338,8 +357,11 @@ public final class ProposedEvents {
   /** Adds the source's saved events from {@code minPosition} on to {@code lookup}. */
   public void addToLookup(long minPosition, ReadingLookup lookup) {
     EventChain.Cursor cursor = chain.cursor.moveTo(getLastPosition());
-    while (cursor.readNextEvent(minPosition)) {
-      lookup.addStoredRow(cursor.getRow(), 0);
+    while (cursor.moveToNextEvent(minPosition)) {
+      Rows row = cursor.readRow();
+      if (row.getCount() > 0) {
+        lookup.addStoredRow(row, 0);
+      }
     }
   }
 }

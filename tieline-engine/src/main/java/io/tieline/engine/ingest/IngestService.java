@@ -18,6 +18,7 @@ public final class IngestService {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
     backfillPacer = new BackfillPacer(loop);
     HandleVerifier handles = new HandleVerifier();
+    FrameQueue frames = new FrameQueue(loop);
     OwnerAnnouncer announcer = new OwnerAnnouncer(loop, targets);
     loop.listen(
         Service.INGEST,
@@ -31,6 +32,7 @@ public final class IngestService {
                 backfillPacer,
                 handles,
                 announcer,
+                frames,
                 router));
   }
 

@@ -48,6 +48,7 @@ final class IngestSession implements ConnectionListener {
   private final BackfillPacer backfillPacer;
   private final HandleVerifier handles;
   private final OwnerAnnouncer announcer;
+  private final FrameQueue frames;
   private final IngestRouter router;
 
   /** The actions that cancel the unanswered queries. */
@@ -55,6 +56,8 @@ final class IngestSession implements ConnectionListener {
 
   private int announcedIntervalMs;
   private int pendingCount;
+  private int queuedFrameCount;
+  private boolean closed;
   private @Nullable BatchReply lastBatch;
 
   IngestSession(
@@ -66,7 +69,9 @@ final class IngestSession implements ConnectionListener {
       BackfillPacer backfillPacer,
       HandleVerifier handles,
       OwnerAnnouncer announcer,
+      FrameQueue frames,
       IngestRouter router) {
+    this.frames = frames;
     this.router = router;
     this.announcer = announcer;
     this.handles = handles;
@@ -85,6 +90,29 @@ final class IngestSession implements ConnectionListener {
     if (!connection.getPeer().role().includes(Role.INGEST)) {
       throw new MalformedDataException("writing events requires the role ingest");
     }
+    if (frames.tryAdmitFrame()) {
+      readMessages(frame);
+    } else {
+      queuedFrameCount++;
+      timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
+      frames.addFrame(this, frame.readRaw(frame.getRemaining()));
+    }
+  }
+
+  void runQueuedFrame(byte[] frame) {
+    queuedFrameCount--;
+    try {
+      if (!closed) {
+        readMessages(new WireReader(frame));
+      }
+    } catch (MalformedDataException exception) {
+      loop.getLog().logWarning("closing an ingest connection: " + exception.getMessage());
+      connection.close();
+      onClose(connection, "malformed frame");
+    }
+  }
+
+  private void readMessages(WireReader frame) {
     while (frame.hasRemaining()) {
       connection.checkQueuedBytes(MAX_QUEUED_BYTES);
       IngestMessage type = IngestMessage.readType(frame);
@@ -227,11 +255,12 @@ final class IngestSession implements ConnectionListener {
   }
 
   private void flushReplies() {
-    if (replies.getLength() > 0 || pendingCount > 0) {
+    boolean owesReply = pendingCount + queuedFrameCount > 0;
+    if (replies.getLength() > 0 || owesReply) {
       connection.send(replies);
       replies.reset();
     }
-    if (pendingCount > 0) {
+    if (owesReply) {
       timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
     }
   }
@@ -239,6 +268,7 @@ final class IngestSession implements ConnectionListener {
   @Override
   public void onClose(Connection source, String reason) {
     timer.cancel();
+    closed = true;
     relayedQueries.values().forEach(Runnable::run);
   }
 
