@@ -90,8 +90,7 @@ final class IngestSession implements ConnectionListener {
     if (!connection.getPeer().role().includes(Role.INGEST)) {
       throw new MalformedDataException("writing events requires the role ingest");
     }
-    if (frames.tryAdmitFrame()) {
-      readMessages(frame);
+    if (frames.tryAdmitFrame()) { readMessages(frame);
     } else {
       queuedFrameCount++;
       timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
@@ -102,9 +101,7 @@ final class IngestSession implements ConnectionListener {
   void runQueuedFrame(byte[] frame) {
     queuedFrameCount--;
     try {
-      if (!closed) {
-        readMessages(new WireReader(frame));
-      }
+      readMessages(new WireReader(frame));
     } catch (MalformedDataException exception) {
       loop.getLog().logWarning("closing an ingest connection: " + exception.getMessage());
       connection.close();
@@ -113,7 +110,7 @@ final class IngestSession implements ConnectionListener {
   }
 
   private void readMessages(WireReader frame) {
-    while (frame.hasRemaining()) {
+    while (frame.hasRemaining() && !closed) {
       connection.checkQueuedBytes(MAX_QUEUED_BYTES);
       IngestMessage type = IngestMessage.readType(frame);
       int partitionId = frame.readVarInt();
