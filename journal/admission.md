@@ -10,6 +10,16 @@ All figures are from single runs of `bench storm --sites 1 --meters 500000` on 1
 | Backfill queued look-ups ahead of current readings, and could fill the limit on unsealed batches | It is refused at 8,192 waiting readings or 16 MiB | `bench replay` is correct, with a lag p99 of 62 ms and no stale read |
 | Each gateway connected to every owner to find its feed, also after each topology change | A node of its site asks the other sites | Reasoned: about 20,000 connections between sites, twice the network emulator's limit of open files |
 
+A fifth loop was in the node. An overloaded loop read every client's window in one cycle, so clients heard nothing for 1.5 s, reconnected and resent. Frames now wait in a queue after 50 ms of a cycle.
+
+| Draining that queue | Result |
+|---|---|
+| By a timer, one frame per run, after 20 ms | No election and no reconnection, but the queue stood at 7 s for the whole run: a timer gets too small a share |
+| **Also by each arriving frame** | The cold start ended within the warm-up, and no read was stale until the kill |
+
+HTTP gateways had two more. Each resent request queued look-ups of the same ids, for 25 s after a cold start; a router now starts none while an abandoned one is unanswered, which cut the
+acknowledgements of the other gateways from 9 s to 1 s. And 300,000 backfill readings/s were parsed, routed and encoded only to time out; they are now refused unparsed.
+
 Not built:
 
 - A queue for backfill in the node instead of refusals. A waiting batch looks like a dead owner to its client, and 400 full windows take 20 MB.

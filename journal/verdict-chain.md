@@ -10,7 +10,8 @@ All figures are single runs of one site on a shared machine, and only indicative
 | Keep the ring of decoded readings for 8 s | Reasoned: 56 B per reading, or over 200 B per meter |
 | Keep only hashes | Reasoned: not exact |
 | **A link of 4 B per reading, beside the encoded batch that history holds anyway** | A look-up catches up by walking its own sources. In the same storm the search thread fell from 0.87 to 0.39 cores, at a similar overload |
-| **Read up to eight links on the loop** | A reading that was above the marks bounds all earlier keys, so the walk can end there. That replaces the short gap, and a steady load needs almost no look-up. A step costs up to 1 µs, for a cache miss in each column |
+| **Read up to eight links on the loop** | A reading that was above the marks bounds all earlier keys, so the walk can end there. That replaces the short gap, and a steady load needs almost no look-up. Each step cost up to 1 µs, for a cache miss in each column, which was a third of an overloaded owner's loop |
+| **Keep each key's step in its link, now 8 B** | The walk follows the mark back, and decodes only the candidate |
 | **32 B per meter, and an extension for those that are not in order** | One loop without a call saves the usual reading |
 
 ## A backlog after a failover
@@ -23,9 +24,12 @@ A new owner has no gaps, and a gateway's batch has about one backlog reading per
 | Use the next timestamp that a look-up already finds | Reasoned: it reaches only 60 s, and nothing for sequences |
 | **A third pass that finds the next stored key** | One look-up per meter. A gap of sequences holds only from the probe's timestamp on, because an older life of the counter may be in a segment that was not read |
 
+The pass first read again what the others had read, and put each meter into the key cache. With a restoration that took 0.7 cores and 0.4 more in the collector. It now reads only further segments,
+and a node caches up to 2,048 pages, because neighbouring meters restart together.
+
 Shuffled backfill has no useful gap, so a meter seeks one at most every 30 s.
 
 ## Tests
 
-`VerdictPropertyTest` fails 34 of 40 seeds if the walk ends at any lower key, and the simulator 158 of 200. Its partition never seals, so it passed with the third pass disabled;
+`VerdictPropertyTest` fails 34 of 40 seeds if the first version of the walk ends at any lower key, and the simulator 158 of 200. Its partition never seals, so it passed with the third pass disabled;
 `SegmentSearchTest` covers that. No test fails without the gap's lowest timestamp.

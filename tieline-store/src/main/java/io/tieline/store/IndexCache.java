@@ -3,16 +3,21 @@ package io.tieline.store;
 import io.tieline.runtime.disk.FileOperations;
 import java.util.LinkedHashMap;
 
-/** Keeps the page indexes of the most recently read segments, for one thread. */
+/**
+ * Keeps the most recently read page indexes and pages, each within {@code maxBytes}, for one
+ * thread.
+ */
 public final class IndexCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private final long maxBytes;
   private final LinkedHashMap<SegmentName, PageIndex> indexes = new LinkedHashMap<>();
+  private final PageCache pages;
   private long byteCount;
 
   public IndexCache(long maxBytes) {
     this.maxBytes = maxBytes;
+    pages = new PageCache(maxBytes);
   }
 
   public SegmentReader openSegment(FileOperations files, Segment segment) {
@@ -26,6 +31,6 @@ public final class IndexCache {
     while (byteCount > maxBytes) {
       byteCount -= ENTRY_OVERHEAD_BYTES + indexes.pollFirstEntry().getValue().getByteCount();
     }
-    return new SegmentReader(files, fileName, index);
+    return new SegmentReader(files, fileName, index, pages);
   }
 }

@@ -18,6 +18,7 @@ public final class SegmentReader {
   private final FileOperations files;
   private final String fileName;
   private final PageIndex index;
+  private final @Nullable PageCache cache;
   private byte[] buffer = new byte[0];
 
   /** Unverified bytes of the file, from {@link #readAheadStart} up to {@link #readAheadEnd}. */
@@ -29,10 +30,11 @@ public final class SegmentReader {
   private int decodedPage;
 
   public SegmentReader(FileOperations files, String fileName) {
-    this(files, fileName, readIndex(files, fileName));
+    this(files, fileName, readIndex(files, fileName), null);
   }
 
-  SegmentReader(FileOperations files, String fileName, PageIndex index) {
+  SegmentReader(FileOperations files, String fileName, PageIndex index, @Nullable PageCache cache) {
+    this.cache = cache;
     this.files = files;
     this.fileName = fileName;
     this.index = index;
@@ -163,18 +165,26 @@ public final class SegmentReader {
     if (decoder == null || decodedPage != page) {
       boolean isSequential =
           decoder != null && page > decodedPage && page <= decodedPage + MAX_SEQUENTIAL_STEP;
-      decoder = null;
-      int length = index.getStartOffset(page + 1) - index.getStartOffset(page);
-      if (length + PackedArray.PADDING_BYTES > buffer.length) {
-        buffer = new byte[length + length / 4 + PackedArray.PADDING_BYTES];
-      }
-      readPageBytes(index.getStartOffset(page), length, isSequential);
-      if (PageIndex.computeChecksum(buffer, length) != index.getChecksum(page)) {
-        throw new CorruptSegmentException(fileName, "page " + page + " fails the checksum");
-      }
-      decoder = new PageDecoder(buffer, length);
+      decoder = cache == null ? null : cache.findPage(index, page);
+      decoder = decoder == null ? loadPage(page, isSequential) : decoder;
       decodedPage = page;
     }
     return decoder;
+  }
+
+  private PageDecoder loadPage(int page, boolean isSequential) {
+    int length = index.getStartOffset(page + 1) - index.getStartOffset(page);
+    if (cache != null || length + PackedArray.PADDING_BYTES > buffer.length) {
+      buffer = new byte[length + PackedArray.PADDING_BYTES];
+    }
+    readPageBytes(index.getStartOffset(page), length, isSequential);
+    if (PageIndex.computeChecksum(buffer, length) != index.getChecksum(page)) {
+      throw new CorruptSegmentException(fileName, "page " + page + " fails the checksum");
+    }
+    PageDecoder loaded = new PageDecoder(buffer, length);
+    if (cache != null) {
+      cache.addPage(index, page, loaded);
+    }
+    return loaded;
   }
 }

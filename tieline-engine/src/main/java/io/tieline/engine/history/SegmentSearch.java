@@ -98,7 +98,9 @@ final class SegmentSearch {
       }
     }
     for (ReadingLookup.SeriesProbes group : lookup.listSeries()) {
-      if (group.openCount > 0 && group.searchCost >= MIN_CACHED_COST) {
+      if (group.openCount > 0
+          && group.searchCost >= MIN_CACHED_COST
+          && (group.gap == null || group.gap.isEmpty())) {
         cache.admitSeries(group.series, lookup.listKeyKinds(group));
       }
     }
@@ -130,13 +132,15 @@ final class SegmentSearch {
     }
     return segment.kind() == Segment.Kind.ROWS
         && (seeksKeys(group) || lookup.mayBoundGap(group.series, gap, segment))
-        && gap.tryStartSegment();
+        && gap.tryStartSegment()
+        // Without the cache, the earlier passes have given the gap every key that they read.
+        && (group.cachedKeys != null
+            || !(lookup.overlapsSegment(group, segment, false) || isNear(group, segment)));
   }
 
   private void addUnreadableSegment(Segment segment) {
     if (pass != Pass.GAPS) {
       lookup.addUnreadableSegment(segment);
-      return;
     }
     for (ReadingLookup.SeriesProbes group : groups) {
       if (group.gap != null && lookup.mayBoundGap(group.series, group.gap, segment)) {
@@ -170,6 +174,10 @@ final class SegmentSearch {
     if (!secondPass || hasTimestamp) {
       return !secondPass && hasTimestamp;
     }
+    return isNear(group, segment);
+  }
+
+  private boolean isNear(ReadingLookup.SeriesProbes group, Segment segment) {
     return group.hasSequences
         ? seeksKeys(group) || lookup.overlapsSegment(group, segment, true)
         : lookup.mayHaveNextTimestamp(group, segment);

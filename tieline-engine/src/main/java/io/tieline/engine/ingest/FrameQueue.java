@@ -12,9 +12,8 @@ import java.util.ArrayDeque;
 final class FrameQueue {
   private static final int MAX_CYCLE_NS = 50_000_000;
 
-/** Timers get only a small part of a busy cycle, so arriving frames drain the queue too. */
-private static final int DRAINED_FRAMES_PER_ARRIVAL = 4;
-
+  /** Timers get only a small part of a busy cycle, so arriving frames drain the queue too. */
+  private static final int DRAINED_FRAMES_PER_ARRIVAL = 4;
 
   /** Beyond this, each arriving frame makes the oldest ones run at once. */
   private static final int MAX_BYTES = 32 << 20;
@@ -39,15 +38,21 @@ private static final int DRAINED_FRAMES_PER_ARRIVAL = 4;
     maxCycleNs = loop.varyConstant(MAX_CYCLE_NS, 0, 1);
   }
 
-  /** Returns whether a frame that has just arrived may run now. Otherwise call {@link #addFrame}. */
+  /**
+   * Returns whether a frame that has just arrived may run now. Otherwise call {@link #addFrame}.
+   */
   boolean tryAdmitFrame() {
     if (cycleStartNs == Long.MAX_VALUE) {
       cycleStartNs = loop.getNowNs();
       timer.scheduleBy(cycleStartNs);
-      }
-boolean hasTime = loop.getNowNs() - cycleStartNs < maxCycleNs;
-for (int count = 0; hasTime && count < DRAINED_FRAMES_PER_ARRIVAL && !frames.isEmpty(); count++) { runOldestFrame(); }
-return hasTime && frames.isEmpty();
+    }
+    boolean hasTime = loop.getNowNs() - cycleStartNs < maxCycleNs;
+    for (int count = 0;
+        hasTime && count < DRAINED_FRAMES_PER_ARRIVAL && !frames.isEmpty();
+        count++) {
+      runOldestFrame();
+    }
+    return hasTime && frames.isEmpty();
   }
 
   void addFrame(IngestSession session, byte[] bytes) {

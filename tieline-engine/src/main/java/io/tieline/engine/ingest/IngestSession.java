@@ -90,7 +90,8 @@ final class IngestSession implements ConnectionListener {
     if (!connection.getPeer().role().includes(Role.INGEST)) {
       throw new MalformedDataException("writing events requires the role ingest");
     }
-    if (frames.tryAdmitFrame()) { readMessages(frame);
+    if (frames.tryAdmitFrame()) {
+      readMessages(frame);
     } else {
       queuedFrameCount++;
       timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);

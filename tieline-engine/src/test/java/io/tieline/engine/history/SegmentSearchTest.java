@@ -150,6 +150,22 @@ class SegmentSearchTest {
     assertThat(findGap(traffic.createReading(1)).getEndKey())
         .isEqualTo(traffic.numbered ? next.sequence : next.timestampMs);
 
+    ReadingLookup lookup = createLookup(List.of(traffic.createReading(499)));
+    lookup.seekGap(0);
+    SegmentSearch search = new SegmentSearch(lookup, catalog, new KeyCache(0).new View(0, 0));
+    while (!search.isComplete()) {
+      try {
+        search.runStep(
+            _ -> {
+              throw new IllegalStateException("the segment is missing");
+            },
+            Integer.MAX_VALUE);
+      } catch (IllegalStateException exception) {
+        search.skipUnreadableSegment();
+      }
+    }
+    assertThat(Objects.requireNonNull(lookup.findGap(0)).isEmpty()).isTrue();
+
     Segment oldest = catalog.segments().getFirst();
     catalog =
         Objects.requireNonNull(
