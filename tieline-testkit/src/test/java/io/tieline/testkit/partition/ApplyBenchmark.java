@@ -71,11 +71,8 @@ final class ApplyBenchmark implements IngestTarget.Callback {
             arguments[0].equals("counter"), arguments.length > 2 ? arguments[2] : "");
     double costNs = benchmark.measureMedianNs(Integer.parseInt(arguments[1]));
     System.out.printf(
-        "%s: %.1f ns, of which %.1f ns apply and publish; checkpoint %.1f B per meter%n",
-        String.join(" ", arguments),
-        costNs,
-        computeMedianNs(benchmark.applyCostsNs),
-        (double) benchmark.cluster.getPartition(0).writeLeaderSnapshot().length / METER_COUNT);
+        "%s: %.1f ns, of which %.1f ns apply and publish%n",
+        String.join(" ", arguments), costNs, computeMedianNs(benchmark.applyCostsNs));
   }
 
   private double measureMedianNs(int batchSize) {

@@ -40,6 +40,9 @@ public final class RequestWriter implements ReadingWriter {
   /** The instance of the last current request. Without a token, only its reply shows that. */
   private long lastInstanceId = FeedKey.NO_INSTANCE;
 
+  /** A second request without a token would start a second instance. A restart still does that. */
+  private long firstReplyDeadlineNs;
+
   private long firstFaultyRequestNs = Long.MAX_VALUE;
   private long faultyNodeRequestNs = Long.MIN_VALUE;
   private boolean isBehind;
@@ -115,7 +118,10 @@ public final class RequestWriter implements ReadingWriter {
     } else {
       firstFaultyRequestNs = Long.MAX_VALUE;
     }
-    if (!isStopped && node.isRunning() && node.getNode().getDirectory().getMap() != null) {
+    if (!isStopped
+        && nowNs >= firstReplyDeadlineNs
+        && node.isRunning()
+        && node.getNode().getDirectory().getMap() != null) {
       sendRequest(node, false);
       sendRequest(node, true);
     }
@@ -130,6 +136,9 @@ public final class RequestWriter implements ReadingWriter {
     }
     long sendNs = world.getTimeNs();
     if (!backfill) {
+      if (!feed.isEmpty() && lastRequestNs == Long.MIN_VALUE) {
+        firstReplyDeadlineNs = sendNs + REPLY_LIMIT_NS;
+      }
       recordInstance(sendNs);
     }
     EventBuffer events = new EventBuffer(Reading.FIELD_COUNT);
@@ -177,6 +186,7 @@ public final class RequestWriter implements ReadingWriter {
       }
     }
     if (reply.feedToken() != null && sendNs == lastRequestNs) {
+      firstReplyDeadlineNs = 0;
       lastInstanceId = reply.feedToken().instanceId();
     }
     if (!isBehind && reply.feedToken() != null && sendNs >= tokenRequestNs) {
