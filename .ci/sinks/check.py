@@ -208,13 +208,15 @@ class SinkTest(ClusterTest):
         self.start_sinks()
         self.wait_for_all_views()
 
+        # The heap also holds recent readings, so an equal time without a stall comes first.
+        self.results["heap_start_mib"] = self.measure_heap_mib()
+        time.sleep(STALL_S)
         self.results["heap_before_stall_mib"] = self.measure_heap_mib()
         self.signal_sinks(signal.SIGSTOP)
         time.sleep(STALL_S)
         self.results["heap_after_stall_mib"] = self.measure_heap_mib()
         self.signal_sinks(signal.SIGCONT)
-        time.sleep(STALL_S)
-        self.results["heap_after_resumption_mib"] = self.measure_heap_mib()
+        time.sleep(3)
         self.wait_for_all_views()
 
         event_ids = self.list_event_ids()
