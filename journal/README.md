@@ -99,6 +99,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
 | | [Code review](code-review.md) | The speed changes read independently, and simulated with small limits |
+| | [Sinks](sinks.md) | Kafka, OPC UA and Prometheus outputs that cannot look current when they stop |
+| | [Report intervals](report-intervals.md) | 15-minute meters, and readings without power |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
 | | [The storm benchmark](storm.md) | Outages, backlog, moves and failovers at once |
 | | [Gains](gains.md) | Each speed commit against its parent, and those that gained nothing |

@@ -3,6 +3,8 @@ package io.tieline.connectors.sink;
 import io.tieline.client.TielineClient;
 import io.tieline.connectors.SourceFailures;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +53,7 @@ public final class OpcUaSink implements Sink {
   @Override
   public void run() throws IOException, InterruptedException {
     OpcUaServerConfig configuration = endpoint.createConfiguration();
+    checkAddress();
     OpcUaServer server =
         new OpcUaServer(
             configuration,
@@ -74,6 +77,15 @@ public final class OpcUaSink implements Sink {
     } finally {
       addressSpace.shutdown();
       server.shutdown().join();
+    }
+  }
+
+  /** Milo logs the cause of a failed bind with a stack trace, and omits it from its exception. */
+  private void checkAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(endpoint.address().host(), endpoint.address().port()));
+    } catch (IOException exception) {
+      throw SourceFailures.createFailure("listen on " + endpoint.address(), exception);
     }
   }
 

@@ -121,6 +121,9 @@ class OpcUaSinkTest extends SinkTestBase {
   @Test
   void servesTheGridWithItsQualityThroughASplitAndATopologyChange() throws Exception {
     Future<?> sink = startServer(null);
+    OpcUaEndpoint usedEndpoint = new OpcUaEndpoint(Endpoint.parse(url.replace("opc.tcp://", "")), null);
+    assertThatThrownBy(new OpcUaSink(client, usedEndpoint, List.of())::run)
+        .hasMessageContaining("Address already in use");
     OpcUaClient session = openSession(settings -> {});
     assertThat(browseNames(session, NodeIds.ObjectsFolder)).contains("Tieline");
     assertThat(browseNames(session, new NodeId(2, 1))).contains("region", "transformer");

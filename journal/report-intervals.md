@@ -1,0 +1,35 @@
+# Report intervals and readings without power
+
+Release 0.2.0 had one silence timeout, so a 15-minute meter was silent, held and dark for 99% of the time. It also rejected a last gasp or an energy
+reading without `power_w`. The options below were compared by reasoning; only the chosen ones were built, and their cost per reading was not measured.
+
+## Where an interval is stored
+
+| Option | |
+|---|---|
+| One interval per transformer | Fits the view's parameters, but utilities replace meters one by one |
+| A default per transformer, with exceptions | A 2-second meter that a reconciliation links there would inherit 15 minutes, and look live for 45 |
+| A property of each source | The natural model. Definitions, edits, exports, imports, digests, splits and the conflict merger would each have to carry it, and one omission loses it silently |
+| **A list after the view's parameters, by a hash of the meter's id** | All of those already carry parameters. A meter that loses its entry gets the short timeout, which is the safe side |
+
+An entry is one 64-bit value. Building the graph refuses two ids of one transformer that share the 47-bit hash and differ in their intervals.
+The engine looks an interval up when it needs it, so there is no derived column to keep equal on replicas. A partition without intervals pays one
+branch per reading; one with intervals hashes the id. `--changes` takes its slower path for a meter with an interval, because two views' parameters change.
+
+## Rules
+
+A rule waits at most one silence timeout for a meter to confirm its value. Waiting 45 minutes would stall it, and trusting a 40-minute-old
+value would shed load that has gone. A slow meter is therefore unproven, like one with a wrong clock, and `accept_unproven` does not lift that.
+
+The first version missed the event log, which after a gap waited 6 s before it called silence an outage. Every slow meter whose timeout ended
+in the gap would have been logged. `EventLogTest.aSlowMeterHasItsOwnTimeoutAfterAGap` covers it.
+
+## Readings without power
+
+| Option | |
+|---|---|
+| Make `power_w` optional | A misspelt key beside a voltage would be saved without its power |
+| Apply an energy reading as a late one | Two energy readings that are both newer than the last power could not be ordered without another field in the row |
+| **`power_w` stays required unless another field is sufficient; the reading is shown, but renews nothing** | The existing order of readings applies. A power reading that arrives after a newer energy reading is late, and is stored but not shown |
+
+A JSON reading with `energy_wh` and a misspelt power key is still saved as an energy reading, and its meter turns silent. CSV refuses that at the header.
