@@ -121,7 +121,8 @@ class OpcUaSinkTest extends SinkTestBase {
   @Test
   void servesTheGridWithItsQualityThroughASplitAndATopologyChange() throws Exception {
     Future<?> sink = startServer(null);
-    OpcUaEndpoint usedEndpoint = new OpcUaEndpoint(Endpoint.parse(url.replace("opc.tcp://", "")), null);
+    OpcUaEndpoint usedEndpoint =
+        new OpcUaEndpoint(Endpoint.parse(url.replace("opc.tcp://", "")), null);
     assertThatThrownBy(new OpcUaSink(client, usedEndpoint, List.of())::run)
         .hasMessageContaining("Address already in use");
     OpcUaClient session = openSession(settings -> {});
