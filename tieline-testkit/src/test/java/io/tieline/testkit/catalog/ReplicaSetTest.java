@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leadership spreads, and never concentrates again. Durations are virtual. */
 final class ReplicaSetTest {
@@ -63,6 +65,23 @@ final class ReplicaSetTest {
 
     assertThat(grid.collectStatus().sites().getFirst().nodes().subList(1, 3))
         .allSatisfy(node -> assertThat(node.ownedCount()).isEqualTo(3L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void twoFollowersTakeTheTwoPartitionsOfAFailedOwner(int nodeNumber) {
+    GridFixture grid = new GridFixture(2, 1, 5, 200);
+    grid.cluster.initialize(
+        grid.graph, Map.of(), definition -> definition.withLimits(new PlacementLimits(2, 20, 1)));
+    assertThat(grid.getHomeSite().partitions()).hasSize(10);
+    grid.world.runFor(3 * SECOND);
+
+    grid.cluster.getNode("site-a-" + nodeNumber).kill();
+    grid.world.runFor(2 * SECOND);
+
+    assertThat(grid.collectStatus().sites().getFirst().nodes())
+        .extracting(node -> node.ownedCount())
+        .containsExactlyInAnyOrder(0L, 2L, 2L, 3L, 3L);
   }
 
   @Test

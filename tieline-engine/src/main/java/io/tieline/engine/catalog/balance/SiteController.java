@@ -174,7 +174,8 @@ public final class SiteController {
     }
     SiteMap target = changed;
     // The delay lets the new map reach the owners first, and leaves the state machine's callback.
-    Timer reconcileTimer = loop.createTimer(() -> reconcileGroups(target, termObserver, true));
+    Timer reconcileTimer =
+        loop.createTimer(() -> reconcileGroups(target, termObserver, !termObserver.isAtPeak()));
     catalog.proposeUpdate(
         SiteMapDelta.create(site, target),
         ControlCallback.of(
@@ -203,8 +204,11 @@ public final class SiteController {
         continue;
       }
       String preferred = group.replicas().getFirst();
+      // A transfer between two busy nodes relieves neither, and makes the new owner look up keys.
       boolean allowed =
-          returnAllowed || termObserver.getUtilization(owner.nodeName()).wasNearSaturation();
+          !termObserver.getUtilization(preferred).wasNearSaturation()
+              && (returnAllowed
+                  || termObserver.getUtilization(owner.nodeName()).wasNearSaturation());
       boolean transferring =
           ((allowed && Collections.frequency(targets, preferred) < MAX_TRANSFERS_PER_TARGET)
                   || targets.size() < maxTransferCount)

@@ -22,6 +22,9 @@ final class SuccessorPlanner {
   /** The cost of applying a partition as its successor, relative to owning it. */
   private static final double SUCCESSOR_COST = 0.5;
 
+  /** Dividing one owner's partitions matters more than an even share of all successors' work. */
+  private static final double GAIN_WEIGHT = 3;
+
   /** The present successor stays unless another has less load by this share of the partition's. */
   private static final double MIN_GAIN_PER_LOAD = 1.25;
 
@@ -84,7 +87,7 @@ final class SuccessorPlanner {
             Comparator.comparing((String name) -> !name.equals(group.replicas().getFirst()))
                 .thenComparingDouble(name ->
                     getLoad(loads, name)
-                        + getLoad(getGains(owner), name)
+                        + GAIN_WEIGHT * getLoad(getGains(owner), name)
                         - (name.equals(former) ? MIN_GAIN_PER_LOAD * SUCCESSOR_COST * load : 0)))
         .ifPresent(name -> {
           successors.put(group.id(), name);
