@@ -32,4 +32,6 @@ Shuffled backfill has no useful gap, so a meter seeks one at most every 30 s.
 ## Tests
 
 `VerdictPropertyTest` fails 34 of 40 seeds if the first version of the walk ends at any lower key, and the simulator 158 of 200. Its partition never seals, so it passed with the third pass disabled;
-`SegmentSearchTest` covers that. No test fails without the gap's lowest timestamp.
+`SegmentSearchTest` covers that. When the third pass began to skip segments, it also skipped those that an earlier pass could not read: 3 of 30 simulator seeds saved a reading twice after a takeover.
+With the fix they pass, as do 150 more of `site-loss`.
+No test fails without the gap's lowest timestamp.
