@@ -171,6 +171,7 @@ final class Election {
       startPreVote();
     } else if (isElectionLikely()) {
       context.replays.requestReplay(group);
+      group.applier.getStateMachine().prepareTakeover();
     }
   }
 
@@ -382,6 +383,9 @@ final class Election {
     }
     if (leader != null) {
       successorPrecedenceEndNs = context.clock.getTimeNs() + SUCCESSOR_PRECEDENCE_NS;
+      if (isSuccessor()) {
+        group.applier.getStateMachine().prepareTakeover();
+      }
     }
     leader = null;
     phase = Phase.IDLE;

@@ -165,6 +165,9 @@ public interface StateMachine {
     return false;
   }
 
+  /** This follower will probably lead soon. The call can repeat at each tick. */
+  default void prepareTakeover() {}
+
   /** {@link Replica#isLeader} became true. */
   void onLeadershipGained();
 

@@ -41,6 +41,7 @@ final class TakeoverPreparation {
     }
     endNs = nowNs + DURATION_NS;
     requester = peer;
+    group.applier.getStateMachine().prepareTakeover();
     requesterIncarnation = header.incarnation();
     group.requestCycle();
   }

@@ -47,6 +47,13 @@ final class HistoryReader {
     batchIndex = new BatchIndex();
   }
 
+  /** Indexes the unsealed batches now, so that the next look-up does not wait for that. */
+  void prepareBatchIndex() {
+    List<RowBatch> batches = stateSupplier.get().listUnsealedBatches();
+    BatchIndex index = batchIndex;
+    files.runSearch(opener -> index.updateBatches(batches), succeeded -> {});
+  }
+
   BatchIndex getBatchIndex() {
     return batchIndex;
   }

@@ -321,6 +321,11 @@ public final class PartitionHistory {
         || (leadership != null && leadership.reports().hasAllSegments(voter));
   }
 
+  /** Call this when the replica will probably lead soon. */
+  public void prepareLookups() {
+    reader.prepareBatchIndex();
+  }
+
   public void onLeadershipGained() {
     EditPublisher publisher = new EditPublisher(service, replica, host::proposeHistoryEdit);
     VoterReports reports = new VoterReports(service, replica);

@@ -498,6 +498,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   @Override
+  public void prepareTakeover() {
+    history.prepareLookups();
+  }
+
+  @Override
   public void onLeadershipGained() {
     // The epoch gate needs the entries that a stopped state has skipped.
     runner.versioned.recoverFromReference(host.getRequestedSettings());
