@@ -15,14 +15,20 @@ final class LeadershipTransfer {
   /** After this time the transfer continues although the target is still replaying. */
   private static final long PREPARATION_TIMEOUT_NS = 1_500_000_000;
 
-  /** The pause after a failed attempt, during which the leader accepts proposals. */
+  /**
+   * The pause after a failed attempt, during which the leader accepts proposals. It doubles with
+   * each.
+   */
   private static final long RETRY_INTERVAL_NS = 1_000_000_000;
+
+  private static final int MAX_BACKOFF_SHIFT = 5;
 
   private final RaftGroup group;
   private final Leader leader;
   private @Nullable Replicator target;
   private long deadlineNs;
   private long nextStartNs;
+  private int attemptCount;
   private boolean preparing;
   private boolean targetNotified;
 
@@ -69,7 +75,7 @@ final class LeadershipTransfer {
     if (target != null && preparing && target.peer == peer && canTakeOver(target)) {
       preparing = false;
       deadlineNs = group.context.clock.getTimeNs() + TIMEOUT_NS + peer.getAllowanceNs();
-      nextStartNs = deadlineNs + RETRY_INTERVAL_NS;
+      nextStartNs = deadlineNs + (RETRY_INTERVAL_NS << Math.min(attemptCount++, MAX_BACKOFF_SHIFT));
       targetNotified = false;
       target.delayed = false;
       group.requestCycle();

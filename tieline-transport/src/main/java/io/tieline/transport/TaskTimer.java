@@ -1,6 +1,7 @@
 package io.tieline.transport;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Only the loop's thread may call it.
  */
 public final class TaskTimer {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private static final long RESOLUTION_NS = 1_000_000;
 
   private final LongConsumer listener;
@@ -53,6 +56,6 @@ public final class TaskTimer {
 
   private void readCpuClock(long nowNs) {
     cpuReadTimeNs = nowNs;
-    cpuNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    cpuNs = THREADS.getCurrentThreadCpuTime();
   }
 }
