@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -15,18 +16,19 @@ final class LinkIndex {
 
   private final int[] allParents;
   private final BitSet remoteViews = new BitSet();
-  private final BitSet viewsWithViewInputs = new BitSet();
+  private final boolean[] viewsWithViewInputs;
 
   LinkIndex(ViewTable views) {
     parentsByView = new int[views.getCount()][];
+    viewsWithViewInputs = new boolean[views.getCount()];
     Map<IntArrayList, int[]> sharedArrays = new HashMap<>();
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
       parentsByView[view] = sharedArrays.computeIfAbsent(node.parents(), IntArrayList::toIntArray);
       remoteViews.set(view, node.isRemote());
-      viewsWithViewInputs.set(view, !node.inputs().isEmpty());
+      viewsWithViewInputs[view] = !node.inputs().isEmpty();
     }
-    allParents = viewsWithViewInputs.stream().toArray();
+    allParents = IntStream.range(0, views.getCount()).filter(this::hasViewInputs).toArray();
   }
 
   int[] getParents(int view) {
@@ -42,6 +44,6 @@ final class LinkIndex {
   }
 
   boolean hasViewInputs(int view) {
-    return viewsWithViewInputs.get(view);
+    return viewsWithViewInputs[view];
   }
 }

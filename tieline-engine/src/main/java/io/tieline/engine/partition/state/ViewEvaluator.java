@@ -166,10 +166,14 @@ final class ViewEvaluator {
     long[] rows = views.working;
     int offset = views.getOffset(view);
     if (!views.isDirty(view)) {
-      views.copyRow(view);
-      dirtyViews[(int) rows[offset + ViewTable.TYPE_INDEX]].addInt(view);
+      addDirtyView(view);
     }
     rows[offset + ViewTable.VERSION] = Math.max(rows[offset + ViewTable.VERSION], version);
+  }
+
+  private void addDirtyView(int view) {
+    views.copyRow(view);
+    dirtyViews[views.getTypeIndex(view)].addInt(view);
   }
 
   /** Makes every published row equal to its working row, inputs before their parents. */

@@ -45,6 +45,7 @@ public final class ViewTable {
   static final int FIRST_FIELD = ROW + RowLayout.FIRST_FIELD;
 
   private static final int NO_COPY = -1;
+  private static final int ADJACENT_COUNT = 6;
 
   private static final int MAX_PARAMETER_COUNT = 48;
 
@@ -260,21 +261,26 @@ public final class ViewTable {
     int offset = getOffset(view) + ROW;
     int oldOffset = getPublishedOffset(view) + ROW;
     int length = getRowLength(view);
+    long[] rows = working;
+    long[] oldRows = copies;
     long changedMask = 0;
-    // Few values change, so most groups of four need only one test.
-    int index = 0;
-    for (; index + 4 <= length; index += 4) {
-      long last = working[offset + index + 3] ^ copies[oldOffset + index + 3];
-      long first = working[offset + index] ^ copies[oldOffset + index];
-      long second = working[offset + index + 1] ^ copies[oldOffset + index + 1];
-      long third = working[offset + index + 2] ^ copies[oldOffset + index + 2];
-      if ((first | second | third | last) != 0) {
-        changedMask |=
-            (toBit(first) | toBit(second) << 1 | toBit(third) << 2 | toBit(last) << 3) << index;
+    // The few values that change are adjacent, so a vector comparison skips the others.
+    for (int index = 0; index < length; ) {
+      int equalCount =
+          Arrays.mismatch(
+              rows,
+              offset + index,
+              offset + length,
+              oldRows,
+              oldOffset + index,
+              oldOffset + length);
+      if (equalCount < 0) {
+        break;
       }
-    }
-    for (; index < length; index++) {
-      changedMask |= toBit(working[offset + index] ^ copies[oldOffset + index]) << index;
+      index += equalCount;
+      for (int end = Math.min(length, index + ADJACENT_COUNT); index < end; index++) {
+        changedMask |= toBit(rows[offset + index] ^ oldRows[oldOffset + index]) << index;
+      }
     }
     return changedMask;
   }
