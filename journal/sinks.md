@@ -34,3 +34,7 @@ A region links transformers, so browsing by links would skip the substations. Th
 ## Measurements
 
 [Performance](../docs/performance.md#sinks-and-mappings) has them. Grafana was not available, so only the dashboard's queries were run.
+
+Mapped input first took 20.9 s of CPU for 2M CSV readings (17.5-22.0), against 8.7 s for plain input. A profile had four fifths of the reader's samples in
+`DateTimeFormatter`, whose optional sections copy its state. A regular expression for the RFC 3339 forms brought it to 11.6 s (11.2-12.3), against 7.4 s.
+These were local runs on a shared machine, and the two versions did not alternate.

@@ -12,6 +12,8 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses ISO 8601 times, in the basic and the extended format, and with a space for the T. */
@@ -31,6 +33,13 @@ final class IsoTimestamps {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
+  /** The RFC 3339 forms. {@link #FORMATTER} accepts them too, but is several times slower. */
+  private static final Pattern COMMON_FORM =
+      Pattern.compile(
+          "(\\d{4})-(\\d\\d)-(\\d\\d)[T ]([01]\\d|2[0-3]):(\\d\\d):(\\d\\d)(?:\\.(\\d{1,9}))?(Z|[+-]\\d\\d:\\d\\d)?");
+
+  private record ParsedTime(LocalDateTime time, @Nullable ZoneOffset offset) {}
+
   private IsoTimestamps() {}
 
   /**
@@ -39,15 +48,15 @@ final class IsoTimestamps {
    * @throws InvalidValueException if {@code text} is not exactly one instant
    */
   static long parseUnixMs(String name, String text, @Nullable ZoneId zone) {
-    TemporalAccessor parsed;
+    ParsedTime parsed;
     try {
-      parsed = FORMATTER.parse(text);
+      parsed = parseTime(text);
     } catch (DateTimeException exception) {
       throw new InvalidValueException(
           name, text, "is neither a number nor an ISO 8601 date and time");
     }
-    LocalDateTime time = LocalDateTime.from(parsed);
-    ZoneOffset offset = parsed.query(TemporalQueries.offset());
+    LocalDateTime time = parsed.time();
+    ZoneOffset offset = parsed.offset();
     if (offset == null) {
       if (zone == null) {
         throw new InvalidValueException(
@@ -65,5 +74,23 @@ final class IsoTimestamps {
       offset = offsets.getFirst();
     }
     return time.toInstant(offset).toEpochMilli();
+  }
+
+  private static ParsedTime parseTime(String text) {
+    Matcher groups = COMMON_FORM.matcher(text);
+    if (!groups.matches()) {
+      TemporalAccessor fields = FORMATTER.parse(text);
+      return new ParsedTime(LocalDateTime.from(fields), fields.query(TemporalQueries.offset()));
+    }
+    int[] numbers = new int[7];
+    for (int group = 1; group <= numbers.length && groups.start(group) >= 0; group++) {
+      numbers[group - 1] = Integer.parseInt(text, groups.start(group), groups.end(group), 10);
+    }
+    int nanos = numbers[6] * Math.powExact(10, 9 - (groups.end(7) - groups.start(7)));
+    String offset = groups.group(8);
+    return new ParsedTime(
+        LocalDateTime.of(
+            numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], numbers[5], nanos),
+        offset == null ? null : ZoneOffset.of(offset));
   }
 }

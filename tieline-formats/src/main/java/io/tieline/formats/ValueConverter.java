@@ -40,6 +40,10 @@ final class ValueConverter {
   private final Kind kind;
   private final BigDecimal factor;
   private final @Nullable ZoneId zone;
+
+  /** A number among local times is more likely a spreadsheet's day count than Unix milliseconds. */
+  private final boolean refusesNumbers;
+
   private final Set<String> noDataTexts = new HashSet<>();
 
   /** Compares by value, so that -9999 includes -9999.0. */
@@ -56,6 +60,7 @@ final class ValueConverter {
     }
     factor = entry.unit() == null ? scale : scale.multiply(Units.computeFactor(entry.unit(), name));
     zone = entry.zone() == null ? null : parseZone(entry.zone(), kind);
+    refusesNumbers = zone != null && entry.unit() == null && entry.scale() == null;
     for (String code : Objects.requireNonNullElse(entry.noData(), List.<@Nullable String>of())) {
       String text = Objects.requireNonNullElse(code, "null");
       noDataTexts.add(text);
@@ -104,6 +109,12 @@ final class ValueConverter {
     BigDecimal number = parseNumber(text, decimalSeparator);
     if (noDataNumbers.contains(number)) {
       return ActorSchema.NULL;
+    }
+    if (refusesNumbers) {
+      throw new InvalidValueException(
+          name,
+          text,
+          "is a number, but the mapping has a zone; if it is a Unix time, add its unit");
     }
     try {
       long value = number.multiply(factor).setScale(0, kind.roundingMode).longValueExact();

@@ -173,6 +173,7 @@ class EventMappingTest {
     assertThat(readTimestamp("zone: Europe/Berlin", "\"2027-03-28T02:30:00\""))
         .contains("does not occur");
     assertThat(readTimestamp("zone: UTC", "\"2027-02-30T00:00:00\"")).contains("ISO 8601");
+    assertThat(readTimestamp("zone: UTC", "46396")).contains("add its unit");
     assertThat(readTimestamp("", "1e999999999")).contains("not a number in range");
   }
 
