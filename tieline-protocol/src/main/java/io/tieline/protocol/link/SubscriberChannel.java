@@ -223,7 +223,7 @@ final class SubscriberChannel implements Upstream {
   void onProof(int group, Proof proof) {
     long key = getSourceKey(group);
     if (lastSource == null || key != lastSourceKey) {
-      lastSource = sources.computeIfAbsent(key, _ -> new ProofSource(proof));
+      lastSource = sources.computeIfAbsent(key, ignored -> new ProofSource(proof));
       lastSourceKey = key;
     }
     table.setProof(lastSource, proof);
