@@ -37,3 +37,12 @@ With `bench steady --sites 1 --meters 500000 --sequences mixed --gateways-per-si
 
 [The chain](verdict-chain.md) and [admission](admission.md) have the fixes. The guesses from the code were: a client locates a source again for each reading that gets `retry`; a large look-up searches the unsealed batches in one job and is
 judged in one task; undeclared backlog bypasses the pacer; and each duplicate reads and verifies a page on the node's one search thread.
+
+With those and the page cache, on 10 shared cores:
+
+| Run | Result |
+|---|---|
+| `bench replay --sites 1 --meters 500000 --seconds 15` | Correct, without a stale read: 377,000 duplicates/s, and a lag p99 of 47 ms against 29. Before the page cache, 90,000/s |
+| `bench flood`, 40,000 meters, 100,000 readings/s | 3.6M new readings took 14 s, with lags up to 570 ms. **Their repetition had not ended 70 s later** |
+
+The key cache says that some segment has a timestamp, but not which. A shuffled duplicate therefore decodes all 1,800 readings of its meter, which saturates the search thread. Keeping the segment with each key is untried.

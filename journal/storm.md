@@ -1,7 +1,7 @@
 # The storm benchmark
 
 Each earlier scenario has one kind of trouble and a few clients. A storm has all of them at once, with thousands of clients.
-[`bench storm`](../docs/storm-benchmark.md) measures that. The product has not been changed for it, and misses its targets:
+[`bench storm`](../docs/storm-benchmark.md) measures that. Its targets are
 no stale read, a lag p99 of 250 ms between failovers, and no lag over 900 ms.
 
 ## Decisions
@@ -15,9 +15,33 @@ These were reasoned; the alternatives were not built.
 | A gateway sends every 100 or 200 ms, when its marker is due | At the client's linger of 5 ms, 1,500 gateways send up to 300,000 frames/s. A random phase would add up to 200 ms that no server can remove |
 | Lag histograms are by the second of arrival | Kills from outside are known only at the merge, and a kill delays markers that were due just before it |
 | A restored meter's first reading is timed at its transformer | A region's minimum voltage cannot show that a meter is still absent |
-| No rules | A partition takes 1,000, and a site has 10,000 transformers |
+| One client process per site | 2,000 gateways and subscribers exceeded a process's 20,000 open files |
+| The rule's receiver changes no load | Each reading stays a function of its meter and cycle, so the expected commands are too |
 
-## Results
+## Baseline
+
+Commit ff30d845, full size, 32 idle AMD EPYC cores, one run, without rules. **It collapsed in the warm-up**, and was not correct.
+
+| Stale reads | Readings/s | Longest acknowledgement | Backlog saved | Topology changes | Longest task | Servers; their compilers; generator |
+|---|---|---|---|---|---|---|
+| 99.2% | 608,000 | 179 s | 14.1M of 89.9M | 0 of 24 | 701 ms | 22.0; 5.9; 9.0 cores |
+
+## Steps
+
+`bench storm --sites 1 --meters 500000 --seconds 36 --without check` on 10 cores of a shared machine, one run each, with a profiler. The machine's speed varied between runs by more than some of the steps.
+
+| Build | Cold start | Backlog saved in time |
+|---|---|---|
+| Baseline | Never ended | About a tenth |
+| [Chain](verdict-chain.md), and [no polling for owners](admission.md) | About 30 s. Collapsed at the kill | About a fifth |
+| Also backoff, a cheaper [seal](store-sealing.md), [less inlining](jvm-options.md), spread owners, edits off the loop, and rules | About 30 s. Stale for 14 s in the restoration, and then recovered | 83% |
+| Also warm successors | One node took six of ten partitions, and stayed 17 s behind | 56% |
+| Also the frame queue, and steps in the chain | About 30 s. Collapsed after the kill, in the look-ups of the restoration | Not all |
+| Also the page cache, and one read per segment | About 30 s. Regions stale for 2 s after the kill, and once more; lag 130 to 1,220 ms | All |
+
+In the last run the loops ran for 0.6 cores each. In the one before, they also waited 0.3 for a core. The profile is flat: applying 16%, the successors' applying 12%, links 17%, sockets 14% and verdicts 6%.
+
+## First results
 
 One run each on a shared machine, so they are only indicative. All have a window of 36 s, and the first HTTP gateway.
 
@@ -35,6 +59,9 @@ In all three no reading was rejected, and every `reading_count` was exact once t
   `EventJudge.judgeBatch` (281 ms), applying a batch (153 ms) and restoring a checkpoint (139 ms).
 - A profile of that size without any event showed the compilers at 2.2 cores, 30 s after the start. On one node, history look-ups took as many
   samples as the event loop, nearly all in `HistoryReader.addLaterBatches`. Resends are the likely cause, so an overload would sustain itself.
+
+The third run also had 5,243 views that differed from the model 50 s after the window. Its generator was 40 s late, and the one example was a silent meter, which is an honest answer.
+After pauses of 45 s, of the generator or of all servers, every view of a small run became exact and live. The check now tells the two cases apart.
 
 ## A wrong guess
 
