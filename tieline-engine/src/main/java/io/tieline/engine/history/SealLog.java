@@ -28,7 +28,11 @@ final class SealLog {
   record Seal(long number, long id, long minSavedMs) {}
 
   /** {@code sealNumber} is that of the first seal after the last step of the import. */
-  private record Arrival(long sealNumber, HistoryReference reference) {}
+  private record Arrival(long series, long sealNumber, HistoryReference reference) {
+    void write(WireWriter output) {
+      reference.write(MovedSeries.writeSeries(output, series).writeVarLong(sealNumber));
+    }
+  }
 
   private final List<Seal> seals = new ArrayList<>(List.of(new Seal(0, INITIAL_ID, 0)));
 
@@ -54,7 +58,7 @@ final class SealLog {
   }
 
   void addArrival(long series, HistoryReference reference) {
-    arrivals.putLast(series, new Arrival(getNextNumber(), reference.withoutReadings()));
+    arrivals.putLast(series, new Arrival(series, getNextNumber(), reference.withoutReadings()));
   }
 
   void recordImportStep(long series) {
@@ -95,10 +99,8 @@ final class SealLog {
                     .writeVarLong(seal.minSavedMs()))
         .writeVarLong(minSealNumber)
         .writeVarLong(arrivals.size());
-    arrivals.forEach((series, arrival) ->
-        arrival
-            .reference()
-            .write(MovedSeries.writeSeries(output, series).writeVarLong(arrival.sealNumber())));
+    List<Arrival> copies = List.copyOf(arrivals.values());
+    output.writeLater(writer -> copies.forEach(arrival -> arrival.write(writer)));
   }
 
   void restoreSnapshot(WireReader input) {
@@ -108,9 +110,8 @@ final class SealLog {
             reader -> new Seal(reader.readVarLong(), reader.readLong(), reader.readVarLong())));
     minSealNumber = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      arrivals.put(
-          MovedSeries.readSeries(input),
-          new Arrival(input.readVarLong(), HistoryReference.read(input)));
+      long series = MovedSeries.readSeries(input);
+      arrivals.put(series, new Arrival(series, input.readVarLong(), HistoryReference.read(input)));
     }
   }
 }
