@@ -52,6 +52,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Partial outages](partial-outages.md) | What `outages` lists, and 0 V with power |
 | | [Moving sources](moving-sources.md) | A transit feed holds the proof of a frozen source |
 | | [Edits in place](edits-in-place.md) | Deltas on a serving owner, and withheld mixed rows |
+| | [Moves while the site serves](live-moves.md) | Owners that survive an edit, batched splits, and what still freezes |
 | | [Reconciliation](reconciliation.md) | Catalogs archive changes, and a partition that lost one gets it again |
 | | [Losing a site](site-loss.md) | A standby copies checkpoints, which seed the site's next epoch |
 | | [First split](first-split.md) | Open: a split is slow on a saturated machine; suspending parent look-ups did not fix it |
