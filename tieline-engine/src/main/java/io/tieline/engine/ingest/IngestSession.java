@@ -177,11 +177,15 @@ final class IngestSession implements ConnectionListener {
     handles.closeBatch();
   }
 
+  void sendOwnerHint(int partitionId, String hint) {
+    startReply(IngestMessage.NOT_OWNER, partitionId).writeString(hint);
+  }
+
   void answerQuery(int partitionId, @Nullable IngestTarget target, String feed) {
     if (target == null) {
-      announcer.addQuery(this, partitionId, feed);
-      startReply(IngestMessage.NOT_OWNER, partitionId)
-          .writeString(targets.getOwnerHint(partitionId));
+      String hint = targets.getOwnerHint(partitionId);
+      announcer.addQuery(this, partitionId, feed, hint);
+      sendOwnerHint(partitionId, hint);
       String stopMessage = targets.findStopMessage(partitionId);
       if (!stopMessage.isEmpty()) {
         startReply(IngestMessage.STOPPED, partitionId).writeString(stopMessage);

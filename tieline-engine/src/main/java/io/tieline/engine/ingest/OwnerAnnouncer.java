@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * Answers a recent {@link IngestMessage#QUERY} again once this node owns its partition. Clients
- * that poll for a successor instead would load it most while it takes over.
+ * Answers a recent {@link IngestMessage#QUERY} again once this node owns its partition, or its
+ * owner hint changes. Clients that poll for a successor instead would load it most while it takes
+ * over.
  */
 final class OwnerAnnouncer {
   private static final long CHECK_INTERVAL_NS = 2_000_000;
@@ -22,7 +23,7 @@ final class OwnerAnnouncer {
   /** Bounds the memory that queries for partitions which do not exist can take. */
   private static final int MAX_PARTITION_COUNT = 1_024;
 
-  private record Query(String feed, long receivedNs) {}
+  private record Query(String feed, long receivedNs, String ownerHint) {}
 
   private final EventLoop loop;
   private final IngestTargets targets;
@@ -38,13 +39,24 @@ final class OwnerAnnouncer {
     timer = loop.createTimer(this::answerQueries);
   }
 
-  void addQuery(IngestSession session, int partitionId, String feed) {
+  void addQuery(IngestSession session, int partitionId, String feed, String ownerHint) {
     if (queriesByPartition.size() < MAX_PARTITION_COUNT
         || queriesByPartition.containsKey(partitionId)) {
       queriesByPartition
           .computeIfAbsent(partitionId, _ -> new LinkedHashMap<>())
-          .putLast(session, new Query(feed, loop.getNowNs()));
+          .putLast(session, new Query(feed, loop.getNowNs(), ownerHint));
       timer.scheduleBy(loop.getNowNs() + CHECK_INTERVAL_NS);
+    }
+  }
+
+  private void announceHint(int partitionId, Map<IngestSession, Query> queries) {
+    String hint = targets.getOwnerHint(partitionId);
+    for (Map.Entry<IngestSession, Query> entry : queries.entrySet()) {
+      Query query = entry.getValue();
+      if (!hint.equals(query.ownerHint())) {
+        entry.getKey().sendOwnerHint(partitionId, hint);
+        entry.setValue(new Query(query.feed(), query.receivedNs(), hint));
+      }
     }
   }
 
@@ -58,6 +70,8 @@ final class OwnerAnnouncer {
       if (target != null) {
         queries.forEach((session, query) -> session.answerQuery(partitionId, target, query.feed()));
         queries.clear();
+      } else {
+        announceHint(partitionId, queries);
       }
     });
     queriesByPartition.values().removeIf(Map::isEmpty);

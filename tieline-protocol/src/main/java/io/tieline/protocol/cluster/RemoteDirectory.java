@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  */
 public final class RemoteDirectory extends AbstractDirectory {
   private static final long POLL_INTERVAL_NS = 1_000_000_000;
+  private static final long MIN_POLL_INTERVAL_NS = 50_000_000;
   private static final long RETRY_INTERVAL_NS = 200_000_000;
   private static final long CALL_TIMEOUT_NS = 3_000_000_000L;
   private static final int FIRST_CANDIDATE_COUNT = 5;
@@ -95,7 +96,7 @@ public final class RemoteDirectory extends AbstractDirectory {
 
   @Override
   protected void onMapOutdated() {
-    pollTimer.scheduleBy(lastPollNs + RETRY_INTERVAL_NS);
+    pollTimer.scheduleBy(lastPollNs + (answered ? MIN_POLL_INTERVAL_NS : RETRY_INTERVAL_NS));
   }
 
   private void pollMap() {
@@ -175,7 +176,7 @@ public final class RemoteDirectory extends AbstractDirectory {
 
   private void handleFailure(String message) {
     lastFailure = message;
-    onMapOutdated();
+    pollTimer.scheduleBy(lastPollNs + RETRY_INTERVAL_NS);
   }
 
   private void updateCandidates(ClusterMap map, Endpoint source) {
