@@ -12,8 +12,6 @@ final class SuccessorSelector {
   /** A successor that has lagged for this long is replaced. */
   private static final long MAX_LAG_NS = 1_000_000_000;
 
-  private static final boolean ENABLED = Boolean.getBoolean("tieline.successors");
-
   /** See {@link Replica#setSuccessor}. */
   String requestedName = "";
 
@@ -38,7 +36,7 @@ final class SuccessorSelector {
 
   void onTick() {
     // Followers that apply every command are all equally ready.
-    if (!ENABLED || !group.applier.defersCommands()) {
+    if (!group.applier.defersCommands()) {
       return;
     }
     long nowNs = group.context.clock.getTimeNs();
