@@ -194,7 +194,11 @@ final class Follower {
             || (appendUnanswered && (matchIndex == verifiedIndex || answerOverdue)))) {
       leader.send(
           group.createHeader(leader, latestRound, false),
-          new Message.AppendAccepted(leaderIncarnation, latestSendTimeNs, matchIndex));
+          new Message.AppendAccepted(
+              leaderIncarnation,
+              latestSendTimeNs,
+              matchIndex,
+              group.applier.getStateMachine().canServeFromOwnState()));
       acknowledgedIndex = matchIndex;
       appendUnanswered = false;
       answerOverdue = false;

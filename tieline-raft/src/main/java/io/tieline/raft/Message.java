@@ -71,7 +71,8 @@ sealed interface Message {
       implements Message {}
 
   /** The follower's log is durable and equal to the leader's up to {@code matchIndex}. */
-  record AppendAccepted(long requesterIncarnation, long sendTimeNs, long matchIndex)
+  record AppendAccepted(
+      long requesterIncarnation, long sendTimeNs, long matchIndex, boolean canServe)
       implements Response {}
 
   /** The follower lacks the previous entry; {@code hint} is its last one that may match. */

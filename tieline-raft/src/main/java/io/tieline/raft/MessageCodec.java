@@ -72,7 +72,8 @@ final class MessageCodec {
       case AppendAccepted response ->
           startResponse(output, APPEND_ACCEPTED, response)
               .writeLong(response.sendTimeNs())
-              .writeVarLong(response.matchIndex());
+              .writeVarLong(response.matchIndex())
+              .writeBoolean(response.canServe());
       case AppendRejected response -> {
         startResponse(output, APPEND_REJECTED, response).writeLong(response.sendTimeNs());
         response.hint().write(output.writeVarLong(response.attempt()));
@@ -137,7 +138,8 @@ final class MessageCodec {
               input.readList(WireReader::readString));
       case APPEND -> readAppend(input, payloads);
       case APPEND_ACCEPTED ->
-          new AppendAccepted(input.readLong(), input.readLong(), input.readVarLong());
+          new AppendAccepted(
+              input.readLong(), input.readLong(), input.readVarLong(), input.readBoolean());
       case APPEND_REJECTED ->
           new AppendRejected(
               input.readLong(), input.readLong(), input.readVarLong(), LogPosition.read(input));

@@ -26,6 +26,9 @@ final class Replicator extends MemberProgress {
   /** Whether new entries wait for the next heartbeat; see {@link QuorumSelector}. */
   boolean delayed;
 
+  /** The member's last {@link StateMachine#canServeFromOwnState}. */
+  boolean canServe;
+
   /** The incarnation whose report of lost commits this leader has logged. */
   long lossIncarnation = Configuration.NO_INCARNATION;
 
@@ -148,6 +151,7 @@ final class Replicator extends MemberProgress {
   }
 
   private void onAccepted(Message.AppendAccepted accepted) {
+    canServe = accepted.canServe();
     confirmedNs = Math.max(confirmedNs, accepted.sendTimeNs());
     matchIndex = Math.max(matchIndex, Math.min(accepted.matchIndex(), log.getLastIndex()));
     sentIndex = Math.max(sentIndex, matchIndex);

@@ -43,7 +43,7 @@ final class SuccessorSelector {
     Replicator requested = leader.findReplicator(requestedName);
     if (requested != null && isEligible(requested)) {
       successor = requested;
-    } else if (successor == null || nowNs - caughtUpNs > MAX_LAG_NS) {
+    } else if (successor == null || !successor.canServe || nowNs - caughtUpNs > MAX_LAG_NS) {
       successor =
           leader.getReplicators().stream()
               .filter(this::isEligible)
@@ -57,6 +57,7 @@ final class SuccessorSelector {
 
   private boolean isEligible(Replicator member) {
     return member.voter
+        && member.canServe
         && member.isCaughtUp()
         && !member.peer.isDiskSlow()
         && leader.getReplicators().contains(member);
