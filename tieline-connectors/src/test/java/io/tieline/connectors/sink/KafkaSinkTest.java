@@ -73,6 +73,22 @@ class KafkaSinkTest extends SinkTestBase {
     });
   }
 
+  /** The region changes all the time, so a queue would get five records a second. */
+  private void checkConflationDuringBrokerPause() throws Exception {
+    broker.process().sendSignal("STOP");
+    long startMs = System.currentTimeMillis();
+    waitUntil(() -> assertThat(System.currentTimeMillis()).isGreaterThan(startMs + 3_000));
+    powersW.put("a1", 400L);
+    long endMs = System.currentTimeMillis();
+    broker.process().sendSignal("CONT");
+    waitForView("region/R1", "degraded", 420);
+    assertThat(readRecords("views"))
+        .filteredOn(record -> record.get("view").asString().equals("region/R1"))
+        .map(record -> record.get("unix_ms").asLong())
+        .filteredOn(unixMs -> unixMs > startMs + 1_000 && unixMs < endMs)
+        .hasSizeLessThanOrEqualTo(1);
+  }
+
   private Future<?> startViewSink() {
     return startSink(new KafkaViewSink(client, target, "views", List.of(), 1_000));
   }
@@ -133,6 +149,8 @@ class KafkaSinkTest extends SinkTestBase {
     waitForView("transformer/a1", "fresh", 300);
     cluster.getNetwork().heal();
     waitForView("region/R1", "degraded", 320);
+
+    checkConflationDuringBrokerPause();
 
     sink.cancel(true);
     applyTransformers("a1", "b1", "b2");
