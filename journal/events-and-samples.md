@@ -41,6 +41,7 @@ its first interval, and records it as stale. That blanks a minute of each transf
 | The transformer's own outage field can drive its events | Meters that have never reported are dark, so every transformer would log an outage when a cluster starts. A view's test now gets the number of its sources that are in the condition |
 | Silence is an outage | After a restart or a restored feed every meter is silent. A start now waits for one silence timeout, and the time before it is unknown |
 | An event's site is that of the node that reads it | It changed after a takeover. It is now the partition's home site |
+| Rows can be built when a transition is applied | Every replica then hashes and packs each event on its loop. With the checks of dark transformers that had not changed, recording took 7.6% of the loops' CPU in a storm. A batch is now a plain copy, whose rows are built by the seal or a read, and only changed views are verified: 1.9% of the servers' CPU. The two figures are from different storms, and the changes were not measured apart |
 | A substation's outage can be a condition of its own | It cannot tell a restart from an outage, because it has no sources. The console groups transformers' events instead |
 
 ## Figures
