@@ -69,14 +69,21 @@ final class NaiveGrid {
       return saved.equals(reading) ? EventResult.DUPLICATE : EventResult.INVALID_FIELD;
     }
     boolean shown = reading.sequence() > meter.sequence;
-    if (shown) {
+    long powerW = reading.fields().get(0);
+    if (shown && powerW == NULL && reading.fields().get(1) != 0) {
+      meter.sequence = reading.sequence();
+      if (meter.showsLastGasp()) {
+        meter.rejectedAfterLastGasp = true;
+        meter.feed = meter.feed.isEmpty() ? feed : meter.feed;
+      }
+    } else if (shown) {
       ViewDefinition transformer = Objects.requireNonNull(transformersByMeter.get(reading.id()));
       boolean wasOverloaded = isOverloaded(transformer);
       meter.sequence = reading.sequence();
       meter.activityMs = nowMs;
       meter.feed = feed;
       meter.rejectedAfterLastGasp = false;
-      meter.powerW = reading.fields().get(0);
+      meter.powerW = powerW == NULL ? 0 : powerW;
       overloadCounts.merge(
           transformer, !wasOverloaded && isOverloaded(transformer) ? 1L : 0L, Long::sum);
     }

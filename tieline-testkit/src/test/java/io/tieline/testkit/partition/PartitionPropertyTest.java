@@ -33,11 +33,19 @@ class PartitionPropertyTest {
   @TestFactory
   List<DynamicTest> viewsEqualTheirRecomputation() {
     return IntStream.range(0, 25)
-        .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> new Run(seed).run()))
+        .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> new Run(seed, false).run()))
+        .toList();
+  }
+
+  @TestFactory
+  List<DynamicTest> viewsEqualTheirRecomputationWhenReadingsLackPower() {
+    return IntStream.range(100, 108)
+        .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> new Run(seed, true).run()))
         .toList();
   }
 
   private static final class Run {
+    private final boolean omitsPowers;
     private final SplittableRandom random;
     private final List<List<ViewDefinition>> definitions = new ArrayList<>();
     private final List<ViewDefinition> views = new ArrayList<>();
@@ -46,7 +54,8 @@ class PartitionPropertyTest {
     private final Set<String> lostFeeds = new HashSet<>();
     private final Map<String, Read> lastReads = new HashMap<>();
 
-    Run(long seed) {
+    Run(long seed, boolean omitsPowers) {
+      this.omitsPowers = omitsPowers;
       random = new SplittableRandom(seed);
       createGraph();
       cluster = new ScriptedCluster(definitions);
@@ -140,13 +149,15 @@ class PartitionPropertyTest {
       }
       long measuredMs =
           sequence > grid.getMeter(meterId).sequence ? cluster.loop.getWallClockMs() : NULL;
+      boolean lacksPower =
+          omitsPowers && (voltageMv == 0 || energyWh != NULL) && random.nextBoolean();
       return new Reading(
           meterId,
           0,
           sequence,
           sequence,
           measuredMs,
-          List.of(random.nextLong(-80, 100), voltageMv, energyWh));
+          List.of(lacksPower ? NULL : random.nextLong(-80, 100), voltageMv, energyWh));
     }
 
     private void injectFault(ScriptedPartition partition) {
