@@ -28,3 +28,9 @@ carries no route, because the origin does not know the destination's handle.
 
 A split's activation takes 3.3M to 3.8M steps in `LoopTaskWorkTest`, whose limit is 3M: a third publishes the views of a follower, and a third encodes the retained exports.
 Batches of 1,000 sources made that test's split take over 60 s, and were dropped.
+
+**Gateways found a moved site late.** In the simulator, owners served 330 ms before a gateway reached them: it repeated its search every 400 ms, and pulled the map at most every 200 ms.
+A node now answers a search again when its owner hint changes, and the map is pulled after 50 ms. The highest feed age of eight moves fell from 776-1,008 ms to 714-909 ms.
+
+**Two owners after a takeover.** A takeover used an old backup and a map that named a later move to an isolated site. A whole topology file then moved the same transformer elsewhere.
+The site's summary claimed the lost change, so the heal found no masked edit, and both copies stayed. A plan that passes a lost edit now lowers that claim; `ConflictMergeTest`.

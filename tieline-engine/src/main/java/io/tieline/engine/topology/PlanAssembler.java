@@ -219,6 +219,31 @@ final class PlanAssembler {
     }
   }
 
+  /**
+   * Returns the site's summary of edit versions, without the changes of unreachable partitions that
+   * it has lost and now passes. {@link MaskedEdits} then finds those after the heal.
+   */
+  private PartitionVersions getKnownEditVersions(int siteIndex) {
+    SiteMap site = current.map().getSites().get(siteIndex);
+    PartitionVersions published = site.summary().editVersions();
+    List<Integer> ids = site.partitions().stream().map(PartitionInfo::id).toList();
+    if (current.listPartitionsBehind().stream()
+        .noneMatch(id -> ids.contains(id) && !getBuilder(id).hasRecovery())) {
+      return published;
+    }
+    long appliedVersion =
+        ids.stream()
+            .mapToLong(id -> current.getTopology(id).versions().editVersion())
+            .max()
+            .orElseThrow();
+    return PartitionVersions.create(
+        published.versions().keySet(),
+        id ->
+            current.isUnreachable(id)
+                ? Math.min(published.getVersion(id), appliedVersion)
+                : published.getVersion(id));
+  }
+
   private Map<Integer, PartitionEdit> createEdits(Map<Integer, SiteSummary> summaries) {
     long minimumVersion =
         1
@@ -241,7 +266,7 @@ final class PlanAssembler {
           summary.linkDigest(),
           summary.requiredVersions(),
           summary.skippedSites(),
-          former.editVersions().mergeWith(editVersions),
+          getKnownEditVersions(siteIndex).mergeWith(editVersions),
           former.transferVersions().mergeWith(transferVersions),
           former.handleCounts().mergeWith(handleCounts));
     });

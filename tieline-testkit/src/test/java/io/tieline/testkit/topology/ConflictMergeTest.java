@@ -1,5 +1,6 @@
 package io.tieline.testkit.topology;
 
+import org.junit.jupiter.api.Test;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,17 @@ final class ConflictMergeTest {
     "1c4, 1b0"
   })
   void everyViewOfTheMergedTopologyCountsItsMetersOnce(String lostChange, String laterChange) {
+    checkMerge(lostChange, laterChange, "b-1");
+  }
+
+  /** The map names the lost change, but no reachable archive has it. */
+  @Test
+  void aTakeoverWithTheMapOfTheIsolatedSiteLeavesOneOwner() {
+    checkMerge("1c4", "1b0", "c-1");
+  }
+
+  /** The takeover starts with the map of {@code mapNodeName}. */
+  private void checkMerge(String lostChange, String laterChange, String mapNodeName) {
     topology.checksUpdates = false;
     Backup backup = fixture.writeBackup(new HashMap<>());
     cluster.getNetwork().isolate("b");
@@ -45,11 +57,11 @@ final class ConflictMergeTest {
     fixture.destroySite("a");
     cluster.getNetwork().heal();
     cluster.getNetwork().isolate("c");
-    ClusterMap mapOfB =
-        Objects.requireNonNull(cluster.getNode("b-1").getNode().getDirectory().getMap());
+    ClusterMap map =
+        Objects.requireNonNull(cluster.getNode(mapNodeName).getNode().getDirectory().getMap());
     SiteTakeover.Result result =
         cluster.waitForResult(
-            new SiteTakeover(cluster.createAdminClient("b"), mapOfB, "a", backup).takeOverSite());
+            new SiteTakeover(cluster.createAdminClient("b"), map, "a", backup).takeOverSite());
     cluster.waitForResult(
         LossAcknowledgement.skipVerification(cluster.createAdminClient("b"), result.map(), "a"));
     topology.draft.copyFrom(new GridDraft());
