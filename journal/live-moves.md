@@ -31,6 +31,7 @@ Batches of 1,000 sources made that test's split take over 60 s, and were dropped
 
 **Gateways found a moved site late.** In the simulator, owners served 330 ms before a gateway reached them: it repeated its search every 400 ms, and pulled the map at most every 200 ms.
 A node now answers a search again when its owner hint changes, and the map is pulled after 50 ms. The highest feed age of eight moves fell from 776-1,008 ms to 714-909 ms.
+Dialling the destination during the suspension made it 701-902 ms, and the mean 37 ms lower.
 
 **Two owners after a takeover.** A takeover used an old backup and a map that named a later move to an isolated site. A whole topology file then moved the same transformer elsewhere.
 The site's summary claimed the lost change, so the heal found no masked edit, and both copies stayed. A plan that passes a lost edit now lowers that claim; `ConflictMergeTest`.

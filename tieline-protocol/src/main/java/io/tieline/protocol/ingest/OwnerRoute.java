@@ -3,6 +3,7 @@ package io.tieline.protocol.ingest;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.runtime.ControlCharacters;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -198,6 +199,7 @@ final class OwnerRoute {
       nextQueryNs = lastQueryNs + QUERY_INTERVAL_NS;
       queriedChannels.clear();
     }
+    connectMoveDestination(map);
     Set<String> candidates = new LinkedHashSet<>(partition.replicas());
     candidates.add(ownerHint);
     for (String name : candidates) {
@@ -208,6 +210,16 @@ final class OwnerRoute {
       }
     }
     return true;
+  }
+
+  /** Dials the next owners while the site is suspended, which saves two round trips afterwards. */
+  private void connectMoveDestination(ClusterMap map) {
+    SiteEpoch.Move move = map.getHomeSite(partitionId).epoch().pendingMove();
+    if (move != null) {
+      map.listNodes().stream()
+          .filter(node -> node.site().equals(move.destinationSite()))
+          .forEach(node -> router.getChannel(node).prepareSend());
+    }
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tieline.testkit.topology;
 
-import org.junit.jupiter.api.Test;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
