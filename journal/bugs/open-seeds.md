@@ -56,6 +56,7 @@ On 3b3de2b8, which lacks the router's fix, 5 of the 20,000 seeds from 9200000 fa
 
 | Commit, workload and seed | How it shows | Cause |
 |---|---|---|
+| A draft of e5a11801, `triggered-faults` 7410044 | A meter is stale 0.6 s after a reconciliation | Open; not traced |
 | 37811b1f, `history` 73111, 73444 | A look-up takes an expired reading for new | The checker probed the series that the meter had before it moved away and back. Retention drops the ranges of that series, which no reading can name. The checker now probes the present series, as a resend does, and both seeds pass on that commit |
 | 815a9e65, `history` 88244 | A view is stale behind a feed without any fault | The simulated HTTP gateway sent its second request before its first reply, against the documented rule, and so left a meter with an instance that never confirmed. It now waits for that reply |
 | Near 5094333c, `ground-truth` 9400523 | A meter whose clock is 32 h slow is still held 47 s after a backlog has drained | Its probation started at a reading with a delay of 2.03 s, and restarted 27 s later at one with 0.015 s. Open: 1 of 6,500 seeds. Restarting at half the tolerance in the first seconds would lengthen the probation of every gateway that posts every 2 s, and moving the reference would accept a backlog that drains twice as fast |
