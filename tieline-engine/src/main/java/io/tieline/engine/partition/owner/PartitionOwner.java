@@ -464,7 +464,7 @@ public final class PartitionOwner implements IngestTarget {
     if (!log.isApplied(tickIndex)) {
       return;
     }
-    int sliceCost = loop.varyConstant(StatusSweep.SLICE_COST, 200, 800);
+    int sliceCost = loop.varyConstant(StatusSweep.SLICE_COST, 40, 300);
     getSweep().writeSliceCost(sliceCost, tickRecords.reset());
     feeds.writeStatusChanges(tickRecords);
     long intervalNs =
