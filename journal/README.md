@@ -68,6 +68,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Fallback rows](fallback-rows.md) | A transformer's last version for a new reader across a cut |
 | | [Engine speed](engine-speed.md) | The roofline per reading, and each change's gain |
 | | [Large batches](large-batches.md) | Batches that grow under load, sorting, call-free loops, and why followers still apply |
+| | [Status sweep](status-sweep.md) | Slices in the log instead of sums per view and feed |
+| | [Apply path](apply-path.md) | Ordered events, late publishing at followers, lost inlining, and why the targets are missed |
 | | [Apply loop](apply-loop.md) | The profile at capacity, the fused loop, and why twice Flink's rate is out of reach |
 | | [Owner loops](owner-loops.md) | An order instead of a rewrite, loops per type, early publication, and the memory floor |
 | | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |

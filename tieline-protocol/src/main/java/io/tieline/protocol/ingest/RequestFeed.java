@@ -201,8 +201,8 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   long getReplyDelayNs() {
     RandomGenerator random = stream.router.loop.getRandom();
     // Skipping some delays also separates instances that are all secondary.
-    return mayDelayReply() && random.nextInt(3) > 0
-        ? random.nextLong(REQUEST_INTERVAL_NS * 3 / 4, REQUEST_INTERVAL_NS)
+    return mayDelayReply() && random.nextInt(8) > 0
+        ? random.nextLong(REQUEST_INTERVAL_NS * 15 / 16, REQUEST_INTERVAL_NS)
         : 0;
   }
 
