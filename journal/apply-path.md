@@ -18,7 +18,7 @@ Shares of applying and publishing, on abe2c6c9, one run each:
 | Rescans of extremes | 14% | 10% |
 | The rest of publishing | 14% | 32% |
 
-In a real site at 2M readings/s, after the first four changes below, the owners' applying took 27% of all CPU, of which publishing was over half. The successors' took 6%.
+In a real site at 2M readings/s, after the first five changes below, the owners' applying took 27% of all CPU, of which publishing was over half. The successors' took 6%.
 
 ## Changes
 

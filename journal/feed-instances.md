@@ -52,7 +52,7 @@ were delayed alike. Now a third of the replies is not delayed. In the simulator 
 20 s if every request waits for an unreachable site. A sequential gateway with a name of its own is not delayed, except for 2 s after a restart if its tokens are old.
 
 That took 2 to 14 s at 210 ms over twelve seeds, because only a delay of over 185 ms has an effect there. Seven of eight replies are now delayed by 187 to 200 ms,
-which took 2 s in each seed, and 6 to 11 s beside an unreachable site.
+which took at most 3 s in each seed, and 6 to 11 s beside an unreachable site.
 
 A delay can itself expire a proof: a second gateway of one name, 460 ms away, reached a feed age of 1,006 ms after 33 s. The delays were limited to 30 s by
 the owner's clock, which starts again with each owner. The token now counts them, up to 32.
