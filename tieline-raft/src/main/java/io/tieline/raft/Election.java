@@ -330,7 +330,7 @@ final class Election {
         && canCampaign();
   }
 
-  private static boolean isColderThan(long uptimeS, long otherUptimeS) {
+  static boolean isColderThan(long uptimeS, long otherUptimeS) {
     return uptimeS < WARM_UP_S && otherUptimeS > 2 * (uptimeS + 1);
   }
 
@@ -470,7 +470,7 @@ final class Election {
         peer, new VoteRequest(phase == Phase.PRE_VOTE, group.log.getLastPosition(), getUptimeS()));
   }
 
-  private long getUptimeS() {
+  long getUptimeS() {
     return context.clock.getTimeNs() / 1_000_000_000;
   }
 

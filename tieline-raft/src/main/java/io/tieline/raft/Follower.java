@@ -198,7 +198,8 @@ final class Follower {
               leaderIncarnation,
               latestSendTimeNs,
               matchIndex,
-              group.applier.getStateMachine().canServeFromOwnState()));
+              group.applier.getStateMachine().canServeFromOwnState(),
+              group.election.getUptimeS()));
       acknowledgedIndex = matchIndex;
       appendUnanswered = false;
       answerOverdue = false;

@@ -72,7 +72,7 @@ sealed interface Message {
 
   /** The follower's log is durable and equal to the leader's up to {@code matchIndex}. */
   record AppendAccepted(
-      long requesterIncarnation, long sendTimeNs, long matchIndex, boolean canServe)
+      long requesterIncarnation, long sendTimeNs, long matchIndex, boolean canServe, long uptimeS)
       implements Response {}
 
   /** The follower lacks the previous entry; {@code hint} is its last one that may match. */

@@ -73,7 +73,8 @@ final class MessageCodec {
           startResponse(output, APPEND_ACCEPTED, response)
               .writeLong(response.sendTimeNs())
               .writeVarLong(response.matchIndex())
-              .writeBoolean(response.canServe());
+              .writeBoolean(response.canServe())
+              .writeVarLong(response.uptimeS());
       case AppendRejected response -> {
         startResponse(output, APPEND_REJECTED, response).writeLong(response.sendTimeNs());
         response.hint().write(output.writeVarLong(response.attempt()));
@@ -139,7 +140,11 @@ final class MessageCodec {
       case APPEND -> readAppend(input, payloads);
       case APPEND_ACCEPTED ->
           new AppendAccepted(
-              input.readLong(), input.readLong(), input.readVarLong(), input.readBoolean());
+              input.readLong(),
+              input.readLong(),
+              input.readVarLong(),
+              input.readBoolean(),
+              input.readVarInt());
       case APPEND_REJECTED ->
           new AppendRejected(
               input.readLong(), input.readLong(), input.readVarLong(), LogPosition.read(input));

@@ -9,7 +9,7 @@ import java.util.Map;
 final class NodeHealth {
   private static final int SYNC_SAMPLE_COUNT = 25;
   private static final long UTILIZATION_INTERVAL_NS = 200_000_000;
-  private static final double MAX_UTILIZATION = 0.7;
+  private static final double MAX_UTILIZATION = 0.85;
   private static final long LEADER_FAILURE_PERIOD_NS = 10_000_000_000L;
   private static final long MIN_SLOW_PERIOD_NS = 30_000_000_000L;
   private static final long MAX_SLOW_PERIOD_NS = 128 * MIN_SLOW_PERIOD_NS;

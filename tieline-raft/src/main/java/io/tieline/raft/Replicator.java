@@ -29,6 +29,8 @@ final class Replicator extends MemberProgress {
   /** The member's last {@link StateMachine#canServeFromOwnState}. */
   boolean canServe;
 
+  long uptimeS;
+
   /** The incarnation whose report of lost commits this leader has logged. */
   long lossIncarnation = Configuration.NO_INCARNATION;
 
@@ -152,6 +154,7 @@ final class Replicator extends MemberProgress {
 
   private void onAccepted(Message.AppendAccepted accepted) {
     canServe = accepted.canServe();
+    uptimeS = accepted.uptimeS();
     confirmedNs = Math.max(confirmedNs, accepted.sendTimeNs());
     matchIndex = Math.max(matchIndex, Math.min(accepted.matchIndex(), log.getLastIndex()));
     sentIndex = Math.max(sentIndex, matchIndex);

@@ -41,18 +41,28 @@ final class SuccessorSelector {
     }
     long nowNs = group.context.clock.getTimeNs();
     Replicator requested = leader.findReplicator(requestedName);
-    if (requested != null && isEligible(requested)) {
+    if (requested != null && isEligible(requested) && !isCold(requested)) {
       successor = requested;
     } else if (successor == null || !successor.canServe || nowNs - caughtUpNs > MAX_LAG_NS) {
       successor =
           leader.getReplicators().stream()
               .filter(this::isEligible)
-              .min(Comparator.comparingInt(member -> group.election.getSpreadRank(member.name)))
+              .min(
+                  Comparator.comparing(this::isCold)
+                      .thenComparingInt(member -> group.election.getSpreadRank(member.name)))
               .orElse(null);
     }
     if (successor != null && isEligible(successor)) {
       caughtUpNs = nowNs;
     }
+  }
+
+  /**
+   * A process that has just restarted still compiles its code, and takes over several times more
+   * slowly.
+   */
+  private boolean isCold(Replicator member) {
+    return Election.isColderThan(member.uptimeS, group.election.getUptimeS());
   }
 
   private boolean isEligible(Replicator member) {

@@ -83,6 +83,20 @@ class SuccessorTest {
   }
 
   @Test
+  void isNotAProcessThatHasJustRestarted() {
+    TestNode successor = startGroup(3, "b");
+    cluster.world.runFor(30_000 * MS);
+    cluster.getNode("c").restart();
+    cluster.waitForReplication(0, NAMES.subList(0, 3));
+    leader.getMachine(0).replica.setSuccessor("c");
+    cluster.world.runFor(1_000 * MS);
+
+    leader.losePower();
+
+    assertThat(cluster.waitForLeader(0)).isSameAs(successor);
+  }
+
+  @Test
   void onlyStoresCommandsWhileItsLoopIsBusy() {
     TestNode successor = startGroup(3, "b");
     successor.getLoop().addBusyTime(1_000 * MS);
