@@ -18,6 +18,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Storage](storage.md) | One log per node, and the cost of a commit |
 | | [Follower stalls](follower-stalls.md) | Deferred work that fell due at once, and a plan for followers that only store |
 | | [Checkpoints](checkpoints.md) | Followers that store against followers that apply: CPU, failover time and memory |
+| | [Warm successors](warm-successors.md) | One follower that applies, against a restore at the failover |
 | | [Replication rounds](round-pacing.md) | Paced rounds and the choice of garbage collector |
 | | [Resource limits](resource-limits.md) | Heap shares, descriptors, oversized ids and refused links |
 | | [Frames](frames.md) | The fixed cost of a round: wake-ups, TLS, huge pages and an AOT cache |

@@ -79,3 +79,17 @@ It was not adopted, because a takeover would replay almost three times as much.
 
 At first the commands since a checkpoint needed only half its size. With timestamps as sequences, up to two thirds of a leader's traffic were
 then checkpoints. They now need its whole size (b9ffd270). That change was not measured.
+
+## Outside the loop
+
+Encoding a checkpoint held the loop for 6M to 8M steps of `LoopTaskWorkTest`, whose limit is 3M, and on a shared machine for up to 86 ms. Now `WireWriter.writeLater` records a section, and `freezeValues` copies the arrays that it reads into pooled ones.
+A worker then joins the sections, so every `writeSnapshot` method stayed one method, with the same bytes. The steady phase of that test passes.
+
+| Option | Verdict |
+|---|---|
+| **Copy the arrays, and encode on a worker** | Chosen. One state at a time per node bounds the copies to about one partition's rows |
+| Copy-on-write pages | Not built: a check on every reading |
+| **Decode into a new graph on a worker, and swap it in** | Chosen for followers. It cannot reuse the old arrays, so an elected replica still restores on the loop |
+| Replay on a worker | Not built: look-ups and the history read a follower's state. The loop replays 24 KiB per task instead |
+
+The gain in lag was not measured by itself. A node's start still recovers its log in one task, during which it serves nothing; only the decoding of its states is parallel.
