@@ -19,6 +19,7 @@ A fifth loop was in the node. An overloaded loop read every client's window in o
 
 HTTP gateways had two more. Each resent request queued look-ups of the same ids, for 25 s after a cold start; a router now starts none while an abandoned one is unanswered, which cut the
 acknowledgements of the other gateways from 9 s to 1 s. And 300,000 backfill readings/s were parsed, routed and encoded only to time out; they are now refused unparsed.
+The first version also paused local look-ups for 3 s behind one for an isolated site, so a reply from any site now counts as an answer (`OverdueLookupTest`).
 
 Not built:
 

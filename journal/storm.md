@@ -41,6 +41,9 @@ Commit ff30d845, full size, 32 idle AMD EPYC cores, one run, without rules. **It
 
 In the last run the loops ran for 0.6 cores each. In the one before, they also waited 0.3 for a core. The profile is flat: applying 16%, the successors' applying 12%, links 17%, sockets 14% and verdicts 6%.
 
+With 300,000 meters on 2 sites of 3 nodes, a checked run of 40 s was correct, and missed the deadlines: healthy lag p99 803 ms, 5,144 stale reads for up to 334 ms, a command delay of 7.2 s and a task of 51 ms.
+Without moves, reads were stale only at the kill, and the command delay was 3.0 s. A moved meter with undeclared backlog or a restarted counter waits for its history, which holds back its feed for 1 to 2 s.
+
 ## First results
 
 One run each on a shared machine, so they are only indicative. All have a window of 36 s, and the first HTTP gateway.

@@ -119,5 +119,8 @@ public interface Directory {
 
     /** A site's owners have answered that they lack the id, whose location is still open. */
     default void onAbsent(int idIndex, int siteIndex) {}
+
+    /** Called for each site's reply, even one without a match or a confirmed absence. */
+    default void onSiteReply() {}
   }
 }

@@ -249,6 +249,7 @@ final class LocateBatch {
 
     @Override
     public boolean onReply(WireReader reply) {
+      segments.forEach(segment -> segment.listener().onSiteReply());
       boolean complete = reply.readBoolean();
       long topologyVersion = reply.readVarLong();
       if (scope != LookupScope.OWNERS) {

@@ -607,8 +607,12 @@ final class SourceLocator {
     }
 
     @Override
-    public void onAbsent(int idIndex, int siteIndex) {
+    public void onSiteReply() {
       recordAnswer();
+    }
+
+    @Override
+    public void onAbsent(int idIndex, int siteIndex) {
       if (!abandoned && startEpoch == routeEpoch) {
         excludeSite(startedLookups.get(idIndex), siteIndex);
       }
