@@ -480,7 +480,7 @@ public final class RuleBook {
         rules.remove(state.getKey());
       }
     }
-    Set<String> activeNames = Set.copyOf(listActiveNames());
+    Set<String> activeNames = arrivals.isEmpty() ? Set.of() : Set.copyOf(listActiveNames());
     arrivals.forEach((key, arrival) -> {
       RuleState state = arrival.state();
       state.moving = false;

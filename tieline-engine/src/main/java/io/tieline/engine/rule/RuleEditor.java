@@ -9,8 +9,10 @@ import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.rule.Decision.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,16 +111,20 @@ final class RuleEditor {
     putWildcardRules(mergePolicy(policy), movingActors);
   }
 
-  /** Removes the wildcard states that the merged policy lacks. Returns the rule of each it has. */
+  /**
+   * Removes the wildcard states that the merged policy lacks. Returns the rules whose states may
+   * have to change.
+   */
   private List<Rule> mergePolicy(RulePolicy added) {
     RulePolicy former = book.policy;
     book.policy = former.mergeWith(added);
     book.markAllChanged();
-    List<Rule> rules = expandWildcards();
+    Set<RuleState> unchangedStates = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Rule> rules = expandWildcards(book.policy == former ? unchangedStates : null);
     rules.forEach(this::recordAddition);
     Set<RuleKey> keys = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
     for (RuleState state : List.copyOf(book.getRules())) {
-      if (state.moving) {
+      if (state.moving || unchangedStates.contains(state)) {
         continue;
       }
       long percentBase = findPercentBase(state.rule);
@@ -141,7 +147,11 @@ final class RuleEditor {
     return rules;
   }
 
-  private List<Rule> expandWildcards() {
+  /**
+   * Adds the states that need no change to {@code unchangedStates}, if any, instead of their rules
+   * to the result.
+   */
+  private List<Rule> expandWildcards(@Nullable Set<RuleState> unchangedStates) {
     List<Rule> rules = new ArrayList<>();
     ViewTable views = graph.getViews();
     for (Rule wildcard : book.policy.wildcards) {
@@ -151,6 +161,7 @@ final class RuleEditor {
           || !hasField(wildcard)) {
         continue;
       }
+      PercentField percent = Condition.findPercentField(type, wildcard.field());
       ViewSet viewSet = book.policy.getViewSet(wildcard);
       for (int view = 0; view < views.getCount(); view++) {
         ViewNode node = views.getNode(view);
@@ -159,11 +170,33 @@ final class RuleEditor {
             && !node.isRemote()
             && !type.isCritical(parameter -> views.getParameter(viewIndex, parameter))
             && (wildcard.below() == null || viewSet.containsView(node.address()))) {
-          rules.add(wildcard.withView(node.address()));
+          RuleState state = book.rules.get(new RuleKey(wildcard.name(), node.address()));
+          if (unchangedStates != null
+              && state != null
+              && isCopyOf(state, wildcard)
+              && state.percentBase
+                  == (percent == null
+                      ? 0
+                      : Math.max(0, views.getParameter(view, percent.parameter())))) {
+            unchangedStates.add(state);
+          } else {
+            rules.add(wildcard.withView(node.address()));
+          }
         }
       }
     }
     return rules;
+  }
+
+  private boolean isCopyOf(RuleState state, Rule wildcard) {
+    if (!state.wildcard || state.removed || state.clusterId != book.policy.clusterId) {
+      return false;
+    }
+    if (state.knownWildcard != wildcard
+        && state.rule.equals(wildcard.withView(state.rule.view()))) {
+      state.knownWildcard = wildcard;
+    }
+    return state.knownWildcard == wildcard;
   }
 
   /** The partition that a moving view is activated in adapts its state. */
@@ -309,6 +342,7 @@ final class RuleEditor {
   private void putRule(Rule rule, @Nullable RuleState former, long clusterId, boolean wildcard) {
     RuleState state = continueState(rule, former, clusterId);
     state.wildcard = wildcard;
+    state.knownWildcard = null;
     state.percentBase = findPercentBase(rule);
     book.rules.add(state);
   }

@@ -109,6 +109,9 @@ final class RulePolicy {
 
   /** Returns this policy if {@code other} adds nothing to it. */
   RulePolicy mergeWith(RulePolicy other) {
+    if (other.isEmpty()) {
+      return this;
+    }
     int order = Long.compare(revision, other.revision);
     if (order == 0) {
       order = Arrays.compare(writeWildcards().toByteArray(), other.writeWildcards().toByteArray());

@@ -33,6 +33,12 @@ final class RuleState {
   /** Whether a wildcard rule of the partition's {@link RulePolicy} has created the state. */
   boolean wildcard;
 
+  /**
+   * The instance in the policy of which {@link #rule} is known to be a copy. It is not stored, and
+   * only saves an edit of the topology from comparing them.
+   */
+  @Nullable Rule knownWildcard;
+
   /** The parameter that is 100% of a {@link PercentField}; 0 for any other field. */
   long percentBase;
 
