@@ -3,6 +3,10 @@ package io.tieline.engine.rule;
 import io.tieline.api.ActorAddress;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,25 @@ public record Inhibit(
     boolean released) {
   /** What an inhibit applies to. */
   record Target(String rule, @Nullable ActorAddress view) {}
+
+  /** An inhibit names its rule, so a new name would end it without a release. */
+  static void refuseRenaming(List<Inhibit> inhibits, List<Rule> formerRules, List<Rule> newRules) {
+    Set<String> inhibitedNames =
+        inhibits.stream().map(Inhibit::rule).collect(Collectors.toCollection(HashSet::new));
+    newRules.forEach(rule -> inhibitedNames.remove(rule.name()));
+    Set<String> formerNames = formerRules.stream().map(Rule::name).collect(Collectors.toSet());
+    for (Rule former : formerRules) {
+      for (Rule rule : inhibitedNames.contains(former.name()) ? newRules : List.<Rule>of()) {
+        if (!formerNames.contains(rule.name())
+            && rule.view().type().equals(former.view().type())
+            && (rule.isWildcard() || former.isWildcard() || rule.view().equals(former.view()))) {
+          throw new IllegalArgumentException(
+              "rule %s would replace rule %s, which is inhibited; keep the name, or release it first"
+                  .formatted(rule.name(), former.name()));
+        }
+      }
+    }
+  }
 
   Target getTarget() {
     return new Target(rule, view);

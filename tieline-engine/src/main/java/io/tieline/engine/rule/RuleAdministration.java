@@ -88,7 +88,9 @@ public final class RuleAdministration {
     return admin.retryStep(
         "apply the rules",
         attempt ->
-            locateViews(Stream.concat(rules.stream(), scopes.stream()).toList())
+            checkInhibits(allRules)
+                .thenCompose(
+                    ignored -> locateViews(Stream.concat(rules.stream(), scopes.stream()).toList()))
                 .thenCompose(partitionIds ->
                     createPolicy(
                             partitions,
@@ -104,6 +106,32 @@ public final class RuleAdministration {
                           ? new AdminException(message)
                           : failure);
                 }));
+  }
+
+  /** A wildcard rule that one partition accepts reaches all, so no refusal may come after that. */
+  private CompletableFuture<Void> checkInhibits(List<Rule> newRules) {
+    if (newRules.stream().noneMatch(Rule::isWildcard)) {
+      return CompletableFuture.allOf();
+    }
+    return listRules()
+        .thenAccept(list -> {
+          List<Rule> formerRules =
+              Stream.concat(
+                      list.rules().stream().map(RuleStatus::rule),
+                      list.wildcards().stream().map(WildcardStatus::rule))
+                  .toList();
+          Inhibit.refuseRenaming(list.inhibits(), formerRules, newRules);
+          for (Inhibit inhibit :
+              list.unreachableSites().isEmpty() ? List.<Inhibit>of() : list.inhibits()) {
+            if (!inhibit.rule().isEmpty()
+                && Stream.concat(formerRules.stream(), newRules.stream())
+                    .noneMatch(rule -> rule.name().equals(inhibit.rule()))) {
+              throw new AdminException(
+                  "the inhibited rule %s may be in the sites %s, which did not answer"
+                      .formatted(inhibit.rule(), list.unreachableSites()));
+            }
+          }
+        });
   }
 
   /**

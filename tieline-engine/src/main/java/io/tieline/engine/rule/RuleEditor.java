@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +39,7 @@ final class RuleEditor {
   private final long index;
   private final ActorGraph graph;
   private final boolean keepsSheds;
+  private boolean hasNewRemovals;
 
   /** The rules that the edit adds, and the removed states that they may continue, by view. */
   private final Map<ActorAddress, List<Rule>> addedRules = new HashMap<>();
@@ -120,7 +122,8 @@ final class RuleEditor {
     book.policy = former.mergeWith(added);
     book.markAllChanged();
     Set<RuleState> unchangedStates = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<Rule> rules = expandWildcards(book.policy == former ? unchangedStates : null);
+    List<Rule> rules =
+        expandWildcards(book.policy == former && !hasNewRemovals ? unchangedStates : null);
     rules.forEach(this::recordAddition);
     Set<RuleKey> keys = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
     for (RuleState state : List.copyOf(book.getRules())) {
@@ -204,6 +207,18 @@ final class RuleEditor {
     long clusterId = book.policy.clusterId;
     for (Rule rule : rules) {
       RuleState state = book.rules.get(rule.getKey());
+      // Another partition's policy can bring a renamed rule before the edit that removes the old
+      // name.
+      if (state != null
+          && state.wildcard
+          && !state.moving
+          && !movingActors.contains(rule.view())
+          && state.lastAction == Action.RESTORE
+          && state.lastActionUnixMs == 0
+          && removedStates.getOrDefault(rule.view(), List.of()).stream()
+              .allMatch(removed -> removed.revision == index)) {
+        state = Objects.requireNonNullElse(takeRenamedState(rule), state);
+      }
       boolean unchanged =
           state != null
               && !state.removed
@@ -249,32 +264,16 @@ final class RuleEditor {
         : Math.max(0, graph.getViews().getParameter(view, percent.parameter()));
   }
 
-  /** An inhibit names its rule, so a new name would end it without a release. */
   private void refuseInhibitedRenaming(RuleEdit edit) {
-    Set<String> inhibitedNames =
-        book.policy.listInhibits().stream().map(Inhibit::rule).collect(Collectors.toSet());
-    List<Rule> formerRules =
+    Inhibit.refuseRenaming(
+        book.policy.listInhibits(),
         Stream.concat(
                 book.policy.wildcards.stream(),
                 book.getRules().stream()
                     .filter(state -> !state.wildcard && !state.removed)
                     .map(state -> state.rule))
-            .toList();
-    List<Rule> newRules =
-        Stream.concat(edit.policy().wildcards.stream(), edit.rules().stream()).toList();
-    newRules.forEach(rule -> inhibitedNames.remove(rule.name()));
-    Set<String> formerNames = formerRules.stream().map(Rule::name).collect(Collectors.toSet());
-    for (Rule former : formerRules) {
-      for (Rule rule : inhibitedNames.contains(former.name()) ? newRules : List.<Rule>of()) {
-        if (!formerNames.contains(rule.name())
-            && rule.view().type().equals(former.view().type())
-            && (rule.isWildcard() || former.isWildcard() || rule.view().equals(former.view()))) {
-          throw new IllegalArgumentException(
-              "rule %s would replace rule %s, which is inhibited; keep the name, or release it first"
-                  .formatted(rule.name(), former.name()));
-        }
-      }
-    }
+            .toList(),
+        Stream.concat(edit.policy().wildcards.stream(), edit.rules().stream()).toList());
   }
 
   private void validateEdit(RuleEdit edit, Set<ActorAddress> removedActors) {
@@ -336,6 +335,7 @@ final class RuleEditor {
     supersedeCommand(state, command);
     state.startRevision(index);
     state.removed = true;
+    hasNewRemovals = true;
     return keepsSheds && state.isUnrestored();
   }
 

@@ -147,6 +147,17 @@ class DispatcherTest {
   }
 
   @Test
+  void aRefusedWildcardDoesNotReachTheViewOfAnInhibitedRule() {
+    fixture.applyPowerRule("transformer/T3", 500);
+    inhibitRules("a", "rule", "");
+    fixture.name = "other";
+    assertThatThrownBy(() -> fixture.applyPowerRule("transformer/*", 500))
+        .hasMessageContaining("which is inhibited");
+    fixture.runFor(10_000);
+    assertThat(runAtPower(200)).isEmpty();
+  }
+
+  @Test
   void onlyADispatcherRestoresADispatchersShed() {
     assertThatThrownBy(() -> decideAction(Action.SHED, "")).hasMessageContaining("select one view");
     inhibitRules("a", "", "");

@@ -8,6 +8,7 @@ import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.DecisionFilter;
 import io.tieline.engine.rule.OperatorRequest;
+import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleFilter;
@@ -181,6 +182,35 @@ class WildcardRuleTest {
     fixture.runFor(10_000);
     assertThat(fixture.listRules().wildcards()).isEmpty();
     assertThat(runAtPower(200)).isEmpty();
+  }
+
+  @Test
+  void aWildcardThatArrivedByItselfContinuesTheShedOfTheRuleThatItReplaces() {
+    fixture.applyRule("transformer/T3", "load_percent", 120, 80, 500);
+    assertThat(runAtPower(200)).containsExactly("SHED T3");
+    runAtPower(100);
+    Rule renamed =
+        new Rule(
+            "other",
+            ActorAddress.parse(WILDCARD),
+            "load_percent",
+            120,
+            80,
+            500,
+            true,
+            "http://receiver",
+            5_000);
+    RuleAdministration administration =
+        new RuleAdministration(
+            cluster.createAdminClient("a", 2_000 * RuleFixture.MS), cluster.getNewestMap("a"));
+    cluster.getNetwork().isolate("b");
+    assertThatThrownBy(() -> cluster.waitForResult(administration.replaceRules(List.of(renamed))))
+        .hasMessageContaining("site b");
+    cluster.getNetwork().heal();
+    fixture.runFor(10_000);
+    cluster.waitForResult(fixture.createAdministration().replaceRules(List.of(renamed)));
+    assertThat(fixture.listRules().removedRules()).isEmpty();
+    assertThat(runAtPower(10)).containsExactly("RESTORE T3");
   }
 
   @Test

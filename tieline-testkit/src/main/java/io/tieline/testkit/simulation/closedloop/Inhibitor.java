@@ -5,9 +5,9 @@ import io.tieline.engine.rule.Inhibit;
 import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleOperations;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
-import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -103,12 +103,15 @@ final class Inhibitor {
             });
   }
 
-  /** Stops, and releases every inhibit. Call it after the faults. */
+  /**
+   * Stops, and releases every inhibit. The last fault may still last, so it retries for as long as
+   * any command.
+   */
   void releaseAll() {
     stopped = true;
     cluster.waitForResult(running);
     acknowledged = null;
-    long deadlineNs = world.getTimeNs() + Disruptions.RECOVERY_NS;
+    long deadlineNs = world.getTimeNs() + AdminClient.DEFAULT_RETRY_TIMEOUT_NS;
     while (true) {
       RuleList list = cluster.waitForResult(operator.createAdministration().listRules());
       if (list.inhibits().isEmpty() && list.unreachableSites().isEmpty()) {
