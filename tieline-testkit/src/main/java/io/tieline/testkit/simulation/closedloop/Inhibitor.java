@@ -3,9 +3,11 @@ package io.tieline.testkit.simulation.closedloop;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Inhibit;
 import io.tieline.engine.rule.OperatorRequest;
+import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleOperations;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.oracle.Violation;
@@ -113,7 +115,10 @@ final class Inhibitor {
     acknowledged = null;
     long deadlineNs = world.getTimeNs() + AdminClient.DEFAULT_RETRY_TIMEOUT_NS;
     while (true) {
-      RuleList list = cluster.waitForResult(operator.createAdministration().listRules());
+      // Replicas may have been replaced since the clients got their maps.
+      ClusterMap map = cluster.getNewestMap(cluster.listSites().getFirst());
+      AdminClient admin = clients.getFirst().admin();
+      RuleList list = cluster.waitForResult(new RuleAdministration(admin, map).listRules());
       if (list.inhibits().isEmpty() && list.unreachableSites().isEmpty()) {
         return;
       }
@@ -123,7 +128,7 @@ final class Inhibitor {
       for (Inhibit inhibit : list.inhibits()) {
         OperatorRequest request = new OperatorRequest(inhibit.rule(), inhibit.view(), "", "test");
         cluster.waitForResult(
-            selectClient().releaseRules(request).handle((sites, failure) -> true));
+            new RuleOperations(admin, map).releaseRules(request).handle((sites, failure) -> true));
       }
       world.runFor(SECOND_NS / 5);
     }
