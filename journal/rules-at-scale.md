@@ -18,6 +18,8 @@ It is sent to all partitions, travels with each moving rule, and is offered to a
 
 An inhibit has a random id, and a release names the ids that it saw. With the last writer winning, a release on one side of a cut would have ended a later inhibit from the other.
 
+The simulator found that this spreading defeats a refusal: a file that renamed an inhibited rule to a wildcard was refused by one partition, and arrived there from the others. The client now checks first.
+
 A partition does not know the ancestors of its views. Hashes of them as view parameters would have changed every stored topology. Instead the owner of the `below` view lists the views
 every 2 s, and puts their hashes into the policy. A listing can miss a moving view, so a view leaves only after two.
 
@@ -31,12 +33,17 @@ These figures are indicative; each row adds to the one before, and shares are fr
 | Bounded tasks, changed views only, incremental hold entries, 64 open requests | 8% | 2.1 s | 9 to over 12 s |
 | A flat record per watch filters versions; recorders for only 64 small views; holds stay encoded on followers | 9% | 0 | 6 to over 12 s |
 | Views without a hold are marked in a bit set, and checked at most every 100 ms; a precheck replaces the scans during a hold; a backlog's share grows with the loop's turn | 0.8% | 0 | 5 to 11 s, 91% by 9 s |
+| A hash index of the states; a baseline without an object per meter; confirmed holds do not wait for a pass | | 0 | 5 to 8.3 s |
+| Scans queue behind evaluations; no thread per command. In this run three nodes shared the partitions, so the gain is not the change's alone | | 0 | 5 to 7.4 s |
 
 - The first idle check read each watch and its row, which cost a few cache misses. The flat record still cost three per published row. Only the bit set stays in the cache.
 - A scan of 50 meters takes about 70 µs in newly compiled code, and a hold had up to ten. The precheck reads two words per meter, and leaves two scans. It also looks for unproven readings four times as often as the scans did.
 - A fixed slice of 25 scans per task was a wrong guess: under load a turn of the loop takes 25 ms, which limited a node to 2,000 scans a second while it had idle time.
 - Requests wait in the dispatcher and not in the HTTP client's pool. There they could have been sent after an expiry, an inhibit or a change of owner.
 - Vert.x pools connections by host name, which sent every attempt to a name's first address until the name was removed from the key.
+
+On a machine of its own with 32 cores, 2M meters and 40,000 views, the build of the second last row was worse: regions were stale for 1.5, 4.1 and 5.5 s, and the 12 nodes used 22 cores, against 6 when idle.
+In the local run the compilers used as much CPU as the loops, because none of this code had run before. A budget that grew with the loop's turn also lengthened the turn, so the last row has a fixed one.
 
 Without a recorder, a frozen spike can restart a hold that did not need it. The simulator runs half of its seeds with the limit of 64 lowered to 0 or 1.
 

@@ -61,3 +61,4 @@ On 3b3de2b8, which lacks the router's fix, 5 of the 20,000 seeds from 9200000 fa
 | 815a9e65, `history` 88244 | A view is stale behind a feed without any fault | The simulated HTTP gateway sent its second request before its first reply, against the documented rule, and so left a meter with an instance that never confirmed. It now waits for that reply |
 | Near 5094333c, `ground-truth` 9400523 | A meter whose clock is 32 h slow is still held 47 s after a backlog has drained | Its probation started at a reading with a delay of 2.03 s, and restarted 27 s later at one with 0.015 s. Open: 1 of 6,500 seeds. Restarting at half the tolerance in the first seconds would lengthen the probation of every gateway that posts every 2 s, and moving the reference would accept a backlog that drains twice as fast |
 | Near 5094333c, `ground-truth` 7800109 | A meter whose clock is 8 s fast is held after delayed readings and backfill | Not traced. It resembles 9208858, with a delay of over 6 s in the usual offset |
+| Near 619c9a62, `closed-loop` 94532 | After the faults, a shed is executed but stays `unknown` | Ownership returned to the preferred node while the receiver was answering late, so neither owner got an answer in time, and the shed load no longer met the condition. The state is right; the check does not allow for it. Open: 1 of 1,000 seeds |
