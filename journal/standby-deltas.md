@@ -24,4 +24,6 @@ Local and indicative: `bench steady --sites 2 --nodes-per-site 1 --meters 200000
 The wrong guess was that checkpoints were most of the traffic. Segments are: one of 8 s has four readings per meter, so each series' first values weigh heavily. They alone take 65 Mbit/s at 1M readings/s.
 Predicting those from the previous segment was not built. The holder would have to seal every reading again, at about 240 ns each, to save an estimated 20 Mbit/s.
 
+A later build, whose segments are encoded differently, sent 38 Mbit/s between two sites with half the fleet, in two local runs. A run before the deltas had sent 58. Four sites were not measured.
+
 **A failure.** The request for the delta added a round trip, and `StandbyFaultTest` exceeded the lag limit after a short cut. It now runs beside the measurement of the round trip.
