@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MovePlannerTest {
@@ -138,6 +139,24 @@ class MovePlannerTest {
     }
     assertThat(site.partitions().stream().collect(groupingBy(this::getOwner, counting())))
         .isEqualTo(Map.of("a", 4L, "b", 4L, "c", 4L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200000, 0, false", "200001, 0, true", "200001, 250000, false"})
+  void anOversizedPartitionIsSplitOutsideAPeak(long newSourceCount, long rate, boolean isSplit) {
+    busyNsPerRound = SECOND / 4;
+    sourceCount = newSourceCount;
+    SiteObserver observer = new SiteObserver(30 * SECOND);
+    List<Integer> partCounts = new ArrayList<>();
+    SplitPolicy policy = new SplitPolicy((partitionId, partCount) -> partCounts.add(partCount));
+    for (int second = 0; second < 45; second++) {
+      for (int id = 1; id <= PARTITION_COUNT; id++) {
+        eventCounts[id] += rate;
+      }
+      observer.recordRound(site, createStatuses(), second * SECOND);
+      policy.checkPartitions(site, observer, second * SECOND);
+    }
+    assertThat(partCounts).isEqualTo(isSplit ? List.of(2) : List.of());
   }
 
   @Test
