@@ -503,8 +503,7 @@ final class PartitionQueue {
   }
 
   private void resendToNewOwner() {
-    // A small first round gets the oldest events acknowledged while the new owner is still slow.
-    window.onTimeout();
+    window.onNewOwner();
     requeueBatches();
     long minSendTimeNs = router.loop.getNowNs() - MAX_CONFIRMATION_RESEND_AGE_NS;
     sentConfirmations.values().removeIf(sent -> sent.sendTimeNs() < minSendTimeNs);
