@@ -503,7 +503,8 @@ final class PartitionQueue {
   }
 
   private void resendToNewOwner() {
-    window.onNewOwner();
+    // A small first round gets the oldest events acknowledged while the new owner is still slow.
+    window.onTimeout();
     requeueBatches();
     long minSendTimeNs = router.loop.getNowNs() - MAX_CONFIRMATION_RESEND_AGE_NS;
     sentConfirmations.values().removeIf(sent -> sent.sendTimeNs() < minSendTimeNs);

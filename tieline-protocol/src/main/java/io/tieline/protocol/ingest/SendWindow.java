@@ -29,8 +29,6 @@ final class SendWindow {
   private static final int MAX_UNANSWERED_EVENTS_BEFORE_ROUND = 8192;
   private static final long MAX_GROWTH_LATENCY_NS = 400_000_000L;
 
-  private static final int NEW_OWNER_FACTOR = 12;
-
   private static final int MAX_BATCH_EVENTS_PER_SOURCE = 128;
 
   private final int maxBackfillBatchEvents;
@@ -112,14 +110,6 @@ final class SendWindow {
     if (nowNs - lastSendNs < MAX_GROWTH_LATENCY_NS && 2 * bufferedCount >= batchEventLimit) {
       batchEventLimit = Math.min(MAX_EVENT_LIMIT, getEventLimit(false) + eventCount);
     }
-  }
-
-  /**
-   * Each round of a slow start takes a look-up and a commit, so a failover's backlog gets one
-   * round.
-   */
-  void onNewOwner() {
-    batchEventLimit = Math.max(batchEventLimit, NEW_OWNER_FACTOR * smallBatchEvents);
   }
 
   void onTimeout() {
