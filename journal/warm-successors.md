@@ -20,7 +20,15 @@ The successor costs about 4% more CPU here and no measurable memory, because eve
 The stale reads in the last lines of each run followed its second fault, the pause.
 
 In the benchmark the killed node is ready again just before that pause. It is then the least loaded node, so the catalog prefers it as a successor, and its code is not compiled. That is the suspected cause of the slow runs; they were not traced.
-A restarted process is now chosen last, and a successor applies up to 85% of its loop instead of 70%.
+A restarted process is now chosen last, and a successor applies up to 85% of its loop instead of 70%. The same command then gave, on a quieter machine and with others' changes:
+
+| | 8fe3b001, which is kept | Without the client's slow start at a new owner |
+|---|---|---|
+| Write pause, ms | 500, 351, 1,036 | 398, 732, 436 |
+| Stale reads | 0, 0, 1,404 | 0, 1,344, 0 |
+| Lag p99, ms | 423, 504, 1,106 | 278, 586, 390 |
+
+The second is the commit "Send a failover's backlog to the new owner in one round". Its gain is within the first one's range, so the next commit reverts it. One run in three still has about a second of stale regions after the pause, which was not traced.
 
 ## The rules
 
