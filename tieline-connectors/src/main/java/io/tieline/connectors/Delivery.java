@@ -25,6 +25,8 @@ final class Delivery {
   /** The proof of the latest message, which holds for all. */
   volatile ReceiptProof proof = NO_PROOF;
 
+  private boolean skipped;
+
   Delivery(Runnable completionTask) {
     this(completionTask, null, null, null);
   }
@@ -45,6 +47,14 @@ final class Delivery {
     return new Delivery(completionTask, deferralListener, null, null);
   }
 
+  /** Without a {@code deferralListener}, refused events stay in memory. */
+  static Delivery forSkippedMessages(
+      Runnable completionTask, @Nullable Consumer<String> deferralListener) {
+    Delivery delivery = new Delivery(completionTask, deferralListener, null, null);
+    delivery.skipped = true;
+    return delivery;
+  }
+
   static Delivery forReplay(Runnable completionTask, IdFilter unknownIds) {
     return new Delivery(completionTask, null, unknownIds, null);
   }
@@ -60,6 +70,11 @@ final class Delivery {
 
   boolean isReplay() {
     return unknownIds != null;
+  }
+
+  /** Returns whether the feed's marks cover the messages. */
+  boolean isInOrder() {
+    return !skipped && !isReplay();
   }
 
   void addReference() {

@@ -87,6 +87,11 @@ public final class KafkaSource implements Source {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+  private static final Duration REPLAY_POLL_TIMEOUT = Duration.ofMillis(1);
+
+  /** A shorter backlog is read in order, in less time than a second consumer needs to start. */
+  static final long MIN_SKIPPED_RECORD_COUNT = 10_000;
+
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
   private static final long COMMIT_INTERVAL_NS = 500_000_000L;
 
@@ -123,6 +128,7 @@ public final class KafkaSource implements Source {
   private long committedNs;
   private Map<TopicPartition, OffsetAndMetadata> committedOffsets = Map.of();
   private boolean committing;
+  private boolean checkedBacklog;
   private volatile boolean stopped;
 
   public KafkaSource(Options options, MessageSink sink) {
@@ -323,13 +329,17 @@ public final class KafkaSource implements Source {
         assignPartitions(consumer, described);
       }
       recordTopologyVersions(consumer);
+      if (!checkedBacklog) {
+        skipBacklog(consumer);
+      }
       consumer.pause(
           consumer.assignment().stream()
               .filter(partition ->
                   replayer.getReplay(partition).removals.blocksReading(getNextOffset(partition)))
               .toList());
       ConsumerRecords<byte[], byte[]> records =
-          KafkaPoller.pollRecords(consumer, POLL_TIMEOUT, sink);
+          KafkaPoller.pollRecords(
+              consumer, replayer.isRunning() ? REPLAY_POLL_TIMEOUT : POLL_TIMEOUT, sink);
       // These records may follow a change that happened during the poll.
       recordTopologyVersions(consumer);
       for (TopicPartition partition : records.partitions()) {
@@ -397,19 +407,69 @@ public final class KafkaSource implements Source {
     long firstCurrentOffset =
         monitor.findFirstCurrentOffset(partition, EventWriter.createFeedMark());
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      long offset = record.offset();
-      if (record.value() != null) {
-        sink.writeMessage(
-            record.value(),
-            Objects.requireNonNullElse(record.key(), EventReader.NO_KEY),
-            offset >= firstCurrentOffset ? MessageAge.CURRENT : MessageAge.BACKLOG,
-            id -> !replay.removals.precedesRemoval(id, offset),
-            delivery,
-            () -> partition + " offset " + offset);
-      }
+      MessageAge age =
+          record.offset() >= firstCurrentOffset ? MessageAge.CURRENT : MessageAge.BACKLOG;
+      writeRecord(sink, partition, record, age, replay, delivery);
     }
     delivery.removeReference();
     positions.put(partition, endOffset);
+  }
+
+  /** Writes a record that this process reads for the first time. */
+  static void writeRecord(
+      MessageSink sink,
+      TopicPartition partition,
+      ConsumerRecord<byte[], byte[]> record,
+      MessageAge age,
+      PartitionReplay replay,
+      Delivery delivery)
+      throws IOException, InterruptedException {
+    long offset = record.offset();
+    if (record.value() != null) {
+      sink.writeMessage(
+          record.value(),
+          Objects.requireNonNullElse(record.key(), EventReader.NO_KEY),
+          age,
+          id -> !replay.removals.precedesRemoval(id, offset),
+          delivery,
+          () -> partition + " offset " + offset);
+    }
+  }
+
+  /**
+   * Continues at the end of a long backlog, which {@link #replayer} then reads. That is safe only
+   * before this process has written: the values from before the backlog are another instance's, so
+   * this feed's marks do not make them live.
+   */
+  private void skipBacklog(KafkaConsumer<byte[], byte[]> consumer) {
+    Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment(), STOP_TIMEOUT);
+    Map<TopicPartition, Long> startOffsets = new HashMap<>();
+    endOffsets.forEach((partition, endOffset) ->
+        startOffsets.put(
+            partition, Math.min(endOffset, consumer.position(partition, STOP_TIMEOUT))));
+    long recordCount =
+        endOffsets.keySet().stream()
+            .mapToLong(partition -> endOffsets.get(partition) - startOffsets.get(partition))
+            .sum();
+    checkedBacklog = true;
+    if (recordCount < MIN_SKIPPED_RECORD_COUNT) {
+      return;
+    }
+    LOGGER.info(
+        "reading current records first, and a backlog of {} records beside them", recordCount);
+    long firstRunNumber = nextRunNumber;
+    startOffsets.forEach((partition, startOffset) -> {
+      long endOffset = Objects.requireNonNull(endOffsets.get(partition));
+      if (startOffset < endOffset) {
+        unansweredRuns.put(
+            nextRunNumber++, new RunStart(partition, new OffsetAndMetadata(startOffset)));
+        replayer.getReplay(partition).skipRecords(startOffset, endOffset);
+        nextOffsets.put(partition, new OffsetAndMetadata(endOffset));
+        consumer.seek(partition, endOffset);
+      }
+    });
+    long endRunNumber = nextRunNumber;
+    sink.startSkippedBacklog(() -> unansweredRuns.subMap(firstRunNumber, endRunNumber).clear());
   }
 
   private Map<TopicPartition, OffsetAndMetadata> findSafeOffsets() {

@@ -33,14 +33,22 @@ final class LossReplayer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LossReplayer.class);
 
   /** The polls whose events may be without a result, which keeps the writer from blocking. */
-  private static final int MAX_PENDING_POLL_COUNT = 4;
+  private static final int MAX_PENDING_POLL_COUNT = 12;
+
+  /** An older poll waits for an unreachable site, and must not stop the backlog of the others. */
+  private static final long STALLED_POLL_NS = 2_000_000_000L;
+
+  /** How long one call goes on polling, and so delays current records. */
+  private static final long MAX_CALL_NS = 15_000_000;
+
+  /** {@code partitions} are those with unanswered events. */
+  private record PendingPoll(Set<TopicPartition> partitions, long startNs) {}
 
   private final MessageSink sink;
   private final Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory;
   private final Map<TopicPartition, PartitionReplay> replays = new HashMap<>();
 
-  /** For each poll with unanswered events: the partitions that they are from. */
-  private final List<Set<TopicPartition>> pendingPolls = new ArrayList<>();
+  private final List<PendingPoll> pendingPolls = new ArrayList<>();
 
   /** Where {@code consumer} continues each of its partitions. */
   private final Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>();
@@ -87,6 +95,9 @@ final class LossReplayer implements AutoCloseable {
         KafkaClients.resetPositions(running, exception);
       }
     }
+    if (!hasSkippedRecords()) {
+      sink.finishSkippedBacklog();
+    }
   }
 
   /** Continues the running passes with a new consumer. */
@@ -109,7 +120,7 @@ final class LossReplayer implements AutoCloseable {
 
   private void continuePasses(KafkaConsumer<byte[], byte[]> running)
       throws IOException, InterruptedException {
-    pendingPolls.removeIf(Set::isEmpty);
+    pendingPolls.removeIf(poll -> poll.partitions().isEmpty());
     boolean complete = true;
     for (TopicPartition partition : running.assignment()) {
       ReplayRange range = getReplay(partition).getRunningRange();
@@ -117,7 +128,7 @@ final class LossReplayer implements AutoCloseable {
       if (range != null
           && KafkaClients.findPosition(running, partition).orElse(-1) >= range.endOffset()) {
         running.pause(List.of(partition));
-        if (pendingPolls.stream().noneMatch(partitions -> partitions.contains(partition))) {
+        if (pendingPolls.stream().noneMatch(poll -> poll.partitions().contains(partition))) {
           getReplay(partition).finishPass();
         }
       } else if (range != null && getReplay(partition).removals.loadRemovals(range.startOffset())) {
@@ -129,26 +140,61 @@ final class LossReplayer implements AutoCloseable {
     if (complete) {
       LOGGER.info("the replay is complete");
       close();
-    } else if (pendingPolls.size() < MAX_PENDING_POLL_COUNT) {
-      writeRecords(KafkaPoller.pollRecords(running, Duration.ZERO, sink));
+      return;
     }
+    for (long startNs = System.nanoTime();
+        System.nanoTime() - startNs < MAX_CALL_NS && mayPoll(); ) {
+      ConsumerRecords<byte[], byte[]> records =
+          KafkaPoller.pollRecords(running, Duration.ZERO, sink);
+      writeRecords(records);
+      if (records.isEmpty()) {
+        return;
+      }
+    }
+  }
+
+  private boolean mayPoll() {
+    long maxAgeNs = hasSkippedRecords() ? STALLED_POLL_NS : Long.MAX_VALUE;
+    long nowNs = System.nanoTime();
+    return pendingPolls.stream()
+            .filter(poll -> !poll.partitions().isEmpty() && nowNs - poll.startNs() < maxAgeNs)
+            .count()
+        < MAX_PENDING_POLL_COUNT;
+  }
+
+  private boolean hasSkippedRecords() {
+    return replays.values().stream().anyMatch(PartitionReplay::hasSkippedRecords);
+  }
+
+  boolean isRunning() {
+    return consumer != null;
   }
 
   private void writeRecords(ConsumerRecords<byte[], byte[]> records)
       throws IOException, InterruptedException {
     Set<TopicPartition> pendingPartitions = ConcurrentHashMap.newKeySet();
     pendingPartitions.addAll(records.partitions());
-    pendingPolls.add(pendingPartitions);
+    pendingPolls.add(new PendingPoll(pendingPartitions, System.nanoTime()));
     Predicate<String> lossFilter = sink.createLossFilter();
     for (TopicPartition partition : records.partitions()) {
       PartitionReplay replay = getReplay(partition);
       ReplayRange range = replay.getRunningRange();
       Delivery delivery =
           Delivery.forReplay(() -> pendingPartitions.remove(partition), replay.getUnknownIds());
-      for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+      List<ConsumerRecord<byte[], byte[]>> run = records.records(partition);
+      long startOffset = run.getFirst().offset();
+      long endOffset = run.getLast().offset() + 1;
+      delivery.addReference();
+      Delivery firstDelivery =
+          Delivery.forSkippedMessages(
+              delivery::removeReference, id -> replay.deferEvent(id, startOffset, endOffset));
+      for (ConsumerRecord<byte[], byte[]> record : run) {
         long offset = record.offset();
-        // A later record must arrive as a current one.
-        if (range != null && offset < range.endOffset() && record.value() != null) {
+        if (replay.isSkipped(offset)) {
+          KafkaSource.writeRecord(
+              sink, partition, record, MessageAge.SKIPPED, replay, firstDelivery);
+        } else if (range != null && offset < range.endOffset() && record.value() != null) {
+          // A later record must arrive as a current one.
           sink.replayMessage(
               record.value(),
               Objects.requireNonNullElse(record.key(), EventReader.NO_KEY),
@@ -157,6 +203,7 @@ final class LossReplayer implements AutoCloseable {
               () -> partition + " offset " + offset);
         }
       }
+      firstDelivery.removeReference();
       delivery.removeReference();
     }
     KafkaClients.updateNextOffsets(nextOffsets, records);

@@ -10,6 +10,9 @@ enum MessageAge {
    */
   BACKLOG,
 
+  /** Old, and read beside later messages. Its events are backfill; see {@link SkippedZeros}. */
+  SKIPPED,
+
   /** Retained or replayed, and so outside the order of messages. Its events are backfill. */
   UNKNOWN
 }

@@ -93,6 +93,7 @@ public final class MessageSink implements AutoCloseable {
   /** When an event of a backlog was last written or answered. */
   private volatile long backlogProgressNs;
 
+  private @Nullable SkippedZeros skippedZeros;
   private long nextEventNumber;
   private long delayedKnownZeroCount;
   private long nextResendNs = System.nanoTime();
@@ -334,24 +335,13 @@ public final class MessageSink implements AutoCloseable {
         String id = reader.getId();
         if (error != null) {
           rejectInvalidEvent(delivery, origin, "line " + lineNumber + ": " + error);
-          if (age != MessageAge.UNKNOWN && !id.isEmpty() && idFilter.test(id)) {
+          if ((age == MessageAge.CURRENT || age == MessageAge.BACKLOG)
+              && !id.isEmpty()
+              && idFilter.test(id)) {
             addEvent(createInvalidEvent(reader, delivery, origin));
           }
         } else if (idFilter.test(id)) {
-          boolean delayedKnownZero = age == MessageAge.BACKLOG && knownZeros.isKnownZero(reader);
-          delayedKnownZeroCount += delayedKnownZero ? 1 : 0;
-          addEvent(
-              new PendingEvent(
-                  nextEventNumber++,
-                  id,
-                  reader.getGeneration(),
-                  reader.getSequence(),
-                  reader.getTimestampMs(),
-                  reader.getMeasuredMs(),
-                  reader.getFields().clone(),
-                  age == MessageAge.CURRENT || delayedKnownZero,
-                  delivery,
-                  origin));
+          addValidEvent(reader, id, age, delivery, origin);
         }
       }
       reader.getIgnoredNames().forEach(statistics::reportIgnoredName);
@@ -359,6 +349,53 @@ public final class MessageSink implements AutoCloseable {
       for (long count = Math.max(1, countRowsAfter(payload, lineNumber)); count > 0; count--) {
         rejectInvalidEvent(delivery, origin, String.valueOf(exception.getMessage()));
       }
+    }
+  }
+
+  private void addValidEvent(
+      EventReader reader, String id, MessageAge age, Delivery delivery, Supplier<String> origin)
+      throws InterruptedException {
+    boolean delayedZero =
+        (age == MessageAge.BACKLOG || age == MessageAge.SKIPPED) && knownZeros.isKnownZero(reader);
+    delayedKnownZeroCount += delayedZero ? 1 : 0;
+    SkippedZeros zeros = age == MessageAge.SKIPPED ? skippedZeros : null;
+    PendingEvent event =
+        new PendingEvent(
+            nextEventNumber++,
+            id,
+            reader.getGeneration(),
+            reader.getSequence(),
+            reader.getTimestampMs(),
+            reader.getMeasuredMs(),
+            reader.getFields().clone(),
+            age == MessageAge.CURRENT || (delayedZero && age == MessageAge.BACKLOG),
+            delayedZero && zeros != null ? zeros.delivery : delivery,
+            origin);
+    if (zeros != null) {
+      PendingEvent replacedZero = delayedZero ? zeros.addZero(event) : zeros.removeZero(id);
+      if (replacedZero != null) {
+        addEvent(replacedZero);
+      }
+    }
+    if (zeros == null || !delayedZero) {
+      addEvent(event);
+    }
+  }
+
+  /** Precedes the messages of {@link MessageAge#SKIPPED}. */
+  void startSkippedBacklog(Runnable completionTask) {
+    skippedZeros = new SkippedZeros(Delivery.forSkippedMessages(completionTask, null));
+  }
+
+  /** Follows the results of all skipped messages. It has no effect if there were none. */
+  void finishSkippedBacklog() throws InterruptedException {
+    SkippedZeros zeros = skippedZeros;
+    if (zeros != null) {
+      skippedZeros = null;
+      for (PendingEvent zero : zeros.listZeros()) {
+        addEvent(zero);
+      }
+      zeros.delivery.removeReference();
     }
   }
 
@@ -388,6 +425,9 @@ public final class MessageSink implements AutoCloseable {
   private void addEvent(PendingEvent event) throws InterruptedException {
     Delivery delivery = event.delivery();
     delivery.addReference();
+    if (skippedZeros != null && delivery.isInOrder()) {
+      skippedZeros.recordLaterEvent(event.id());
+    }
     if (delivery.message != null) {
       delivery.message.addEvent(event);
       // Kafka reports deleted records itself, and has no order among partitions.

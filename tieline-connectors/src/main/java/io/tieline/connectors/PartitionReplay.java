@@ -34,6 +34,9 @@ final class PartitionReplay {
   /** An earlier process wrote the records below this offset. */
   private final long firstOwnOffset;
 
+  /** The records that the source has passed without reading them. */
+  private @Nullable ReplayRange skippedRange;
+
   private @Nullable ReplayRange lostRange;
   private @Nullable ReplayRange refusedRange;
   private @Nullable ReplayRange runningRange;
@@ -85,6 +88,22 @@ final class PartitionReplay {
           lostRange.startOffset(),
           position);
     }
+  }
+
+  /** Queues the first pass, which reads the records between the offsets for the first time. */
+  void skipRecords(long startOffset, long endOffset) {
+    skippedRange = new ReplayRange(startOffset, endOffset, new IdFilter());
+    refusedRange = skippedRange.mergeWith(refusedRange);
+  }
+
+  boolean hasSkippedRecords() {
+    return skippedRange != null;
+  }
+
+  boolean isSkipped(long offset) {
+    return skippedRange != null
+        && offset >= skippedRange.startOffset()
+        && offset < skippedRange.endOffset();
   }
 
   /** Queues a pass for a refused event of {@code id} that is between the offsets. */
@@ -158,6 +177,7 @@ final class PartitionReplay {
           new ReplayRange(range.startOffset(), range.endOffset(), unknownIds).mergeWith(retryRange);
       retryTopologyRevision = runningTopologyRevision;
     }
+    skippedRange = null;
     runningRange = null;
     runningRetryRange = null;
     runningRefusedOffset = Long.MAX_VALUE;

@@ -22,6 +22,11 @@ record PendingEvent(
   }
 
   boolean isFromBacklog() {
-    return !current && !delivery.isReplay();
+    return !current && delivery.isInOrder();
+  }
+
+  PendingEvent toCurrent() {
+    return new PendingEvent(
+        number, id, generation, sequence, timestampMs, measuredMs, fields, true, delivery, origin);
   }
 }

@@ -31,6 +31,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 class KafkaSourceTest extends SourceTestBase {
   private static final String TOPIC = "readings";
@@ -139,6 +140,44 @@ class KafkaSourceTest extends SourceTestBase {
     return new KafkaSource(
         new KafkaSource.Options(host + ":" + securePort, TOPIC, List.of(), "test", properties),
         sink);
+  }
+
+  @Test
+  void skipsALongBacklogAndSavesItOnce() throws Exception {
+    applyMeters("M1", "M2", "M3", "M4");
+    String reading =
+        "{\"meter_id\":\"%s\",\"sequence\":%d,\"timestamp_ms\":%d,\"power_w\":%d,\"voltage_mv\":%d}";
+    long nowMs = System.currentTimeMillis();
+    long backlogCount = 3 * KafkaSource.MIN_SKIPPED_RECORD_COUNT;
+    publishMessage(reading.formatted("M3", 1, nowMs - 2_000, 0, 0));
+    for (int index = 0; index < backlogCount; index++) {
+      String text = reading.formatted("M1", index, nowMs - backlogCount + index, 7, 230_000);
+      var unused =
+          Objects.requireNonNull(producer).send(new ProducerRecord<>(TOPIC, index % 2, "", text));
+    }
+    publishMessage("{\"meter_id\": \"M1\"}");
+    publishMessage(reading.formatted("M2", 1, nowMs, 0, 0));
+    publishMessage(reading.formatted("M3", 2, nowMs, 300, 230_000));
+    Objects.requireNonNull(producer).flush();
+
+    RunningSource source = new RunningSource(this::createSource);
+    waitUntil(() -> assertThat(source.sink.getCounts().messageCount()).isPositive());
+    publishMessage(reading.formatted("M4", 1, System.currentTimeMillis(), 4_000, 230_000));
+    waitUntil(() -> {
+      assertThat(getTransformer().getField("reading_count")).isEqualTo(backlogCount + 4);
+      assertThat(getTransformer().getField("power_w")).isEqualTo(4_307);
+    });
+    source.stop();
+    // Only M4 and the last gasp of M2 are behind the feed; that of M3 has a successor.
+    waitUntil(() -> assertThat(getTransformer().getField("unreachable_meter_count")).isEqualTo(2));
+    assertThat(source.sink.getCounts())
+        .isEqualTo(new SourceCounts(backlogCount + 5, backlogCount + 4, 0, 1, 0));
+
+    RunningSource next = new RunningSource(this::createSource);
+    publishMessage(reading.formatted("M4", 2, System.currentTimeMillis(), 5_000, 230_000));
+    waitUntil(() -> assertThat(getTransformer().getField("power_w")).isEqualTo(5_307));
+    next.stop();
+    assertThat(next.sink.getCounts()).isEqualTo(new SourceCounts(1, 1, 0, 0, 0));
   }
 
   @Override
