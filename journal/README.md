@@ -58,6 +58,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Losing a site](site-loss.md) | A standby copies checkpoints, which seed the site's next epoch |
 | | [First split](first-split.md) | Open: a split is slow on a saturated machine; suspending parent look-ups did not fix it |
 | | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
+| | [Kafka restart](kafka-restart.md) | Current records before the backlog |
 | | [The broker's queue](broker-queue-bound.md) | Confirming only what an MQTT broker cannot have dropped |
 | | [Alerts](alerts.md) | Metrics for feeds and rules, checked in Prometheus |
 | | [Modules](module-layout.md) | The split by layer, and what has not moved |
