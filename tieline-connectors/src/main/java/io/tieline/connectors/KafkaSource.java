@@ -448,9 +448,8 @@ public final class KafkaSource implements Source {
         startOffsets.put(
             partition, Math.min(endOffset, consumer.position(partition, STOP_TIMEOUT))));
     long recordCount =
-        endOffsets.keySet().stream()
-            .mapToLong(partition -> endOffsets.get(partition) - startOffsets.get(partition))
-            .sum();
+        endOffsets.values().stream().mapToLong(Long::longValue).sum()
+            - startOffsets.values().stream().mapToLong(Long::longValue).sum();
     checkedBacklog = true;
     if (recordCount < MIN_SKIPPED_RECORD_COUNT) {
       return;
