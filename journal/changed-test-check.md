@@ -66,3 +66,4 @@ Not tried on real processes: a takeover whose standby lacks segments, and an own
 | `SingleSiteForkTest`, `HistoryTransferTest.aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice` | New tests of outcomes that replace known issues |
 | `ConflictMergeTest`, `RolledBackChangeTest`, `CheckpointTest`, `SalvageTest`, `LinkFaultTest`, `LinkMemoryTest`, `test_closed_loop.py` | Changed set-up, with the same assertions |
 | The closed-loop workload | Its hanging webhook times out, and its operator arms after a refused rename. It still has no rollback |
+| `SnapshotCodecTest.nullsAddOneBitToAColumn` | The same bound, after the array's new header of 11 bytes |

@@ -45,7 +45,9 @@ class SnapshotCodecTest {
   void nullsAddOneBitToAColumn() {
     long[] rows = new long[RowCodec.BLOCK_ROW_COUNT];
     Arrays.setAll(rows, row -> row % 50 == 0 ? ActorSchema.NULL : row);
-    assertThat(packRows(rows, 1).length).isLessThan(rows.length + 16);
+    WireReader input = new WireReader(packRows(rows, 1));
+    assertThat(RowCodec.Header.read(input)).isEqualTo(new RowCodec.Header(rows.length, 1));
+    assertThat(input.getRemaining()).isLessThan(rows.length + 16);
   }
 
   @Test
