@@ -613,6 +613,7 @@ final class SourceLocator {
 
     @Override
     public void onAbsent(int idIndex, int siteIndex) {
+      recordAnswer();
       if (!abandoned && startEpoch == routeEpoch) {
         excludeSite(startedLookups.get(idIndex), siteIndex);
       }
