@@ -151,13 +151,13 @@ class NodeTest(ClusterTest):
         self.start_cluster(("a", range(20)))
         rules = [
             dict(name=f"rule-{index}", view="region/R1", shed_above=2, restore_below=1, hold_ms=0)
-            for index in range(1001)
+            for index in range(10_001)
         ]
         start_ms = get_time_ms()
         result = run_command(
             "rules", "apply", self.write_file("rules.yaml", json.dumps({"rules": rules})), "--url", self.url
         )
-        self.assertIn("1000 rules", result.stderr)
+        self.assertIn("10000 rules", result.stderr)
         self.assertLess(get_time_ms() - start_ms, 8000)
 
     def test_unresolved_listen_name_is_no_configuration_error(self):
