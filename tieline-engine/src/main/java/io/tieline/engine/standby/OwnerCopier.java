@@ -57,6 +57,11 @@ final class OwnerCopier {
     return failing;
   }
 
+  /** Returns whether a running attempt may fail, or a failed one is repeated at the next check. */
+  boolean mayRetry() {
+    return copying || (failing && !isOutageLong());
+  }
+
   boolean isCopying() {
     return copying;
   }

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class StandbyHolder {
   static final long CHECK_INTERVAL_NS = 1_000_000_000;
 
+  /** A whole check interval after a short outage could take the lag past its limit. */
+  private static final long RETRY_INTERVAL_NS = 250_000_000;
+
   /** A predecessor is late if its next copy takes longer than this. */
   private static final long COPY_TIMEOUT_MS = 1_500;
 
@@ -250,6 +253,9 @@ final class StandbyHolder {
         || working.stream().allMatch(report -> isLate(map, report, timeoutMs))
         || (!startsPeerCopy && isLate(map, createReport(), timeoutMs + PEER_COPY_TIMEOUT_MS))) {
       ownerCopier.startCopyIfDue(map, site, reports.isEmpty() ? 0 : timeoutMs * 1_000_000);
+      if (ownerCopier.mayRetry()) {
+        timer.scheduleBy(loop.getNowNs() + RETRY_INTERVAL_NS);
+      }
     } else {
       ownerCopier.clearOutage();
     }
