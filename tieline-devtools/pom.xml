@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tieline</groupId>
     <artifactId>tieline-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tieline-devtools</artifactId>
   <description>Local clusters, the network emulator and the load generator</description>
