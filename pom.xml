@@ -33,6 +33,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <test.jvm.options>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</test.jvm.options>
+    <test.excluded.tags>slow</test.excluded.tags>
   </properties>
 
   <dependencyManagement>
@@ -194,6 +195,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <excludedGroups>${test.excluded.tags}</excludedGroups>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
@@ -201,6 +203,16 @@
   </build>
 
   <profiles>
+    <!-- Adds the tests with @Tag("slow"). -Dtest activates it too, so a test that is named always runs. -->
+    <profile>
+      <id>all-tests</id>
+      <activation>
+        <property><name>test</name></property>
+      </activation>
+      <properties>
+        <test.excluded.tags/>
+      </properties>
+    </profile>
     <!-- Format, lint and null checks. Maven itself must run on JDK 25. -->
     <profile>
       <id>checks</id>

@@ -1,6 +1,6 @@
 # identity-3: the load generator resent readings with other values
 
-Found by the lead, a model, once owners compared values: `bench site-loss` ended with about 690,000 `sequence_conflict` results.
+Found by a model, once owners compared values: `bench site-loss` ended with about 690,000 `sequence_conflict` results.
 
 **Cause.** The product was right. The generator keeps only a tag per reading, and resent it with its meter's latest values.
 

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Logs the methods in which an event loop's long tasks spend their time. It is off by default,
  * because its thread wakes 250 times a second. Set {@code TIELINE_TRACE_TASKS=1} when {@code
- * tieline_loop_task_seconds} shows long tasks. See journal/long-tasks.md.
+ * tieline_loop_task_seconds} shows long tasks. See journal/storm.md.
  */
 final class TaskTracer {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskTracer.class);
