@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import io.tieline.api.EventField;
 import io.tieline.csv.ColumnNames;
 import io.tieline.csv.CsvException;
 import java.io.IOException;
@@ -74,6 +75,7 @@ abstract class JsonEventReader extends EventReader {
       return true;
     }
     long seenKeys = 0;
+    String unknownKey = null;
     do {
       int index = skipSchemaKey(Long.bitCount(seenKeys));
       if (index < 0) {
@@ -82,6 +84,7 @@ abstract class JsonEventReader extends EventReader {
           return false;
         }
         index = findKeyIndex(key);
+        unknownKey = index < 0 && unknownKey == null ? key : unknownKey;
       }
       if (index >= 0) {
         if ((seenKeys & 1L << index) != 0) {
@@ -93,7 +96,35 @@ abstract class JsonEventReader extends EventReader {
         return false;
       }
     } while (scanner.skipToken(','));
+    if (unknownKey != null) {
+      checkRequiredKeys(seenKeys, unknownKey);
+    }
     return scanner.skipCloser('}');
+  }
+
+  /**
+   * Rejects an event that omits a required key, which {@code unknownKey} may misspell, unless one
+   * of a field's special values shows that the omission is intended.
+   */
+  private void checkRequiredKeys(long seenKeys, String unknownKey) {
+    String missingKey = null;
+    boolean accepted = false;
+    for (int index = 0; index < schema.fields().size(); index++) {
+      EventField field = schema.fields().get(index);
+      if (field.isSufficient(getFields()[index])) {
+        if (field.maxSufficientValue() < field.maximum()) {
+          return;
+        }
+        accepted = true;
+      } else if (field.required() && (seenKeys & 1L << FIRST_FIELD + index) == 0) {
+        missingKey = field.name();
+      }
+    }
+    if (accepted && missingKey != null) {
+      rejectEvent(
+          "%s is required beside the unknown key %s; set it to null if it has no value"
+              .formatted(missingKey, CsvException.quoteText(unknownKey)));
+    }
   }
 
   /** Skips a key that is spelled as in the schema, and returns its index; otherwise -1. */

@@ -60,6 +60,37 @@ class EventReaderTest {
     return events;
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "'total':5 | a[-, -, 7, -, 5]",
+        "'total':5,'levl':1 | line 1: level is required beside the unknown key 'levl'",
+        "'total':5,'note':1,'level':null | a[-, -, 7, -, 5]",
+        "'total':5,'note':1,'level':2 | a[-, -, 7, 2, 5]",
+        "'total':5,'note':1,'supply':0 | a[-, -, 7, -, 5]",
+        "'total':5,'note':1,'supply':1 | line 1: level is required beside",
+      },
+      quoteCharacter = '"')
+  void anUnknownKeyMayMisspellARequiredOne(String members, String expected) throws IOException {
+    EventSchema schema =
+        new EventSchema(
+            "samples",
+            "id",
+            List.of(
+                new EventField("level", true, 0, 9),
+                new EventField("total", false, 0, 99, 99),
+                new EventField("supply", false, 0, 1, 0)));
+    byte[] line = ("{'id':'a','timestamp_ms':7," + members + "}").replace('\'', '"').getBytes(UTF_8);
+    assertThat(
+            listEvents(
+                EventFormat.JSON_LINES.openReader(
+                    new ByteArrayInputStream(line), new EventLayout(schema))))
+        .singleElement()
+        .asString()
+        .startsWith(expected);
+  }
+
   @Test
   void allFormatsGiveTheSameEvents() throws IOException {
     String first =
