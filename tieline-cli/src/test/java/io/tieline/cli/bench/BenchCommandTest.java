@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -125,6 +126,17 @@ class BenchCommandTest {
                 "--warm-up-seconds=0"));
     assertThat(result.path("correct").asBoolean()).isTrue();
     assertThat(result.path("offered_readings_per_s").asLong()).isEqualTo(1_250);
+  }
+
+  @Test
+  @Tag("slow")
+  void shedsEveryTransformer() {
+    JsonNode result =
+        JsonFiles.MAPPER.readTree(
+            runCommand(
+                0, "bench", "rules", "--meters=1000", "--sites=1", "--seconds=6", "--warm-up-seconds=0"));
+    assertThat(result.path("correct").asBoolean()).isTrue();
+    assertThat(result.path("shed_count").asLong()).isEqualTo(20);
   }
 
   @Test

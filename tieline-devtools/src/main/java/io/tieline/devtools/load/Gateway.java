@@ -292,6 +292,10 @@ final class Gateway implements AutoCloseable {
     return false;
   }
 
+  void scheduleSurge(long fromMs, int powerW) {
+    generator.scheduleSurge(fromMs, powerW);
+  }
+
   void setReportingShare(double share) {
     generator.setReportingShare(share);
   }

@@ -97,6 +97,13 @@ public final class LoadDriver implements AutoCloseable {
     changeRate(readingsPerSecond);
   }
 
+  /** Every meter draws about {@code powerW} from the Unix time {@code fromMs} on. */
+  public void scheduleSurge(long fromMs, int powerW) throws IOException, InterruptedException {
+    joinTasks();
+    gateways.forEach(gateway -> gateway.scheduleSurge(fromMs, powerW));
+    startTraffic(System.nanoTime());
+  }
+
   private void startTraffic(long scheduleStartNs) {
     long cycleNs = options.getCycleNs();
     long spreadNs = options.burst() ? Math.min(cycleNs, LoadOptions.BURST_SPREAD_NS) : cycleNs;

@@ -89,6 +89,8 @@ final class ReadingGenerator {
   private int repeatedMeter;
   private long timestampMs;
   private long startMs;
+  private long surgeStartMs = Long.MAX_VALUE;
+  private int surgePowerW;
 
   /** {@code firstSequence} must be above every sequence that the cluster has for these meters. */
   ReadingGenerator(
@@ -127,6 +129,21 @@ final class ReadingGenerator {
   /** Lets only {@code share} of the meters report, from 0 to 1. The others fall silent. */
   void setReportingShare(double share) {
     reportingCount = (int) Math.ceil(share * rotation.length);
+  }
+
+  /**
+   * Gives the readings with timestamps from {@code fromMs} on about {@code powerW}. From now on, the
+   * meters report in a random order.
+   */
+  void scheduleSurge(long fromMs, int powerW) {
+    surgeStartMs = fromMs;
+    surgePowerW = powerW;
+    for (int index = rotation.length - 1; index > HOT_METER_COUNT; index--) {
+      int otherIndex = random.nextInt(HOT_METER_COUNT, index + 1);
+      int meter = rotation[index];
+      rotation[index] = rotation[otherIndex];
+      rotation[otherIndex] = meter;
+    }
   }
 
   /** Returns an index above every hot meter. */
@@ -235,7 +252,8 @@ final class ReadingGenerator {
             .nextLong();
     boolean marker = markerMeters.get(meter);
     int second = (int) (readingTimestampMs / 1_000 % DEMAND_FACTORS.length);
-    fields[0] = (int) (basePowersW[meter] * DEMAND_FACTORS[second]) + ((int) noise >> 23);
+    boolean surges = readingTimestampMs >= surgeStartMs;
+    fields[0] = (surges ? surgePowerW : (int) (basePowersW[meter] * DEMAND_FACTORS[second])) + ((int) noise >> 23);
     fields[1] = MIN_VOLTAGE_MV + (noise & 0x3fff);
     fields[2] =
         initialEnergiesWh[meter]
@@ -245,7 +263,7 @@ final class ReadingGenerator {
     if (marker) {
       fields[1] =
           markerVoltagesMv.getOrDefault(new MarkerKey(meter, sequence), states.voltagesMv[meter]);
-    } else if ((noise >>> Integer.SIZE) % PROBABILITY_SCALE == 0) {
+    } else if (!surges && (noise >>> Integer.SIZE) % PROBABILITY_SCALE == 0) {
       fields[0] = 0;
       fields[1] = 0;
     }

@@ -45,6 +45,7 @@ public interface Scenario {
     scenarios.put("history", ReadScenario.HISTORY);
     scenarios.put("overload", new OverloadScenario());
     scenarios.put("catch-up", new CatchUpScenario());
+    scenarios.put("rules", new RulesScenario());
     scenarios.put("storm", new StormScenario(StormOptions.DEFAULT));
     scenarios.put("kafka", new KafkaScenario());
     scenarios.put("topology", new TopologyScenario());
