@@ -15,9 +15,9 @@ import java.util.Map;
  */
 public final class ReportIntervals {
   public static final int MAX_INTERVAL_S = 86_400;
+  public static final int TIMEOUT_INTERVAL_COUNT = 3;
   public static final ReportIntervals NONE = new ReportIntervals(new long[0]);
 
-  private static final long TIMEOUT_MS_PER_INTERVAL_S = 3_000;
   private static final long SEPARATOR = Long.MIN_VALUE + 1;
   private static final long INTERVAL_MASK = (1 << 17) - 1;
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
@@ -99,7 +99,7 @@ public final class ReportIntervals {
 
   /** Returns the source's silence timeout; 0 for a source without an interval. */
   public long findTimeoutMs(String sourceId) {
-    return findIntervalS(sourceId) * TIMEOUT_MS_PER_INTERVAL_S;
+    return findIntervalS(sourceId) * 1_000L * TIMEOUT_INTERVAL_COUNT;
   }
 
   private static long createEntry(String sourceId, int intervalS) {

@@ -191,7 +191,7 @@ public final class RuleEvaluator {
         .limit(MAX_NAMED_RULE_COUNT)
         .forEach(rule ->
             problems.add(
-                "armed rule %s on %s is blocked by unproven readings, whose times are not within max_clock_lag_ms=%d of cluster time. Correct the clocks, send measured_ms, or set accept_unproven"
+                "armed rule %s on %s is blocked by unproven readings, whose times are not within max_clock_lag_ms=%d of cluster time, or whose report interval is longer. Correct the clocks, send measured_ms, or set accept_unproven"
                     .formatted(rule.name(), rule.view(), rule.maxClockLagMs())));
     if (blockedRules.size() > MAX_NAMED_RULE_COUNT) {
       problems.add(

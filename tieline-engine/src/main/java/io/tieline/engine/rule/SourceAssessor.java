@@ -2,6 +2,7 @@ package io.tieline.engine.rule;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.CarriedField;
+import io.tieline.api.ReportIntervals;
 import io.tieline.api.Row;
 import io.tieline.api.SourceType;
 import io.tieline.engine.partition.owner.PartitionOwner;
@@ -30,8 +31,8 @@ final class SourceAssessor {
   Status status = Status.HELD;
 
   /**
-   * Whether the source is live and its clock lag exceeds the rule's limit or it has a long report
-   * interval.
+   * Whether the source is live and its clock lag exceeds the rule's limit or its report interval
+   * keeps it live beyond that limit.
    */
   boolean unproven;
 
@@ -70,12 +71,19 @@ final class SourceAssessor {
             && sources.getFeedId(handle) != FeedTable.NO_FEED
             && type.isKnownZero(fields);
     periodic = type.isHeldWhileSilent() && !knownZero;
-    // A source with a long report interval is live for longer than a rule waits for it.
-    boolean slow = graph.getExtendedTimeoutMs(handle) > 0;
+    boolean outdated = false;
+    long intervalMs = graph.getExtendedTimeoutMs(handle) / ReportIntervals.TIMEOUT_INTERVAL_COUNT;
+    if (periodic && !held && intervalMs > 0) {
+      // The source stays live for longer than a rule waits for its next event. If that is not even
+      // due by then, its feed confirms it, up to the age that the rule accepts.
+      periodic = intervalMs <= graph.getSettings().silentAfterMs();
+      long maxAgeMs = periodic ? graph.getSettings().silentAfterMs() : request.condition().maxClockLagMs();
+      outdated = Math.max(intervalMs, nowMs - sources.getActivityMs(handle)) > maxAgeMs;
+    }
     unproven =
         !held
             && type.isHeldWhileSilent()
-            && (slow || sources.getClockLagMs(handle) > request.condition().maxClockLagMs());
+            && (outdated || sources.getClockLagMs(handle) > request.condition().maxClockLagMs());
     boolean old = knownZero && mayHaveLostEvents(handle, nowMs);
     if (request.scope() != ScanRequest.Scope.COUNTS) {
       weight = weigher.computeWeight(type, row, sources.isSilent(handle));
@@ -83,7 +91,7 @@ final class SourceAssessor {
     }
     old |=
         unproven
-            && (slow || !request.condition().acceptsUnproven())
+            && (outdated || !request.condition().acceptsUnproven())
             && !(knownZero && opposesCondition());
     if (held) {
       status = Status.HELD;

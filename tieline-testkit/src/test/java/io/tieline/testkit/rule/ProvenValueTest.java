@@ -72,6 +72,46 @@ final class ProvenValueTest {
     assertThat(fixture.waitForCommand()).isLessThan(holdMs + 1_500);
   }
 
+  /** A rule waits for the next reading of a 5-second meter, as it does without the interval. */
+  @Test
+  void aMeterThatReportsWithinTheSilenceTimeoutIsProven() {
+    Gateway slow = startSlowMeter(5);
+    fixture.applyPowerRule(REGION, 2_000);
+    slow.stopAfterReading(500);
+    fixture.runFor(20_000);
+    assertThat(fixture.commands).isEmpty();
+
+    slow.running = true;
+    assertThat(fixture.waitForCommand()).isBetween(5_000L, 11_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2_000})
+  void aRuleActsOnASlowMeterUpToTheAgeThatItAccepts(long holdMs) {
+    fixture.maxClockLagMs = 40_000;
+    Gateway slow = startSlowMeter(30);
+    slow.stopAfterReading(500);
+    fixture.runFor(40_000);
+    fixture.applyPowerRule(REGION, holdMs);
+    fixture.runFor(10_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(fixture.getStatus().unprovenSourceCount()).isEqualTo(1);
+
+    slow.stopAfterReading(500);
+    assertThat(fixture.waitForCommand()).isBetween(holdMs, holdMs + 1_500);
+  }
+
+  /** Returns the gateway of M0. The other meters draw 975 W. */
+  private Gateway startSlowMeter(int intervalS) {
+    fixture.reportIntervalsS = Map.of("M0", intervalS);
+    CompletableFuture<Boolean> change = fixture.startTopologyChange();
+    fixture.cluster.waitUntil("the change", 30_000 * RuleFixture.MS, change::isDone);
+    fixture.startGateway(1, 40, 25, "");
+    Gateway slow = fixture.startGateway(0, 1, 10, "");
+    slow.periodMs = 1_000L * intervalS;
+    return slow;
+  }
+
   /** The scan of a former hold waits for site b while the second hold needs the unproven value. */
   @Test
   void aHoldDoesNotCountTheTimeBeforeItsFirstScan() {
