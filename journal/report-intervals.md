@@ -19,7 +19,9 @@ branch per reading; one with intervals hashes the id. `--changes` takes its slow
 ## Rules
 
 A rule waits at most one silence timeout for a meter to confirm its value. Waiting 45 minutes would stall it, and trusting a 40-minute-old
-value would shed load that has gone. A slow meter is therefore unproven, like one with a wrong clock, and `accept_unproven` does not lift that.
+value would shed load that has gone. The first version therefore made every meter with an interval over 2 s unproven. Declaring 5 s then disabled a rule that worked
+without the column, and no key let a rule act on 15-minute meters. Now a meter that is due within the silence timeout is proven for that long, and a slower one only if `max_clock_lag_ms`,
+the age that the rule accepts, covers its interval. `accept_unproven` does not lift either limit, because it is set for wrong clocks.
 
 The first version missed the event log, which after a gap waited 6 s before it called silence an outage. Every slow meter whose timeout ended
 in the gap would have been logged. `EventLogTest.aSlowMeterHasItsOwnTimeoutAfterAGap` covers it.
@@ -30,6 +32,8 @@ in the gap would have been logged. `EventLogTest.aSlowMeterHasItsOwnTimeoutAfter
 |---|---|
 | Make `power_w` optional | A misspelt key beside a voltage would be saved without its power |
 | Apply an energy reading as a late one | Two energy readings that are both newer than the last power could not be ordered without another field in the row |
-| **`power_w` stays required unless another field is sufficient; the reading is shown, but renews nothing** | The existing order of readings applies. A power reading that arrives after a newer energy reading is late, and is stored but not shown |
+| **`power_w` stays required unless another field is sufficient; the reading is shown, but renews nothing** | The existing order of readings applies. A power reading that arrived after a newer energy reading was late and not shown, so a head-end system whose energy channel was faster left its meters silent |
+| **The same, and the source keeps the key of its last reading with power** | A reading between that key and the shown one is judged as if it had arrived in order. Only a meter whose newest reading lacks power has the record |
 
-A JSON reading with `energy_wh` and a misspelt power key is still saved as an energy reading, and its meter turns silent. CSV refuses that at the header.
+A JSON reading with `energy_wh` and a misspelt power key was saved as an energy reading. An energy reading with any unknown key now needs an explicit null, as CSV needs the column.
+A last gasp is exempt: rejecting it would hide an outage, and the misspelling already rejects the meter's other readings. A mapping's pointer that matches nothing is not detected.

@@ -40,6 +40,14 @@ public non-sealed interface SourceType extends ActorType {
     return true;
   }
 
+  /**
+   * Applies the newest event that is not {@linkplain #isPartial partial}, after partial ones that
+   * follow it. A type with partial events overrides this to keep their values.
+   */
+  default void applyOvertakenEvent(Event event, MutableRow row) {
+    applyEvent(event, row);
+  }
+
   /** Applies an event that is older than one already applied. It must replace no newer value. */
   void applyLateEvent(Event event, MutableRow row);
 

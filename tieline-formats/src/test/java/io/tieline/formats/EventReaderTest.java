@@ -81,7 +81,8 @@ class EventReaderTest {
                 new EventField("level", true, 0, 9),
                 new EventField("total", false, 0, 99, 99),
                 new EventField("supply", false, 0, 1, 0)));
-    byte[] line = ("{'id':'a','timestamp_ms':7," + members + "}").replace('\'', '"').getBytes(UTF_8);
+    byte[] line =
+        ("{'id':'a','timestamp_ms':7," + members + "}").replace('\'', '"').getBytes(UTF_8);
     assertThat(
             listEvents(
                 EventFormat.JSON_LINES.openReader(

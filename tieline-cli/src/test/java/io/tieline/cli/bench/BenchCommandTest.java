@@ -134,7 +134,13 @@ class BenchCommandTest {
     JsonNode result =
         JsonFiles.MAPPER.readTree(
             runCommand(
-                0, "bench", "rules", "--meters=1000", "--sites=1", "--seconds=6", "--warm-up-seconds=0"));
+                0,
+                "bench",
+                "rules",
+                "--meters=1000",
+                "--sites=1",
+                "--seconds=6",
+                "--warm-up-seconds=0"));
     assertThat(result.path("correct").asBoolean()).isTrue();
     assertThat(result.path("shed_count").asLong()).isEqualTo(20);
   }

@@ -132,8 +132,8 @@ final class ReadingGenerator {
   }
 
   /**
-   * Gives the readings with timestamps from {@code fromMs} on about {@code powerW}. From now on, the
-   * meters report in a random order.
+   * Gives the readings with timestamps from {@code fromMs} on about {@code powerW}. From now on,
+   * the meters report in a random order.
    */
   void scheduleSurge(long fromMs, int powerW) {
     surgeStartMs = fromMs;
@@ -253,7 +253,9 @@ final class ReadingGenerator {
     boolean marker = markerMeters.get(meter);
     int second = (int) (readingTimestampMs / 1_000 % DEMAND_FACTORS.length);
     boolean surges = readingTimestampMs >= surgeStartMs;
-    fields[0] = (surges ? surgePowerW : (int) (basePowersW[meter] * DEMAND_FACTORS[second])) + ((int) noise >> 23);
+    fields[0] =
+        (surges ? surgePowerW : (int) (basePowersW[meter] * DEMAND_FACTORS[second]))
+            + ((int) noise >> 23);
     fields[1] = MIN_VOLTAGE_MV + (noise & 0x3fff);
     fields[2] =
         initialEnergiesWh[meter]

@@ -9,6 +9,7 @@ import static io.tieline.engine.identity.IdentityRow.FLAGS;
 import static io.tieline.engine.identity.IdentityRow.FLAG_MASK;
 import static io.tieline.engine.identity.IdentityRow.GENERATION;
 import static io.tieline.engine.identity.IdentityRow.HAS_AMBIGUOUS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_COMPLETE_KEY;
 import static io.tieline.engine.identity.IdentityRow.HAS_EARLIER_RUN;
 import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
 import static io.tieline.engine.identity.IdentityRow.HAS_MARKS;
@@ -27,12 +28,17 @@ import static io.tieline.engine.identity.IdentityRow.USUAL_OFFSET_MS;
 import static io.tieline.engine.identity.Timestamps.MAX_SKEW_MS;
 import static io.tieline.engine.identity.Timestamps.MEASUREMENT_TOLERANCE_MS;
 
+import java.util.Arrays;
+
 /**
  * Applies saved events to {@link SourceIdentities}: decides whether each is shown and current, and
  * records how well its age is proven. It never changes a verdict.
  *
  * <p>An event's <i>offset</i> is its arrival time minus its timestamp, and its <i>delay</i> is its
  * offset minus the usual one of its source.
+ *
+ * <p>A partial event hides no complete one: an event that only partial ones have overtaken is
+ * judged as if it had arrived before them.
  */
 public final class Display {
   /** An event is overtaken by at most this many sequences, or by as many as precede it. */
@@ -52,7 +58,8 @@ public final class Display {
 
   // The flags that applyOrderedEvent requires, among those that it tests.
   private static final long ORDERED_FLAGS = HAS_EVENT | HAS_OFFSET | CONFIRMED_OFFSET | LIVE;
-  private static final long ORDERED_MASK = ORDERED_FLAGS | HAS_PROBATION | HAS_MARKS;
+  private static final long ORDERED_MASK =
+      ORDERED_FLAGS | HAS_PROBATION | HAS_MARKS | HAS_COMPLETE_KEY;
 
   /** The silence timeout of the event's source. */
   long liveMs;
@@ -85,6 +92,7 @@ public final class Display {
   boolean live;
 
   private boolean partial;
+  private boolean overtaken;
   private long[] rows;
   private int offset;
   private long flags;
@@ -120,6 +128,7 @@ public final class Display {
     this.wallClockMs = wallClockMs;
     this.backfill = backfill;
     this.periodic = periodic;
+    overtaken = false;
     arrivalMs = timeMs - identities.getClock().getShiftMs();
     rows = identities.rows;
   }
@@ -178,19 +187,33 @@ public final class Display {
       Verdict verdict) {
     offset = handle * IdentityRow.LENGTH;
     timestampMs = eventTimestampMs;
-    if ((rows[offset + FLAGS] & HAS_EVENT) == 0) {
+    boolean first = (rows[offset + FLAGS] & HAS_EVENT) == 0;
+    if (first) {
       rows[offset + FLAGS] |= HAS_EVENT;
       rows[offset + FIRST_TIMESTAMP_MS] = timestampMs;
       setShownKey(generation, sequence);
     }
-    stepMs = timestampMs - rows[offset + TIMESTAMP_MS];
-    sameKind = (sequence == NULL) == (rows[offset + SEQUENCE] == NULL);
     flags = rows[offset + FLAGS];
-    Effect effect = decideEffect(handle, generation, sequence, measuredMs, verdict);
+    // The measured_ms of a partial event is not recorded, so it cannot order two of them.
+    overtaken =
+        hasFlag(HAS_COMPLETE_KEY)
+            && (!partial || measuredMs != NULL)
+            && isOvertakenByPartial(handle, generation, sequence, verdict);
+    Effect effect =
+        overtaken
+            ? decideOvertakenEffect(handle, generation, sequence, measuredMs, verdict)
+            : decideEffect(handle, generation, sequence, measuredMs, verdict);
+    boolean newest = effect.isShown() && !overtaken;
+    if (newest) {
+      if (partial && !hasFlag(HAS_COMPLETE_KEY)) {
+        storeCompleteKey(handle, first ? Marks.NONE : rows[offset + GENERATION]);
+      }
+      setFlag(HAS_COMPLETE_KEY, partial);
+    }
     rows[offset + FLAGS] = flags;
 
     boolean impliesMarks =
-        effect.isShown()
+        newest
             && !hasFlag(HAS_MARKS)
             && generation == rows[offset + GENERATION]
             && sequence >= rows[offset + SEQUENCE]
@@ -199,7 +222,7 @@ public final class Display {
       setShownKey(generation, sequence);
     } else {
       identities.raiseMarks(handle, generation, sequence, timestampMs);
-      if (effect.isShown()) {
+      if (newest) {
         setShownKey(generation, sequence);
       }
       identities.compactMarks(handle);
@@ -207,8 +230,70 @@ public final class Display {
     return effect;
   }
 
+  /** Returns whether the last event of {@link #applyEvent} precedes only partial events. */
+  public boolean isOvertaken() {
+    return overtaken;
+  }
+
+  /** Returns whether the event is between the last complete event and the shown partial one. */
+  private boolean isOvertakenByPartial(
+      int handle, long generation, long sequence, Verdict verdict) {
+    RecordTable keys = identities.completeKeys;
+    long completeGeneration = keys.getValue(handle, 0);
+    long completeSequence = keys.getValue(handle, 1);
+    long shownSequence = rows[offset + SEQUENCE];
+    boolean precedesShown =
+        generation != rows[offset + GENERATION]
+            ? generation < rows[offset + GENERATION]
+            : sequence == NULL || shownSequence == NULL
+                ? timestampMs < rows[offset + TIMESTAMP_MS]
+                : sequence < shownSequence;
+    boolean followsComplete =
+        generation != completeGeneration
+            ? generation > completeGeneration
+            : timestampMs >= keys.getValue(handle, 2)
+                && (sequence == NULL || sequence > completeSequence);
+    return verdict != Verdict.CERTAIN_RESTART
+        && verdict != Verdict.REPEATED
+        && timestampMs <= rows[offset + TIMESTAMP_MS]
+        && precedesShown
+        && followsComplete;
+  }
+
+  /** Judges the event against the last complete one, and leaves the shown key as it is. */
+  private Effect decideOvertakenEffect(
+      int handle, long generation, long sequence, long measuredMs, Verdict verdict) {
+    if (partial) {
+      return Effect.LATE;
+    }
+    long[] shownKey = Arrays.copyOfRange(rows, offset + GENERATION, offset + TIMESTAMP_MS + 1);
+    RecordTable keys = identities.completeKeys;
+    if (keys.getValue(handle, 0) == Marks.NONE) {
+      setShownKey(generation, sequence);
+    } else {
+      System.arraycopy(
+          keys.getPage(handle), keys.getOffset(handle), rows, offset + GENERATION, shownKey.length);
+    }
+    Effect effect = decideEffect(handle, generation, sequence, measuredMs, verdict);
+    if (effect.isShown()) {
+      setShownKey(generation, sequence);
+      storeCompleteKey(handle, generation);
+    }
+    System.arraycopy(shownKey, 0, rows, offset + GENERATION, shownKey.length);
+    return effect;
+  }
+
+  /** Stores the shown sequence and timestamp with {@code generation}. */
+  private void storeCompleteKey(int handle, long generation) {
+    identities.completeKeys.setValue(handle, 0, generation);
+    identities.completeKeys.setValue(handle, 1, rows[offset + SEQUENCE]);
+    identities.completeKeys.setValue(handle, 2, rows[offset + TIMESTAMP_MS]);
+  }
+
   private Effect decideEffect(
       int handle, long generation, long sequence, long measuredMs, Verdict verdict) {
+    stepMs = timestampMs - rows[offset + TIMESTAMP_MS];
+    sameKind = (sequence == NULL) == (rows[offset + SEQUENCE] == NULL);
     higher = hasHigherKey(handle, generation, sequence);
     boolean measuredInFuture = Timestamps.isInFuture(measuredMs, wallClockMs);
     long attestedMs = measuredInFuture ? NULL : measuredMs;

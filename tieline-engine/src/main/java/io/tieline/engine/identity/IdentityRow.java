@@ -50,7 +50,10 @@ final class IdentityRow {
   static final long HAS_LOST_RANGE = 1 << 10;
   static final long HAS_EARLIER_RUN = 1 << 11;
 
-  static final int LAG_SHIFT = 12;
+  /** The shown event is partial, and the record has the key of the last one that was not. */
+  static final long HAS_COMPLETE_KEY = 1 << 12;
+
+  static final int LAG_SHIFT = 13;
   static final long FLAG_MASK = (1L << LAG_SHIFT) - 1;
   static final long RECORD_MASK = FLAG_MASK & -HAS_PROBATION;
 

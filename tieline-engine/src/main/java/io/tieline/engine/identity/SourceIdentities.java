@@ -6,6 +6,7 @@ import static io.tieline.engine.identity.IdentityRow.FIRST_TIMESTAMP_MS;
 import static io.tieline.engine.identity.IdentityRow.FLAGS;
 import static io.tieline.engine.identity.IdentityRow.GENERATION;
 import static io.tieline.engine.identity.IdentityRow.HAS_AMBIGUOUS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_COMPLETE_KEY;
 import static io.tieline.engine.identity.IdentityRow.HAS_EARLIER_RUN;
 import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
 import static io.tieline.engine.identity.IdentityRow.HAS_LOST_RANGE;
@@ -57,12 +58,17 @@ public final class SourceIdentities {
   /** The owner time at which a lower key was last shown. */
   final RecordTable restarts = new RecordTable(HAS_RESTART, 1, 0);
 
+  /**
+   * A generation, sequence and timestamp. The generation is {@link Marks#NONE} without an event.
+   */
+  final RecordTable completeKeys = new RecordTable(HAS_COMPLETE_KEY, 3, 3);
+
   private final RecordTable ambiguousEvents = new RecordTable(HAS_AMBIGUOUS_EVENT, 1, 0);
   private final RecordTable marks = new RecordTable(HAS_MARKS, Marks.LENGTH, Marks.LENGTH);
   private final RecordTable lostRanges = new RecordTable(HAS_LOST_RANGE, 4, 4);
   private final RecordTable earlierRuns = new RecordTable(HAS_EARLIER_RUN, 3, RUN_FIRST_ARRIVAL_MS);
   private final List<RecordTable> tables =
-      List.of(probations, restarts, ambiguousEvents, marks, lostRanges, earlierRuns);
+      List.of(probations, restarts, ambiguousEvents, marks, lostRanges, earlierRuns, completeKeys);
   private final ArrivalClock clock = new ArrivalClock();
 
   public ArrivalClock getClock() {

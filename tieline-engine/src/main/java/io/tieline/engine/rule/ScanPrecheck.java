@@ -31,7 +31,8 @@ final class ScanPrecheck {
     long reportedCount = 0;
     for (int index = 0; index < handles.size(); index++) {
       int handle = handles.getInt(index);
-      if (graph.getExtendedTimeoutMs(handle) > 0 || (!rule.acceptUnproven() && sources.getClockLagMs(handle) > rule.maxClockLagMs())) {
+      if (graph.getExtendedTimeoutMs(handle) > 0
+          || (!rule.acceptUnproven() && sources.getClockLagMs(handle) > rule.maxClockLagMs())) {
         return false;
       }
       reportedCount += sources.getActivityMs(handle) >= endMs ? 1 : 0;

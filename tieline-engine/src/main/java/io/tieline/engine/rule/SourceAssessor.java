@@ -77,7 +77,8 @@ final class SourceAssessor {
       // The source stays live for longer than a rule waits for its next event. If that is not even
       // due by then, its feed confirms it, up to the age that the rule accepts.
       periodic = intervalMs <= graph.getSettings().silentAfterMs();
-      long maxAgeMs = periodic ? graph.getSettings().silentAfterMs() : request.condition().maxClockLagMs();
+      long maxAgeMs =
+          periodic ? graph.getSettings().silentAfterMs() : request.condition().maxClockLagMs();
       outdated = Math.max(intervalMs, nowMs - sources.getActivityMs(handle)) > maxAgeMs;
     }
     unproven =

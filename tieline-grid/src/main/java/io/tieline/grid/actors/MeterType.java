@@ -131,6 +131,13 @@ final class MeterType implements SourceType {
   }
 
   @Override
+  public void applyOvertakenEvent(Event event, MutableRow row) {
+    long powerW = event.get(EVENT_POWER_W);
+    row.set(POWER_W, powerW == NULL ? 0 : powerW);
+    applyLateEvent(event, row);
+  }
+
+  @Override
   public void applyLateEvent(Event event, MutableRow row) {
     if (VOLTAGE.applyLateValue(
         row, event.get(EVENT_VOLTAGE_MV), event.getTimestampMs(), row.get(TIMESTAMP_MS))) {

@@ -18,6 +18,10 @@ final class NaiveGrid {
   static final class Meter {
     final Map<Long, Reading> readingsBySequence = new HashMap<>();
     long sequence = -1;
+
+    /** That of the newest reading with power, or last gasp. */
+    long powerSequence = -1;
+
     long powerW;
     long voltageMv = NULL;
     long energyWh;
@@ -70,7 +74,10 @@ final class NaiveGrid {
     }
     boolean shown = reading.sequence() > meter.sequence;
     long powerW = reading.fields().get(0);
-    if (shown && powerW == NULL && reading.fields().get(1) != 0) {
+    boolean partial = powerW == NULL && reading.fields().get(1) != 0;
+    boolean overtaken = !shown && !partial && reading.sequence() > meter.powerSequence;
+    shown |= overtaken;
+    if (shown && partial) {
       meter.sequence = reading.sequence();
       if (meter.showsLastGasp()) {
         meter.rejectedAfterLastGasp = true;
@@ -79,11 +86,13 @@ final class NaiveGrid {
     } else if (shown) {
       ViewDefinition transformer = Objects.requireNonNull(transformersByMeter.get(reading.id()));
       boolean wasOverloaded = isOverloaded(transformer);
-      meter.sequence = reading.sequence();
+      meter.sequence = Math.max(meter.sequence, reading.sequence());
+      meter.powerSequence = reading.sequence();
       meter.activityMs = nowMs;
       meter.feed = feed;
-      meter.rejectedAfterLastGasp = false;
       meter.powerW = powerW == NULL ? 0 : powerW;
+      meter.rejectedAfterLastGasp =
+          overtaken && reading.fields().get(1) == 0 && Math.abs(meter.powerW) <= 10;
       overloadCounts.merge(
           transformer, !wasOverloaded && isOverloaded(transformer) ? 1L : 0L, Long::sum);
     }

@@ -123,6 +123,12 @@ class PartitionPropertyTest {
           for (int count = random.nextInt(1, 5); count > 0; count--) {
             readings.add(createReading(view, round));
             expected.add(grid.save(readings.getLast(), feed, cluster.loop.getWallClockMs()));
+            // Its look-up would let the batch's later readings pass an overtaken one.
+            if (expected.getLast() == EventResult.SAVED
+                && readings.getLast().sequence()
+                    < grid.getMeter(readings.getLast().id()).sequence) {
+              break;
+            }
           }
           grid.finishBatch();
           assertThat(cluster.save(feed, readings)).isEqualTo(expected);
@@ -148,7 +154,7 @@ class PartitionPropertyTest {
                 List.of(NULL, voltageMv == 0 ? 1 : voltageMv, NULL));
       }
       long measuredMs =
-          sequence > grid.getMeter(meterId).sequence ? cluster.loop.getWallClockMs() : NULL;
+          sequence > grid.getMeter(meterId).powerSequence ? cluster.loop.getWallClockMs() : NULL;
       boolean lacksPower =
           omitsPowers && (voltageMv == 0 || energyWh != NULL) && random.nextBoolean();
       return new Reading(

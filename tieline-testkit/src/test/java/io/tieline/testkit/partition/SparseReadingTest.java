@@ -3,6 +3,7 @@ package io.tieline.testkit.partition;
 import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
 import static io.tieline.protocol.ingest.EventResult.INVALID_FIELD;
 import static io.tieline.protocol.ingest.EventResult.SAVED;
+import static io.tieline.protocol.ingest.EventResult.SAVED_NOT_SHOWN;
 import static io.tieline.protocol.link.ViewStatus.FRESH;
 import static io.tieline.testkit.partition.ScriptedCluster.NULL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,10 +12,13 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.ReportIntervals;
 import io.tieline.api.ViewDefinition;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Meters with long report intervals, and readings without power. */
 class SparseReadingTest {
@@ -100,6 +104,63 @@ class SparseReadingTest {
     cluster.runForMs(100);
     cluster.save(createReading("fast", 5, NULL, NULL));
     assertCounts(0, 0, 0);
+  }
+
+  /** Each order of arrival leaves the meter as the order of measurement does. */
+  @ParameterizedTest
+  @CsvSource({
+    "0123,true",
+    "1032,true",
+    "3210,true",
+    "3012,true",
+    "0312,true",
+    "0132,false",
+    "3120,false",
+    "1302,false"
+  })
+  void anEnergyReadingHidesNoPowerReading(String order, boolean numbered) {
+    for (long round = 1; round <= 5; round++) {
+      List<Reading> readings = new ArrayList<>();
+      for (long step = 0; step < 4; step++) {
+        cluster.runForMs(400);
+        long value = 10 * round + step;
+        readings.add(
+            new Reading(
+                "fast",
+                0,
+                numbered ? ++sequence : NULL,
+                cluster.loop.getWallClockMs(),
+                step % 2 == 0
+                    ? List.of(value, 230_000 + value, value)
+                    : List.of(NULL, NULL, value)));
+      }
+      for (char index : order.toCharArray()) {
+        assertThat(cluster.save(readings.get(index - '0')).getFirst()).isIn(SAVED, SAVED_NOT_SHOWN);
+        partition.restartFollowerFromSnapshot();
+      }
+      assertThat(cluster.read("meter/fast").status()).isEqualTo(FRESH);
+      assertThat(cluster.read("meter/fast").value())
+          .containsEntry("timestamp_ms", readings.getLast().timestampMs())
+          .containsEntry("power_w", 10 * round + 2)
+          .containsEntry("voltage_mv", 230_000 + 10 * round + 2)
+          .containsEntry("energy_wh", 10 * round + 3)
+          .containsEntry("reading_count", 4 * round);
+      assertCounts(1, 0, 1);
+    }
+  }
+
+  @Test
+  void aLastGaspThatAnEnergyReadingOvertookHasEnded() {
+    cluster.save(createReading("fast", 700, 230_000, NULL), createReading("slow", 0, NULL, NULL));
+    cluster.runForMs(1_000);
+    Reading lastGasp = createReading("fast", NULL, 0, NULL);
+    cluster.runForMs(1_000);
+    cluster.save(createReading("fast", NULL, NULL, 9));
+    cluster.save(lastGasp);
+    assertThat(cluster.read(TRANSFORMER).value())
+        .containsEntry("power_w", 0L)
+        .containsEntry("dark_meter_count", 0L)
+        .containsEntry("held_meter_count", 1L);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.api.Event;
 import io.tieline.api.Input;
 import io.tieline.api.MutableRow;
 import io.tieline.api.SourceType;
 import io.tieline.protocol.link.RowLayout;
+import java.util.Arrays;
 import java.util.Objects;
 
 /** A flyweight that shows one source row to the application. */
@@ -68,6 +70,17 @@ final class SourceCursor implements Input, MutableRow {
   /** Returns the source with its present status. */
   SourceRow getRow() {
     return new SourceRow(sources.rows, offset, fieldCapacity, getType(), getMetadata());
+  }
+
+  /** Returns whether {@code event} would make the source a known zero. The row stays as it is. */
+  boolean isKnownZeroAfter(Event event) {
+    long[] savedRow = Arrays.copyOfRange(sources.rows, offset, offset + sources.stride);
+    try {
+      getType().applyEvent(event, this);
+      return getType().isKnownZero(this);
+    } finally {
+      System.arraycopy(savedRow, 0, sources.rows, offset, savedRow.length);
+    }
   }
 
   /** Copies the row in {@link RowLayout} and returns its length. */

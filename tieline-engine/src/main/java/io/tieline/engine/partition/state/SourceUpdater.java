@@ -272,7 +272,7 @@ final class SourceUpdater {
         return index;
       }
       Effect effect = updateDisplay(values, handle, index);
-      if (effect != Effect.CURRENT) {
+      if (effect != Effect.CURRENT || display.isOvertaken()) {
         pendingEffect = effect;
         return index;
       }
@@ -385,15 +385,24 @@ final class SourceUpdater {
     StagedEvent event = new StagedEvent(buffers.stage.values, index, eventFieldCount);
     evaluator.retractSource(handle, version);
     source.moveTo(handle);
-    long newStatus = selectStatus(handle, effect);
+    boolean overtaken = display.isOvertaken() && effect.isShown();
+    // The partial event has ended a known zero that it overtook.
+    long newStatus =
+        selectStatus(handle, effect)
+            | (overtaken && source.isKnownZeroAfter(event) ? NOT_CURRENT : 0);
     if ((newStatus & ~source.getMetadata() & NOT_CURRENT) != 0 && !source.isHeld()) {
       sources.notifyHeldListeners(handle, true);
     }
+    if (overtaken) {
+      getType().applyOvertakenEvent(event, source);
+    }
     boolean knownZero =
-        graph
-            .types
-            .getLoops(graph, typeIndex, views.getTypeIndex(sources.getView(handle)))
-            .applyEvent(sources.rows, getType(), handle, event.values(), index, effect.isShown());
+        !overtaken
+            && graph
+                .types
+                .getLoops(graph, typeIndex, views.getTypeIndex(sources.getView(handle)))
+                .applyEvent(
+                    sources.rows, getType(), handle, event.values(), index, effect.isShown());
     if (!effect.isShown() && !backfill) {
       buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
     }

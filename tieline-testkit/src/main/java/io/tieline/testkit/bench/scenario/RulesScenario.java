@@ -85,10 +85,13 @@ record RulesScenario() implements Scenario {
               .putNumber("shed_count", delaysMs.length);
       if (delaysMs.length != expectedCount) {
         return report.addErrors(
-            List.of("%d transformers were shed; expected %d".formatted(delaysMs.length, expectedCount)));
+            List.of(
+                "%d transformers were shed; expected %d"
+                    .formatted(delaysMs.length, expectedCount)));
       }
       if (delaysMs[0] < HOLD_MS) {
-        report.addErrors(List.of("a shed arrived %d ms after the surge's start".formatted(delaysMs[0])));
+        report.addErrors(
+            List.of("a shed arrived %d ms after the surge's start".formatted(delaysMs[0])));
       }
       return report
           .putNumber("command_min_ms", delaysMs[0])
@@ -114,7 +117,8 @@ record RulesScenario() implements Scenario {
             .toList());
   }
 
-  private static void applyRule(Harness harness, int port) throws IOException, InterruptedException {
+  private static void applyRule(Harness harness, int port)
+      throws IOException, InterruptedException {
     Path file = Files.createTempFile("tieline-rules", ".yaml");
     try (AdminSession session = new AdminSession(harness.getAccess().credentials(), TIMEOUT)) {
       Files.writeString(
