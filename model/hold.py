@@ -218,11 +218,11 @@ def main():
     for source_count, has_feed in [(2, False), (2, True), (4, False)]:
         print(f"source_count={source_count} has_feed={has_feed}")
         scenarios = [Scenario(seed, source_count, has_feed) for seed in range(seed_count)]
-        scenarios = [(scenario, scenario.find_justified_ms()) for scenario in scenarios]
+        cases = [(scenario, scenario.find_justified_ms()) for scenario in scenarios]
         for policy in [("none", "never"), ("timeout", "never"), ("present", "now"),
                        ("history", "always"), ("history", "now"), ("history", "failure"),
                        ("sliding", "failure"), ("end", "failure")]:
-            print_policy(scenarios, *policy)
+            print_policy(cases, *policy)
     for failover_count, clock_error_ms in [(0, 0), (6, 0), (0, 4_000), (6, 4_000)]:
         print_store_policies(seed_count // 4, failover_count, clock_error_ms)
 

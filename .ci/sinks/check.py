@@ -38,7 +38,7 @@ class Observer(threading.Thread):
 
     def __init__(self, process):
         super().__init__(daemon=True)
-        self.process, self.samples, self.event_ids = process, [(0, 0)], []
+        self.process, self.samples, self.event_ids = process, [(0.0, 0)], []
         self.start()
 
     def run(self):
@@ -62,7 +62,8 @@ class Observer(threading.Thread):
 class SinkTest(ClusterTest):
     def start_logged(self, name, *command, **options):
         log = self.enterContext(open(self.directory / f"{name}.log", "a"))
-        process = self.enterContext(subprocess.Popen([*map(str, command)], **{"stdout": log, "stderr": log, "text": True, **options}))
+        options = {"stdout": log, "stderr": log, "text": True, **options}
+        process = self.enterContext(subprocess.Popen([*map(str, command)], **options))
         self.addCleanup(process.kill)
         return process
 
@@ -137,7 +138,8 @@ class SinkTest(ClusterTest):
         return sum(int(histogram.split()[-1]) for histogram in histograms) >> 20
 
     def list_event_ids(self):
-        event_ids, page = set(), dict(next_cursor="", has_more=True)
+        event_ids = set()
+        page: dict = {"next_cursor": "", "has_more": True}
         while page["has_more"]:
             page = send_request(f"{self.url}/v1/events?limit=10000&cursor={page['next_cursor']}")
             self.assertEqual((page["gap"], page["unreachable_sites"]), (False, []))

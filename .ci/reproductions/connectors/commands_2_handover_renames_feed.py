@@ -28,7 +28,7 @@ def main():
             kafka.call_driver("create_topic", "readings", 1)
             options = ["kafka", "--topic", "readings", "--bootstrap-servers", kafka.address]
 
-            def send_message(readings):
+            def send_message(readings):  # type: ignore[misc]
                 kafka.send_records("readings", [(0, readings)])
         command = [TIELINE, "source", *options, "--url", url]
 

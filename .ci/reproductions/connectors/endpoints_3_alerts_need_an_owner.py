@@ -8,13 +8,13 @@ TielineStandbyBehind is expected after 60 s; its control cuts the sites apart in
 import contextlib
 import json
 import os
-import pathlib
 import signal
 import sys
 import threading
 import time
 
-from harness import IS_CONTROL, allocate_port, create_reading, run_reproduction, run_tieline, send_request, start_cluster, start_process, wait_until
+from harness import IS_CONTROL, create_reading, run_reproduction, run_tieline, send_request, start_cluster, wait_until
+from prometheus_alerts import list_alerts, start_prometheus
 
 CHECKS_STANDBY = "--standby" in sys.argv
 EXPECTED_ALERT = ("TielineStandbyBehind" if CHECKS_STANDBY else "TielineIngestStopped", "site-a")
@@ -29,25 +29,11 @@ def post_readings(url, stopped):
 
 def main():
     with start_cluster(["A,Ta,Sa,Ra,site-a,250", "B,Tb,Sb,Rb,site-b,250"], 1 if CHECKS_STANDBY else 3) as cluster, contextlib.ExitStack() as stack:
-        port, configuration_file, stopped = allocate_port(), cluster.work_directory / "prometheus.yaml", threading.Event()
-        targets = [node["http_url"].removeprefix("http://") for node in cluster.list_nodes()]
-        configuration_file.write_text(json.dumps({
-            "global": {"scrape_interval": "5s", "evaluation_interval": "5s"},
-            "rule_files": [str(pathlib.Path("deploy/prometheus/alerts.yaml").resolve())],
-            "scrape_configs": [{"job_name": "tieline", "static_configs": [{"targets": targets}]}]}))
-        stack.enter_context(start_process(
-            ["prometheus", f"--config.file={configuration_file}", f"--storage.tsdb.path={cluster.work_directory / 'tsdb'}",
-             f"--web.listen-address=127.0.0.1:{port}"], cluster.work_directory / "prometheus.log"))
+        port, stopped = start_prometheus(cluster, stack), threading.Event()
         stack.callback(stopped.set)
         threading.Thread(target=post_readings, args=(cluster.get_url("site-a"), stopped), daemon=True).start()
-
-        def list_alerts():
-            alerts = send_request(f"http://127.0.0.1:{port}/api/v1/alerts")[1]["data"]["alerts"]
-            label_sets = [alert["labels"] for alert in alerts if alert["state"] == "firing"]
-            return sorted({(labels["alertname"], labels.get("owner_site", labels.get("site", ""))) for labels in label_sets})
-
         time.sleep(25)
-        if alerts := list_alerts():
+        if alerts := list_alerts(port):
             raise RuntimeError(f"alerts fire before the fault: {alerts}")
         if CHECKS_STANDBY and IS_CONTROL:
             run_tieline("local", "partition", "--directory", cluster.directory, "--block", "site-a:site-b", "--block", "site-b:site-a")
@@ -58,8 +44,8 @@ def main():
         else:
             for node in cluster.list_nodes("site-a")[1:]:
                 os.kill(node["pid"], signal.SIGKILL)
-        is_firing = wait_until(lambda: EXPECTED_ALERT in list_alerts(), TIMEOUT_SECONDS)
-        return not is_firing, f"expected {EXPECTED_ALERT} within {TIMEOUT_SECONDS} s, got {list_alerts()}"
+        is_firing = wait_until(lambda: EXPECTED_ALERT in list_alerts(port), TIMEOUT_SECONDS)
+        return not is_firing, f"expected {EXPECTED_ALERT} within {TIMEOUT_SECONDS} s, got {list_alerts(port)}"
 
 
 if __name__ == "__main__":

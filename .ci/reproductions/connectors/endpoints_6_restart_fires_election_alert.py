@@ -8,8 +8,8 @@ import contextlib
 import signal
 import time
 
-from endpoints_3_alerts_need_an_owner import list_alerts, start_prometheus
 from harness import IS_CONTROL, run_reproduction, run_tieline, start_cluster, wait_until
+from prometheus_alerts import list_alerts, start_prometheus
 
 UNEXPECTED_ALERT = ("TielineFrequentElections", "site-a")
 

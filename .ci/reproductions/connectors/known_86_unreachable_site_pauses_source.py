@@ -32,7 +32,7 @@ def main():
             kafka.call_driver("create_topic", "readings", 1)
             options = ["kafka", "--bootstrap-servers", kafka.address]
 
-            def publish_json(topic, value):
+            def publish_json(topic, value):  # type: ignore[misc]
                 kafka.send_records(topic, [(0, value)])
 
         command = [TIELINE, "source", *options, "--url", url, "--topic", "readings"]

@@ -15,7 +15,7 @@ from harness import (IS_CONTROL, TIELINE, TOPOLOGY_HEADER, Kafka, MqttPublisher,
                      run_tieline, start_cluster, start_mosquitto, start_process, wait_until)
 
 TOPOLOGY_ROWS = [f"{site}{index},T{site},S{site},R{site},site-{site},250" for site in "abc" for index in range(30)]
-PAUSED_SITE, OTHER_SITE = "ca" if "--last-site" in sys.argv else "ac"
+PAUSED_SITE, OTHER_SITE = ("c", "a") if "--last-site" in sys.argv else ("a", "c")
 
 
 def main():

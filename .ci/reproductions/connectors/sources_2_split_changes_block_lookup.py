@@ -41,7 +41,7 @@ def main():
 
         threading.Thread(target=publish_readings, daemon=True).start()
         wait_until(lambda: list_statuses() == ["fresh"] * 2, 60, "every region is fresh")
-        run_tieline("local", "partition", "--directory", cluster.directory, *(f"--block=site-{origin}:site-{target}" for origin, target in ("ac", "ca", "bc", "cb")))
+        run_tieline("local", "partition", "--directory", cluster.directory, *(f"--block=site-{pair[0]}:site-{pair[1]}" for pair in ("ac", "ca", "bc", "cb")))
         time.sleep(3)
         rows = TOPOLOGY_ROWS if IS_CONTROL else TOPOLOGY_ROWS[:-1]
         if not IS_CONTROL:

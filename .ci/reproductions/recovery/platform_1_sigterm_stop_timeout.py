@@ -23,7 +23,7 @@ def run_test(cluster, is_control):
         except OSError:
             response = b""
     exit_code = node.process.wait(30)
-    return [] if response and exit_code == 0 else [f"expected a response and exit code 0, got the response {response} and exit code {exit_code}"]
+    return [] if response and exit_code == 0 else [f"expected a response and exit code 0, got the response {response!r} and exit code {exit_code}"]
 
 
 run_scenario(run_test)

@@ -17,7 +17,7 @@ def run_test(cluster, is_control):
                                  "shed_below": 207000, "restore_above": 220000, "hold_ms": 3000})
     gateway.send_rounds(3, via="a1")
     readings = []
-    for fields in ({"voltage_mv": 190000, "energy_wh": 100}, {"voltage_mv": 230000, "energy_wh": 200}, {}):
+    for fields in ({"voltage_mv": 190000, "energy_wh": 100}, {"voltage_mv": 230000, "energy_wh": 200}, dict[str, int]()):
         readings.append({**gateway.create_reading("Ma00"), **fields})
         time.sleep(0.1)
     for index in (0, 1, 2) if is_control else (0, 2, 1):

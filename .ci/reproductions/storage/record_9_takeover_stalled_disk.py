@@ -21,7 +21,7 @@ def check_takeover(is_control):
             result = run_tieline("cluster", "take-over-site", "site-a", "--confirm", "--timeout-seconds", 15, "--url", cluster.get_url("site-b-1"),
                                  check=False, timeout_s=50)
         except subprocess.TimeoutExpired as error:
-            return True, f"with --timeout-seconds 15 the command still runs after 50 s; stdout={error.stdout} stderr={error.stderr}"
+            return True, f"with --timeout-seconds 15 the command still runs after 50 s; stdout={error.stdout!r} stderr={error.stderr!r}"
         return result.returncode != 0, f"the command exited with {result.returncode}: {result.stderr.strip()[-300:]}"
 
 

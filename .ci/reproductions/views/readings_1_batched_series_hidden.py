@@ -22,7 +22,7 @@ def post_readings(cluster, readings, query=""):
 
 def run_test(is_control):
     post_interval_ms = 2000 if is_control else 3000
-    post_times_ms, max_hidden_count = range(0, 36001, post_interval_ms), 2
+    post_times_ms, max_hidden_count = list(range(0, 36001, post_interval_ms)), 2
     if "--irregular" in sys.argv:
         post_times_ms, max_hidden_count = [time_ms for time_ms in range(0, 36001, 2000) if time_ms % 8000 <= 2000], 5
     meter_count, step_ms = (17_000, 56_000) if "--same-grid" in sys.argv else (1, 50_300)

@@ -35,6 +35,8 @@ async def post_until_decided(client, reading):
 
 
 class ClientTest(unittest.IsolatedAsyncioTestCase):
+    nodes: list[dict]
+
     @classmethod
     def setUpClass(cls):
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
@@ -43,10 +45,10 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         rows += ["M3,T3,S3,R3,b"]
         rows += [f"F{index},TF{index},SF,RF,b" for index in range(FEED_METER_COUNT)]
         topology.write_text("\n".join(rows) + "\n")
-        start = [LAUNCHER, "local", "start", "--directory", directory, "--topology", topology, "--nodes-per-site", "1"]
-        subprocess.run(start, check=True, stdout=subprocess.DEVNULL)
-        stop = [LAUNCHER, "local", "stop", "--directory", directory]
-        cls.addClassCleanup(subprocess.run, stop, check=True, stdout=subprocess.DEVNULL)
+        start: list = [LAUNCHER, "local", "start", "--directory", directory, "--topology", topology]
+        subprocess.run([*start, "--nodes-per-site", "1"], check=True, stdout=subprocess.DEVNULL)
+        stop: list = [LAUNCHER, "local", "stop", "--directory", directory]
+        cls.addClassCleanup(lambda: subprocess.run(stop, check=True, stdout=subprocess.DEVNULL))
         cls.nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
 
     async def test_follower_gets_the_start_and_the_end_of_an_outage(self):
@@ -68,7 +70,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_copy_turns_stale_while_the_node_is_frozen(self):
         async with Client(self.nodes[0]["http_url"]) as client:
             subscription = client.subscribe("region/R2")
-            reading = {"meter_id": "M2", "timestamp_ms": time.time_ns() // 1_000_000, "power_w": 21}
+            reading: dict = {"meter_id": "M2", "timestamp_ms": time.time_ns() // 1_000_000, "power_w": 21}
             await post_until_decided(client, reading)
             self.assertEqual(await post_until_decided(client, reading), IngestResult(0, 1, []))
             rejected = await post_until_decided(client, {**reading, "meter_id": "M1", "measured_ms": -1})
@@ -97,7 +99,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
     async def post_other_meters(self, client):
         while True:
-            reading = {"timestamp_ms": time.time_ns() // 1_000_000, "power_w": 1}
+            reading: dict = {"timestamp_ms": time.time_ns() // 1_000_000, "power_w": 1}
             readings = [{**reading, "meter_id": f"F{index}"} for index in range(1, FEED_METER_COUNT)]
             await client.post_events("readings", readings)
             await asyncio.sleep(0.5)

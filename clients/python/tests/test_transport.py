@@ -16,7 +16,14 @@ RETRY = json.dumps({"saved_count": 0, "duplicate_count": 0, "errors": [{"index":
 PROXY_PAGE = "<html>502 Bad Gateway</html>"
 
 
+class MockNode(http.server.ThreadingHTTPServer):
+    def __init__(self, status, body, headers):
+        super().__init__(("127.0.0.1", 0), MockHandler)
+        self.response, self.requests, self.url = (status, body, headers), [], f"http://127.0.0.1:{self.server_port}"
+
+
 class MockHandler(http.server.BaseHTTPRequestHandler):
+    server: MockNode
     protocol_version = "HTTP/1.1"
 
     def do_GET(self):
@@ -24,7 +31,7 @@ class MockHandler(http.server.BaseHTTPRequestHandler):
         self.server.requests.append((self.path, self.headers.get("Authorization")))
         status, body, headers = self.server.response
         self.send_response(status)
-        for name, value in {"Content-Length": len(body), "Connection": "close", **headers}.items():
+        for name, value in {"Content-Length": str(len(body)), "Connection": "close", **headers}.items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body.encode())
@@ -37,8 +44,7 @@ class MockHandler(http.server.BaseHTTPRequestHandler):
 
 class TransportTest(unittest.IsolatedAsyncioTestCase):
     def start_node(self, status, body="", **headers):
-        node = http.server.ThreadingHTTPServer(("127.0.0.1", 0), MockHandler)
-        node.response, node.requests, node.url = (status, body, headers), [], f"http://127.0.0.1:{node.server_port}"
+        node = MockNode(status, body, headers)
         threading.Thread(target=node.serve_forever, args=(0.01,), daemon=True).start()
         self.addCleanup(node.server_close)
         self.addCleanup(node.shutdown)
@@ -82,7 +88,7 @@ class TransportTest(unittest.IsolatedAsyncioTestCase):
             Client("http://localhost", token=f"{TOKEN}\nsecond line")
         for urls in ([], "localhost:7480", [7480]):
             with self.assertRaisesRegex(ValueError, "urls must"):
-                Client(urls)
+                Client(urls)  # type: ignore[arg-type]
 
     async def test_post_fails_over_through_a_list_of_urls(self):
         closed = self.enterContext(socket.socket())

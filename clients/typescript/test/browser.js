@@ -97,7 +97,7 @@ class ConsoleBrowser {
     return this.page.evaluate((fragment) => {
       if (location.hash.slice(1) === fragment) return undefined;
       location.hash = fragment;
-      return new Promise((resolve) => addEventListener("hashchange", () => resolve(), { once: true }));
+      return new Promise((resolve) => addEventListener("hashchange", () => resolve(null), { once: true }));
     }, fragment);
   }
 

@@ -289,7 +289,8 @@ test("the page of a meter with the id '.' links to its transformer", async () =>
 /** Returns the colours in the column of the chart at `fraction` of its time axis. */
 function listChartColors(fraction) {
   return browser.page.evaluate((fraction) => {
-    const [canvas, area] = ["canvas", ".u-over"].map((selector) => document.querySelector(`.chart ${selector}`));
+    const canvas = /** @type {HTMLCanvasElement} */ (document.querySelector(".chart canvas"));
+    const area = /** @type {HTMLElement} */ (document.querySelector(".chart .u-over"));
     const x = Math.round(area.offsetLeft + fraction * area.offsetWidth);
     const { data } = canvas.getContext("2d").getImageData(x, area.offsetTop, 1, area.offsetHeight);
     const colors = new Set();

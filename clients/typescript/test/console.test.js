@@ -63,8 +63,12 @@ function saveReadings(entries, query) {
   return waitUntil(async () => (await postReadings(entries, query)) === 200);
 }
 
-function runInBrowsers(action) {
-  return Promise.all(browsers.map(action));
+async function runInBrowsers(action) {
+  await Promise.all(browsers.map(action));
+}
+
+function getUrl(server) {
+  return `http://127.0.0.1:${server.address().port}`;
 }
 
 /** Returns a pattern for the browsers' local time of `unixMs`, within 1 s. */
@@ -306,7 +310,7 @@ test("a rule that sheds and one that is blocked are visible, with their decision
   const receiver = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
   context.after(() => receiver.close().closeAllConnections());
   await once(receiver, "listening");
-  const webhook = `http://127.0.0.1:${receiver.address().port}`;
+  const webhook = getUrl(receiver);
   const rules = ["small", "silent"].map((name) => ({
     name: `protect-${name}`,
     view: `transformer/T-${name}`,
@@ -356,7 +360,7 @@ test("a command shows as undelivered while its webhook fails or hangs, also on t
     shed_effect_ms: 0,
     mode: "armed",
     expiry_ms: 1_000,
-    webhook: `http://127.0.0.1:${receiver.address().port}`,
+    webhook: getUrl(receiver),
   };
   const shadowRules = Array.from({ length: 101 }, (_, index) => ({
     ...rule,
@@ -370,7 +374,7 @@ test("a command shows as undelivered while its webhook fails or hangs, also on t
     ["SHED", 4_000_000, 500, "REJECTED", /Load is shed by: protect-the/, "■ SHED since"],
     ["RESTORE", 200_000, 0, "NOT CONFIRMED", /^$/, "● restored since"],
   ]) {
-    statusCode = failureCode;
+    statusCode = Number(failureCode);
     readings.get("large-0").power_w = powerW;
     await runInBrowsers(async (browser) => {
       await browser.waitForText("[role=status]", new RegExp(`^■ ${action} ${problem}: ${rule.name}\\.$`));
@@ -397,7 +401,7 @@ test("a command shows as undelivered while its webhook fails or hangs, also on t
 test("a dispatcher inhibits, releases, sheds and restores after a confirmation, and a viewer cannot", async (context) => {
   const commands = [];
   const receiver = createServer(async (message, response) => {
-    const { action, view, operator, reason } = await json(message);
+    const { action, view, operator, reason } = /** @type {any} */ (await json(message));
     commands.push(`${action} ${view} ${operator} ${reason}`);
     response.end();
   });
@@ -415,7 +419,7 @@ test("a dispatcher inhibits, releases, sheds and restores after a confirmation, 
     hold_ms: 0,
     restore_spread_ms: 0,
     mode: "armed",
-    webhook: `http://127.0.0.1:${receiver.address().port}`,
+    webhook: getUrl(receiver),
   };
   writeFileSync(join(directory, "rules.yaml"), JSON.stringify({ rules: [{ ...rule, ...delivery }] }));
   await runTieline("rules", "apply", join(directory, "rules.yaml"));

@@ -24,7 +24,7 @@ export function runLocal(subcommand, ...commandArguments) {
 /** Starts one node in each site of `topologyFile`, and returns the nodes. */
 export async function startCluster(...options) {
   await runLocal("start", "--topology", topologyFile, "--nodes-per-site", "1", ...options);
-  return JSON.parse(readFileSync(join(directory, "cluster.json"))).nodes;
+  return JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")).nodes;
 }
 
 export async function removeCluster() {

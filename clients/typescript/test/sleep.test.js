@@ -14,6 +14,7 @@ class FakeSocket {
   OPEN = 1;
   readyState = 1;
   sentMessages = [];
+  onmessage;
 
   constructor() {
     socket = this;
@@ -51,7 +52,7 @@ beforeEach(() => {
   mock.method(performance, "now", () => clocks.monotonicMs);
   mock.method(os, "uptime", () => clocks.bootMs / 1000);
   mock.method(Date, "now", () => clocks.wallMs);
-  client = new Client("http://127.0.0.1", { WebSocket: FakeSocket });
+  client = new Client("http://127.0.0.1", { WebSocket: /** @type {any} */ (FakeSocket) });
   subscription = client.subscribe("region/R1");
   socket.receiveFrame(
     { type: "link", id: 1, group: "g" },

@@ -22,7 +22,11 @@ async function startNode(context, status, body) {
   }).listen(0, "127.0.0.1");
   context.after(() => server.close());
   await once(server, "listening");
-  return { server, requests, url: `http://127.0.0.1:${server.address().port}` };
+  return {
+    server,
+    requests,
+    url: `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`,
+  };
 }
 
 test("the WebSocket's token is in a header and not in the URL", async (context) => {

@@ -126,7 +126,7 @@ def write_irregular_data(cluster: harness.Cluster, is_control: bool) -> list[str
         if number == 40:
             cluster.run_command("cluster", "backup", "--output", cluster.directory + "/backup")
     rows = {f"meter/{meter}": cluster.nodes["a1"].get_view(f"meter/{meter}")["value"] for meter in cluster.topology}
-    answers = {
+    answers: dict[str, object] = {
         "rows": {address: {field: row[field] for field in ("reading_count", "power_w", "timestamp_ms")} for address, row in rows.items()},
         "readings": [reading for _, reading in gateway.acknowledgements],
         "unsent_readings": unsent_readings,
@@ -151,5 +151,5 @@ def write_archive(cluster: harness.Cluster, directories: dict[str, str], answers
     return []
 
 
-harness.Node = SimulatorNamedNode
+harness.Node = SimulatorNamedNode  # type: ignore[misc]
 harness.run_scenario({"--recovered": write_recovered_data, "--irregular": write_irregular_data}.get(sys.argv[-1], write_data))
