@@ -47,3 +47,20 @@ so every site was fresh again within 1.7 s. There was no run without detours on 
 A link waited for the verdict that all three nodes of a site were unreachable. A silent link now redials through the transit as soon as one ping is overdue; if the site then answers, it returns at once.
 In the simulator a region's highest age after a cut fell from 1,617-1,681 ms to 1,313-1,360 ms, in three phases of the pings. Its usual age is 300 ms, so **a cut pair of sites still makes views stale for about 0.3 s**.
 The rest is the detection, the dial through two hops and the subscription. Avoiding it would need a second, idle link through a transit for every pair of nodes, which was not built.
+
+## Links that recover together stay where they are
+
+`DetourTest` then failed after an unrelated change had shifted its timing: its limit of 1,300 ms had been fitted to three phases of the pings. A trace showed the cause. All links between two sites recover within 150 ms of each other,
+and the first one attracted the subscribers of the others. They discarded subscriptions that were in flight, paid another round trip, and marked their healthy relays as slow.
+
+Time from the cut until the last view is fresh again, over 20 simulated seeds, each in another phase. Each row includes those above it.
+
+| Change | Range, ms |
+|---|---|
+| None | 1,070-1,350 |
+| A pending direct dial is repeated through the transit as soon as a ping is overdue | 1,090-1,410; only the earliest dials moved |
+| A channel on a new connection awaits its first status before it yields to a relay | 1,080-1,340 |
+| Tried and removed: a probe that has ever failed does not count as unaffected | 1,040-1,380. Most probes open after the connection has recovered |
+| A route whose connection failed in the last 400 ms does not count as unaffected | 1,020-1,120 |
+
+The test now has five phases and a limit of 1,200 ms.

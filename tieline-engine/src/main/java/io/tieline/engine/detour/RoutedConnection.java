@@ -47,6 +47,10 @@ final class RoutedConnection implements Connection, ConnectionListener {
     return transit;
   }
 
+  boolean isOpen() {
+    return open;
+  }
+
   void reportObsoletePath() {
     listener.onPathObsolete(this);
   }

@@ -50,14 +50,21 @@ final class SiteRoute {
   }
 
   Connection connectNode(NodeInfo target, Service service, ConnectionListener listener) {
-    // A link redials several times a second while it is silent, so it need not wait for the
-    // verdict.
-    boolean usesTransit = detoured || (service == Service.LINK && isSuspected());
     RoutedConnection connection =
         new RoutedConnection(
-            loop, target, usesTransit ? transit : null, service, listener, connections::remove);
+            loop,
+            target,
+            usesTransit(service) ? transit : null,
+            service,
+            listener,
+            connections::remove);
     connections.add(connection);
     return connection;
+  }
+
+  /** A silent link dials again and again, so it need not wait until the site is unreachable. */
+  private boolean usesTransit(Service service) {
+    return detoured || (service == Service.LINK && isSuspected());
   }
 
   private boolean isSuspected() {
@@ -90,14 +97,18 @@ final class SiteRoute {
       loop.getLog().logInfo("returning to the direct path to site " + siteName);
     }
     for (RoutedConnection connection : List.copyOf(connections)) {
-      if (isObsolete(connection.getTransit(), transits)) {
+      if (isObsolete(connection, transits)) {
         connection.reportObsoletePath();
       }
     }
   }
 
   /** After a one-way cut frames still arrive for a time, so the listener would notice it late. */
-  private boolean isObsolete(@Nullable NodeInfo usedTransit, List<NodeInfo> transits) {
+  private boolean isObsolete(RoutedConnection connection, List<NodeInfo> transits) {
+    NodeInfo usedTransit = connection.getTransit();
+    if (usedTransit == null && !connection.isOpen() && connection.service == Service.LINK) {
+      return transit != null && usesTransit(Service.LINK);
+    }
     if (usedTransit == null) {
       // A direct connection that works again is kept: replacing it would gain nothing.
       return isDetoured() && !monitor.isResponsive();

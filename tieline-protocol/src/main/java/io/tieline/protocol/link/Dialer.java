@@ -44,6 +44,7 @@ final class Dialer implements ConnectionListener {
   private boolean pathObsolete;
   private long roundTripNs;
   private long lastFrameNs;
+  private long recoveryTimeNs = Long.MIN_VALUE;
   private long nextDialNs;
 
   Dialer(EventLoop loop, long silenceTimeoutNs, Listener listener) {
@@ -59,6 +60,10 @@ final class Dialer implements ConnectionListener {
   /** Returns whether the connection is silent, or was closed or refused and not yet replaced. */
   boolean hasFailed() {
     return failed;
+  }
+
+  boolean hasFailedWithin(long durationNs) {
+    return recoveryTimeNs > loop.getNowNs() - durationNs;
   }
 
   long getRoundTripNs() {
@@ -120,6 +125,7 @@ final class Dialer implements ConnectionListener {
   private void setFailed(boolean newFailed) {
     if (failed != newFailed) {
       failed = newFailed;
+      recoveryTimeNs = failed ? Long.MAX_VALUE : loop.getNowNs();
       listener.onHealthChanged();
     }
   }
@@ -155,6 +161,8 @@ final class Dialer implements ConnectionListener {
   public void onPathObsolete(Connection source) {
     if (source == connection && !pathObsolete) {
       pathObsolete = true;
+      nextDialNs = 0;
+    } else if (!attempts.isEmpty() && source == attempts.get(attempts.size() - 1).connection()) {
       nextDialNs = 0;
     }
   }

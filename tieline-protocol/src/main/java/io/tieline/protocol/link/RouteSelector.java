@@ -313,9 +313,12 @@ final class RouteSelector {
       best = current;
     } else if (best != current && nowNs - best.usableSinceNs < HOLD_DOWN_NS) {
       boolean urgent = getRank(current) == UNUSABLE || best.getPath().size() == 1;
-      // A route that worked when it was first probed is not recovering from a fault of both.
+      // A route that worked when it was first probed, over a connection that has not just failed,
+      // is not recovering from a fault of both.
       boolean unaffected =
-          bypassesFault(best, current) && best.usableSinceNs - best.openTimeNs < HOLD_DOWN_NS;
+          bypassesFault(best, current)
+              && best.usableSinceNs - best.openTimeNs < HOLD_DOWN_NS
+              && !best.connection.dialer.hasFailedWithin(HOLD_DOWN_NS);
       best = unaffected || (urgent && bestRank <= bestResponsiveRank) ? best : current;
     }
     if (best != current) {
@@ -357,6 +360,10 @@ final class RouteSelector {
   }
 
   private boolean isRecoveringPath(SubscriberChannel current) {
+    if (current.isResubscribing(PATH_RECOVERY_NS)) {
+      // A relay would have to start the same subscriptions again.
+      return true;
+    }
     return current.isResponsive()
         && current.getPath().isEmpty()
         && (unusableSinceNs == 0 || cache.loop.getNowNs() - unusableSinceNs < PATH_RECOVERY_NS);

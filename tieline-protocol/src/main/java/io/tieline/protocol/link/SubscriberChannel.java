@@ -48,6 +48,7 @@ final class SubscriberChannel implements Upstream {
   private StreamKind selectedKind = StreamKind.HIGH;
   private boolean active;
   private boolean statusKnown;
+  private long resetTimeNs;
   private List<String> path = List.of();
   private List<String> chain = List.of();
   private boolean pathReported;
@@ -75,6 +76,16 @@ final class SubscriberChannel implements Upstream {
   /** Returns whether the node has reported its status and its connection is not silent. */
   boolean isResponsive() {
     return statusKnown && !connection.dialer.hasFailed();
+  }
+
+  /**
+   * Returns whether a new connection's first status is awaited, and less than {@code slackNs} late.
+   */
+  boolean isResubscribing(long slackNs) {
+    return pathReported
+        && !statusKnown
+        && !connection.dialer.hasFailed()
+        && cache.loop.getNowNs() - resetTimeNs < connection.dialer.getRoundTripNs() + slackNs;
   }
 
   /** Returns the nodes from the publisher to the owner; empty if either is unreachable. */
@@ -105,6 +116,7 @@ final class SubscriberChannel implements Upstream {
   /** Forgets what the publisher knew, after the connection was lost or replaced. */
   void resetState() {
     statusKnown = false;
+    resetTimeNs = cache.loop.getNowNs();
     sources.clear();
     lastSource = null;
     unsentCopiesByPriority.forEach(ArrayDeque::clear);

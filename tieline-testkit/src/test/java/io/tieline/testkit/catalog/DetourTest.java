@@ -77,12 +77,12 @@ final class DetourTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 70, 140})
+  @ValueSource(ints = {0, 35, 70, 105, 140})
   void linksResumeSoonAfterAPairIsCut(int phaseMs) {
     grid.world.runFor(phaseMs * MS);
     blockDirection(HOME, REMOTE);
     blockDirection(REMOTE, HOME);
-    grid.world.runFor(1_300 * MS);
+    grid.world.runFor(1_200 * MS);
     checkFreshness(2 * SECOND);
   }
 
