@@ -76,6 +76,19 @@ final class HistoryArbiter {
         committed);
   }
 
+  LineageSummary summarizeLineage(Configuration configuration) {
+    Lineage lineage = configuration.lineage();
+    RegisteredHistory registered = findRegisteredHistory();
+    return registered == null
+            || registered.number() < lineage.registerNumber()
+            || !registered.isContinuedBy(configuration)
+        ? new LineageSummary(lineage.listFirstTerms(), lineage.registerNumber(), 0)
+        : new LineageSummary(
+            lineage.listFirstTerms(),
+            registered.number(),
+            registered.configuration().lineage().listFirstTerms().stream().findFirst().orElse(0L));
+  }
+
   boolean lacksRegisteredHistory() {
     RegisteredHistory registered = findRegisteredHistory();
     return registered != null

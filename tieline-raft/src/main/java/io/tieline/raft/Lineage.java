@@ -50,6 +50,10 @@ record Lineage(long registerNumber, long recoveryNumber, long recoveryTerm, List
         forks.stream().filter(fork -> fork.firstTerm() <= position.term()).toList());
   }
 
+  List<Long> listFirstTerms() {
+    return forks.stream().map(Fork::firstTerm).toList();
+  }
+
   boolean skipsPosition(LogPosition position) {
     return findSkippingFork(position).isPresent();
   }

@@ -491,6 +491,11 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public LineageSummary summarizeLineage(long index) {
+    return arbiter.summarizeLineage(log.getConfigurationAt(Math.max(index, log.getBaseIndex())));
+  }
+
+  @Override
   public boolean includesEntry(long index, long term) {
     return log.descendsFromEntry(index, term);
   }

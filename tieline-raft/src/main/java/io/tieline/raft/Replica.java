@@ -63,6 +63,11 @@ public interface Replica {
     return 0;
   }
 
+  /** Describes the log up to the committed entry at {@code index}. */
+  default LineageSummary summarizeLineage(long index) {
+    return LineageSummary.EMPTY;
+  }
+
   /** Returns whether this replica's history is known to include the given committed entry. */
   default boolean includesEntry(long index, long term) {
     return false;

@@ -7,7 +7,10 @@ import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.CheckpointLineage;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PartitionVersions;
+import io.tieline.raft.LineageSummary;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
@@ -301,6 +304,7 @@ final class CheckpointStore {
     long tableBytes = partitions.countTableBytes(partitionId);
     long index = Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex();
     long term = findEntryTerm(partitionId, index);
+    CheckpointLineage lineage = describeLineage(partitionId, index);
     long wallClockMs = getMedianWallClockMs(partitionId);
     long captureNs = loop.getNowNs();
     return capture -> {
@@ -321,7 +325,8 @@ final class CheckpointStore {
                   0,
                   releasedVersions,
                   capture.resolveOffset(catalogOffset),
-                  tableBytes)
+                  tableBytes,
+                  lineage)
               .write(new WireWriter())
               .writeVarLong(term)
               .writeVarLong(ageMs + (loop.getNowNs() - captureNs) / 1_000_000)
@@ -331,6 +336,13 @@ final class CheckpointStore {
 
   private long findEntryTerm(int groupId, long index) {
     return Objects.requireNonNull(replication.findReplica(groupId)).findEntryTerm(index);
+  }
+
+  private CheckpointLineage describeLineage(int groupId, long index) {
+    LineageSummary summary =
+        Objects.requireNonNull(replication.findReplica(groupId)).summarizeLineage(index);
+    return new CheckpointLineage(
+        summary.firstTerms(), summary.registerNumber(), summary.registeredTerm());
   }
 
   private long getMedianWallClockMs(int groupId) {
@@ -352,7 +364,12 @@ final class CheckpointStore {
                   bytes.getLength(),
                   CheckpointInfo.computeChecksum(bytes.getArray(), bytes.getLength()),
                   0,
-                  false);
+                  false,
+                  0,
+                  PartitionVersions.EMPTY,
+                  0,
+                  CheckpointInfo.UNKNOWN_BYTES,
+                  describeLineage(groupId, index));
           cachedFileNames.remove(checkpoint.getFileNameIn(copyId));
           cache.putCreatedEntry(checkpoint.getFileNameIn(copyId), groupId, bytes);
           reply.onSuccess(

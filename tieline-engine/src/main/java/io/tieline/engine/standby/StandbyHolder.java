@@ -231,8 +231,8 @@ final class StandbyHolder {
                 ? ownerCopier.getLastDurationNs() / 1_000_000
                 : 0);
     List<StandbyReport> working = reports.stream().filter(report -> !report.failing()).toList();
-    // A lost history that was never registered can have higher terms than the owners' present one.
-    // Holders would pass its copy back and forth if it could replace a current one.
+    // Until the owners' history is registered, a lost one can outrank it. Holders would pass the
+    // copy of that one back and forth if it could replace a current copy.
     boolean current =
         stored.findIntactCopy() != null
             && stored.getEstimatedLagMs() == 0

@@ -31,7 +31,8 @@ public record CheckpointInfo(
     long term,
     PartitionVersions releasedVersions,
     int catalogOffset,
-    long tableBytes) {
+    long tableBytes,
+    CheckpointLineage lineage) {
   public static final long UNKNOWN_BYTES = -1;
 
   private static final int CHANGING_FLAG = 1;
@@ -54,7 +55,8 @@ public record CheckpointInfo(
         0,
         PartitionVersions.EMPTY,
         0,
-        UNKNOWN_BYTES);
+        UNKNOWN_BYTES,
+        CheckpointLineage.UNKNOWN);
   }
 
   public CheckpointInfo withTerm(long newTerm) {
@@ -68,7 +70,8 @@ public record CheckpointInfo(
         newTerm,
         releasedVersions,
         catalogOffset,
-        tableBytes);
+        tableBytes,
+        lineage);
   }
 
   public static int computeChecksum(byte[] bytes, int length) {
@@ -113,11 +116,17 @@ public record CheckpointInfo(
   }
 
   /**
-   * Orders two checkpoints of one group. A rollback lowers the index, but the history that follows
-   * it has terms above those of every registered one.
+   * Orders two checkpoints of one group. A rollback lowers the index. The history that follows it
+   * has terms above those of every registered one, but not of a lost one that was never registered.
    */
   boolean isAfter(CheckpointInfo other) {
-    return term != other.term ? term > other.term : index > other.index;
+    return term != other.term ? hasLaterLeaderThan(other) : index > other.index;
+  }
+
+  boolean hasLaterLeaderThan(CheckpointInfo other) {
+    return term != other.term
+        && !lineage.lacksRegisteredHistoryOf(other.lineage)
+        && (other.lineage.lacksRegisteredHistoryOf(lineage) || term > other.term);
   }
 
   public boolean matchesBytes(byte[] bytes) {
@@ -125,7 +134,7 @@ public record CheckpointInfo(
   }
 
   public WireWriter write(WireWriter output) {
-    return releasedVersions
+    releasedVersions
         .write(
             output
                 .writeVarLong(groupId)
@@ -136,6 +145,7 @@ public record CheckpointInfo(
                 .writeByte(EXTENDED_FLAG | (changing ? CHANGING_FLAG : 0)))
         .writeVarLong(catalogOffset)
         .writeSignedVarLong(tableBytes);
+    return lineage.write(output);
   }
 
   public static CheckpointInfo read(WireReader input) {
@@ -158,6 +168,7 @@ public record CheckpointInfo(
             0,
             PartitionVersions.read(input),
             input.readVarInt(),
-            input.readSignedVarLong());
+            input.readSignedVarLong(),
+            CheckpointLineage.read(input));
   }
 }

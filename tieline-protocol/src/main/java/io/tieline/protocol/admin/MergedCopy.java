@@ -26,20 +26,20 @@ public record MergedCopy(
         .reduce((first, second) -> second.isPreferredTo(first) ? second : first);
   }
 
-  /** If different topologies keep two copies from merging, the one with later terms is used. */
+  /** If different topologies keep two copies from merging, the one of later leaders is used. */
   private boolean isPreferredTo(MergedCopy other) {
-    boolean hasHigherTerm = hasHigherTermThan(other);
-    return hasHigherTerm == other.hasHigherTermThan(this)
+    boolean hasLaterLeader = hasLaterLeaderThan(other);
+    return hasLaterLeader == other.hasLaterLeaderThan(this)
         ? createReport().isNewerThan(other.createReport())
-        : hasHigherTerm;
+        : hasLaterLeader;
   }
 
-  private boolean hasHigherTermThan(MergedCopy other) {
+  private boolean hasLaterLeaderThan(MergedCopy other) {
     return checkpoints.stream()
         .anyMatch(own ->
             other.checkpoints.stream()
                 .anyMatch(checkpoint ->
-                    checkpoint.groupId() == own.groupId() && own.term() > checkpoint.term()));
+                    checkpoint.groupId() == own.groupId() && own.hasLaterLeaderThan(checkpoint)));
   }
 
   /** Returns the checkpoints as a copy, whose id names none of their files. */

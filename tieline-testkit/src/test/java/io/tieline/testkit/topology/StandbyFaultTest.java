@@ -250,6 +250,63 @@ final class StandbyFaultTest {
     assertThat(mergeCopies()).isEqualTo(expected);
   }
 
+  /** With {@code restartsUnregistered}, the successor then continues without the register. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyOfAnUnregisteredHistoryDoesNotReplaceThatOfItsSuccessor(boolean restartsUnregistered) {
+    fixture.topology.checksCounts = false;
+    fixture.topology.checksUpdates = false;
+    List<SimulatedNode> nodes = cluster.listNodes("a");
+    List<SimulatedNode> otherHolders = List.of(cluster.getNode("b-1"), cluster.getNode("b-3"));
+    Map<SimulatedNode, Map<String, byte[]>> images = new HashMap<>();
+    nodes.forEach(node -> images.put(node, node.getDisk().captureImage()));
+    otherHolders.forEach(SimulatedNode::kill);
+    // Each restart raises the terms by a random step.
+    for (int restartCount = 0; restartCount < 8; restartCount++) {
+      restartWithoutStandby(nodes);
+    }
+    fixture.world.runFor(15_000 * MS);
+    SiteCopy unregistered = Objects.requireNonNull(fixture.getStandbyReport(holder).copy());
+    holder.kill();
+    fixture.topology.stopRepeatedReadings();
+    for (SimulatedNode node : nodes) {
+      node.losePower();
+      node.getDisk().restoreImage(Objects.requireNonNull(images.get(node)));
+    }
+    // The catalog of site b needs all three nodes after their restart.
+    otherHolders.forEach(SimulatedNode::start);
+    holder.start();
+    fixture.world.runFor(4_000 * MS);
+    holder.kill();
+    nodes.forEach(SimulatedNode::start);
+    fixture.world.runFor(15_000 * MS);
+    if (restartsUnregistered) {
+      otherHolders.getFirst().kill();
+      restartWithoutStandby(nodes);
+      fixture.world.runFor(15_000 * MS);
+    }
+    long lossUnixMs = getUnixMs();
+    fixture.destroySite("a");
+    fixture.world.runFor(2_000 * MS);
+    SiteCopy expected = mergeCopies();
+    assertThat(expected.checkpoints().getFirst().term())
+        .isLessThan(unregistered.checkpoints().getFirst().term());
+
+    cluster.listNodes("b").stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    fixture.world.runFor(8_000 * MS);
+    assertThat(mergeCopies().checkpoints()).isEqualTo(expected.checkpoints());
+    assertThat(cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs())
+        .isGreaterThan(lossUnixMs - 15_000);
+  }
+
+  private void restartWithoutStandby(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.forEach(SimulatedNode::start);
+    fixture.world.runFor(500 * MS);
+    cluster.confirmSite(nodes.getFirst());
+    fixture.world.runFor(2_500 * MS);
+  }
+
   private SiteCopy mergeCopies() {
     var sites = fixture.getMap().getSites();
     return MergedCopy.mergeReports(
