@@ -46,3 +46,10 @@ state referred only to the middle partition, so the readings in the backup were 
 | Keep the meter frozen until the origin's standby has the freeze | Seconds of `retry` for each move, and no move during a cut from the standby |
 | Upload a backup's history before the commit | The restore would take as long as the upload |
 | Pin a backup's files | A pin exceeds `max_history_bytes`, so the node would evict its newest files instead. A lease retains within the limit |
+
+## A state that counts readings which no site stores
+
+That happens if both sites of a move return to an earlier backup, if the origin does so during the import, or if a move exceeds the limit on included readings while the origin's standby lags.
+It was suspected of losing more than the takeover announces. `MovedReadingsTest` runs each case, the first in three orders: every reading from before the printed time is stored, and a replay from that time makes
+the counts and the stored readings exact. So the move loses nothing that the takeover would not have lost without it. A *first* delivery of an older reading of such a meter is
+[stored but not counted](takeover-history.md#a-reading-below-the-marks), because the lost readings may have had any key.

@@ -30,7 +30,7 @@ final class RecentReadingExport {
   private static final long MAX_MARGIN_SOURCE_MS = 20_000_000;
 
   /** The same for the lag, since the destination holds the readings in memory. */
-  private static final long MAX_LAG_SOURCE_MS = 4_000_000_000L;
+  private static final int MAX_LAG_SOURCE_S = 4_000_000;
 
   /** The clocks of the node and of the log may differ by this much without a cache miss. */
   private static final long CLOCK_TOLERANCE_MS = 1_000;
@@ -71,23 +71,24 @@ final class RecentReadingExport {
     state = history.getState();
     segments = state.getCatalog().listPrimarySegments();
     nowMs = Math.min(state.freezeIds.getLastTimeMs(), service.loop.getWallClockMs());
-    requiredAfterMs = nowMs - limitLagMs(standbyLagMs, departing.getSourceCount());
-    periodMs = computePeriodMs(standbyLagMs, departing.getSourceCount());
+    requiredAfterMs = nowMs - limitLagMs(service, standbyLagMs, departing.getSourceCount());
+    periodMs = computePeriodMs(service, standbyLagMs, departing.getSourceCount());
   }
 
-  private static long limitLagMs(long standbyLagMs, int sourceCount) {
-    return Math.min(standbyLagMs, MAX_LAG_SOURCE_MS / Math.max(1, sourceCount));
+  private static long limitLagMs(HistoryService service, long standbyLagMs, int sourceCount) {
+    long maxSourceS = service.loop.varyConstant(MAX_LAG_SOURCE_S, 100_000, MAX_LAG_SOURCE_S);
+    return Math.min(standbyLagMs, 1_000 * maxSourceS / Math.max(1, sourceCount));
   }
 
-  private static long computePeriodMs(long standbyLagMs, int sourceCount) {
-    return limitLagMs(standbyLagMs, sourceCount)
+  private static long computePeriodMs(HistoryService service, long standbyLagMs, int sourceCount) {
+    return limitLagMs(service, standbyLagMs, sourceCount)
         + Math.min(MAX_MARGIN_MS, MAX_MARGIN_SOURCE_MS / Math.max(1, sourceCount));
   }
 
   /** Returns the saved time after which a later export will probably include readings. */
   static long estimateStartMs(HistoryService service, long standbyLagMs, int sourceCount) {
     return service.loop.getWallClockMs()
-        - computePeriodMs(standbyLagMs, sourceCount)
+        - computePeriodMs(service, standbyLagMs, sourceCount)
         - CLOCK_TOLERANCE_MS;
   }
 

@@ -53,6 +53,7 @@ public final class SimulatedWorld {
               : PathConditions.withDelay(20_000_000);
   private Consumer<String> logSink = message -> {};
   private FrameFilter frameFilter = (from, to, service, frame) -> frame;
+  private final Map<Integer, Integer> replacedConstants = new HashMap<>();
   private long constantSeed;
   private long timeNs;
   private long nextSequence;
@@ -123,9 +124,14 @@ public final class SimulatedWorld {
     constantSeed = seed;
   }
 
+  /** Makes each variable constant whose default is {@code value} return {@code replacement}. */
+  public void replaceConstant(int value, int replacement) {
+    replacedConstants.put(value, replacement);
+  }
+
   int varyConstant(int value, int minimum, int maximum) {
     if (constantSeed == 0) {
-      return value;
+      return replacedConstants.getOrDefault(value, value);
     }
     SplittableRandom choice =
         new SplittableRandom(((constantSeed * 31 + value) * 31 + minimum) * 31 + maximum);
