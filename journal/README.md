@@ -39,7 +39,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Verdict chain](verdict-chain.md) | Resends, late readings and backlogs without a look-up |
 | | [Admission](admission.md) | Four ways in which clients sustained an overload |
 | | [History transfer](history-transfer.md) | Stored readings for standbys, backups and moved meters |
-| | [Standby order](standby-order.md) | Log positions instead of clocks |
+| | [Standby order](standby-order.md) | Log positions and the register instead of clocks |
 | | [Standby deltas](standby-deltas.md) | Differences between encoded snapshots, and why segments dominate the traffic |
 | | [History in takeovers](takeover-history.md) | Replays beside missing segments, and the slow return of a site |
 | | [Retained exports](retained-exports.md) | A moved meter's state outlives its destination |

@@ -22,7 +22,6 @@ Failures that the developers, also models, saw and did not trace:
 
 From the developers' reading:
 
-- A holder that copied a history before its registration, and missed its rollback, can [win a takeover](standby-order.md).
 - A step of the median clock during a failover of over 3 s makes the meters silent until they report.
 - A reading that a source's full buffer has refused can still reach a meter that was added again. With two sites down, deferred readings can wait for both.
 - After an application's rollback, a merge of conflicting topology changes and the sources' detection of known zeros use a refused setting's default.

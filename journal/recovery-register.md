@@ -37,12 +37,31 @@ With wrong clocks both were resolved wrongly. In the other direction, a returnin
 while its disks name the new one, so it needs a two-phase handover, and a site that is down cannot do either phase. Instead every catalog copies the register, a move reads the standby's map, and a takeover
 waits while a site is moving back. A changing list of sites will need the stored assignment.
 
-**What still uses time.** An election without a joined majority starts 1 s after the process, unless every member has answered. Four of five voters must resume without the fifth, and without a standby
-nothing else lets a running recovered node speak first. No promise rests on it. Versions keep their clock bound, and so does the index of a forced recovery; neither decides between histories.
+## A site without a standby
 
-**No outcome is safe in both** of these, in a site without a standby: four voters start after a power loss that destroyed the fifth, or they start cut off from a fifth that was force-recovered. They serve, and their writes are set aside when they meet it.
-The only fence is to wait for all five, or for an operator. That breaks the promise that a site resumes from a power loss with one node missing, and it would do so for every such power loss, to prevent a fork that needs a forced recovery,
-a cut, and a start against the documented order. `SingleSiteForkTest` runs both histories: the fork is reported, and its salvage is exact. Rule commands of the second owner are not prevented.
+Four voters start after a power loss that destroyed the fifth, or they start disconnected from a fifth that was force-recovered. They see the same messages in both cases.
+
+| Option | Result |
+|---|---|
+| They serve, 1 s after their start so that a reachable fifth speaks first | The first design. `SingleSiteForkTest` showed a second owner, which could send commands. A timeout opened the gate |
+| The site waits for all of its nodes | By reasoning: any idle node's absence stops every partition, and a group that restarts in a running site stays unfenced |
+| **The group waits for all of its members, the standby's register or `confirm-site`** | Chosen, because the promise of one owner ranks above that of resuming unaided. A cluster of one site that loses power and a node now needs one command |
+
+The rule replaced the 1 s gate. It asks for the standby's own answer, since a peer's copy of the register can predate the recovery. The confirmation is not passed between processes, or it would outlast a later recovery.
+
+Three cases remain, because the voters cannot name the node to ask: a recovery from a replica that they had replaced, a recovery that `skip-verification` lets serve unregistered, and the image of a former sole member.
+The last one equals the restart of a cluster of one node, byte for byte. It keeps the 1 s delay: by reasoning, it would otherwise lead before the later members reach it, and two led histories without a recovery both stop.
+
+## The identifiers
+
+| 0.2.0 | Now |
+|---|---|
+| Terms from the median clock, `recoveryId`, `RecoveryLineage`, `LogGaps` | Deleted. `Lineage` has the forks, a register number and a recovery number. The last one orders recoveries where no register does |
+| Incarnation, quorum round | Kept: the join barrier |
+| Epoch, `minNodeEpoch`, `seedId` | Kept. They say where a site runs, which nodes must stop and which checkpoints to start from; the register has none of that |
+| `historyId`, `EditVersions`, cluster id | Kept. They identify readers' versions, topology edits and the cluster, and order no history |
+
+Versions keep their clock bound, and so does the index of a forced recovery; neither decides between histories.
 
 ## Wrong guesses
 
@@ -55,7 +74,7 @@ a cut, and a start against the documented order. `SingleSiteForkTest` runs both 
 ## The model
 
 `model/recovery.pml` has atomic elections on three nodes, with forced recovery, takeover, old disks, and the loss and return of the standby. With three histories it is safe in 265,422 states with the changes of sites,
-and in 1.9M with two old disks. `model/check` removes each rule in turn. Four histories did not finish in 30 s.
+and in 1.9M with two old disks. Without a standby it is safe in 2.4M states, with four histories and one old disk. `model/check` removes each rule in turn. With a standby, four histories did not finish in 30 s.
 
 ## Two seeds of `rolled-back-commands`, on 0.2.0
 
