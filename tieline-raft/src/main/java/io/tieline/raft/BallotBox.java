@@ -41,21 +41,8 @@ final class BallotBox {
     return ballots.containsKey(group.context.nodeName);
   }
 
-  /** Returns the members without a recent answer; none if a voter has kept running. */
-  List<String> listSilentMembersAfterRestart() {
-    List<Ballot> voters = getBallots(group.getVoters());
-    if (hasJoinedVoter(voters)) {
-      return List.of();
-    }
-    return (isAssignedToVotersOnly(voters) ? group.getVoters() : group.election.getElectors())
-        .stream()
-            .filter(name -> !name.equals(group.context.nodeName))
-            .filter(name -> findRecentBallot(name) == null && !group.arbiter.hasConflictWith(name))
-            .toList();
-  }
-
-  private static boolean hasJoinedVoter(List<Ballot> voters) {
-    return voters.stream().anyMatch(ballot -> ballot.barrierState() == JoinBarrier.State.JOINED);
+  boolean hasBallotsOf(List<String> names) {
+    return ballots.keySet().containsAll(names);
   }
 
   /** Returns true at most once per phase for a member that has refused. */
@@ -135,7 +122,7 @@ final class BallotBox {
    * recovery.
    */
   private boolean excludesForcedRecovery(List<Ballot> voters) {
-    return hasJoinedVoter(voters)
+    return voters.stream().anyMatch(ballot -> ballot.barrierState() == JoinBarrier.State.JOINED)
         || isAssignedToVotersOnly(voters)
         || getBallots(group.election.getElectors()).stream().filter(Ballot::granted).count()
             >= getRestartQuorumSize();

@@ -9,7 +9,6 @@ import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.HistoryRegister;
@@ -53,12 +52,7 @@ public final class RecoveryService {
   private final ReplicationHost replication;
   private final NodeInfo self;
   private final RestartFence fence;
-  private final RegisterExchange registerExchange;
   private final Timer pollTimer;
-
-  /** The sites that an operator has confirmed on this process. Peers do not pass that on. */
-  private final Set<String> attestedSites = new HashSet<>();
-
   private final Set<String> busyPeers = new HashSet<>();
   private int pollCount;
   private boolean complete;
@@ -86,14 +80,12 @@ public final class RecoveryService {
             new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS),
             replication,
             partitions));
-    registerExchange =
-        new RegisterExchange(loop, directory, server, control, catalogs, replication);
+    new RegisterExchange(loop, directory, server, control, catalogs, replication);
     self = directory.getSelf();
     fence = new RestartFence(self.site());
     pollTimer = loop.createTimer(this::pollNodes);
     directory.addMapListener(this::onMapChanged);
     directory.setConfirmationCheck(this::findWait);
-    directory.setAllMembersCheck(this::requiresAllMembers);
     server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
     server.register(SiteConfirmation.METHOD, Role.ADMIN, this::handleOverride);
   }
@@ -123,14 +115,6 @@ public final class RecoveryService {
     return fence.isConfirmed(site.name())
         ? null
         : new ConfirmationWait(site.name(), fence.listAwaitedSites(getMap(), site));
-  }
-
-  /** A catalog with a standby does not wait for the register, or a cluster's restart deadlocks. */
-  private boolean requiresAllMembers(int groupId) {
-    SiteMap site = getMap().getHomeSite(groupId);
-    return !attestedSites.contains(site.name())
-        && (StandbyLayout.findStandbySite(getMap(), site).isEmpty()
-            || !(PartitionInfo.isCatalog(groupId) || registerExchange.hasReadRegister(site)));
   }
 
   private void onMapChanged() {
@@ -256,7 +240,7 @@ public final class RecoveryService {
               + siteName);
       return;
     }
-    if (attestedSites.add(siteName)) {
+    if (!fence.isConfirmed(siteName)) {
       loop.getLog().logWarning("an operator has confirmed epoch " + epoch + " of site " + siteName);
       fence.confirmSites(List.of(siteName));
       evaluateAnswers();
