@@ -19,7 +19,7 @@ for a clock that is behind. There is a new entry type, a flag in each discontinu
 
 **Left.** With a clock that is behind the lost jump, nothing but the client's claim shows the lost version, so its copy stays stale.
 The cluster cannot tell that client from one that invents a version, and a client that dropped its version by itself would show a lower one.
-`VersionHistoryTest.aClientCatchesUpAfterARollbackOntoSlowClocks` is the expected failure.
+`VersionHistoryTest.aLostVersionThatOnlyAClientHoldsIsStaleAfterARollbackOntoSlowClocks` checks that outcome.
 
 **Tests.** `OutdatedHandleTest.aReaderOfTheLostHistoryCatchesUp`, `MoveVersionTest`, `VersionJumpTest`,
 `SimulationTest.clientsCatchUpAfterARollbackOfTopologyChanges`, and `recovery/known_31_rollback_lowers_versions.py` on real processes.

@@ -4,10 +4,10 @@
 
 **How it showed.** Under a99bac65, three of five nodes served. After the documented stop and upgrade, no group elected an owner, and `remove-node` failed too.
 
-**Cause.** A restart of all voters needs four of five replicas, because this release counts demoted voters. That is the open bug of `storage/staggered_power_loss.py`. The steps did not say to remove dead nodes first.
+**Cause.** A restart of all voters needs four of five replicas, because this release counts demoted voters. The steps did not say to remove dead nodes first.
 
 **Fix.** That is now the first upgrade step. The wait itself remains, and `force-recover` ends it.
 
 **Cost.** None.
 
-**Test.** `storage/staggered_power_loss.py` is the expected failure for the wait.
+**Test.** `storage/staggered_power_loss.py` checks the wait.

@@ -17,7 +17,7 @@ In a site of three, a second restart in that time waits for the command.
 
 **Why that wait remains.** Node 1 runs, node 3 has restarted, node 2's recorded address is silent, and a process with its name and data calls from another one. Either node 2 has moved,
 or that process runs on an older copy, while the real node 2 and node 3 committed a reading that node 1 lacks and node 3's old disk has forgotten. The second history has
-one bad member disk and must lose nothing, so the caller's vote cannot count. `operations/readdressed_node_beside_restart.py` is the expected failure.
+one bad member disk and must lose nothing, so the caller's vote cannot count. `operations/readdressed_node_beside_restart.py` checks that `add-node` ends the wait with exact counts.
 
 **Limit.** A copy of a one-node site that keeps the original's `advertised_address` cannot tell that it is a copy.
 

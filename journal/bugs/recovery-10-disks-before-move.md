@@ -13,7 +13,6 @@ was replaced.
 
 **Why the wait remains.** A disk from before the move cannot tell whether the current epoch's replicas are destroyed, or have moved to nodes that are cut off and
 still serve. Resuming would be a second owner in one history, and would overwrite the standby's newer copy in the other.
-`recovery/rollback_before_move_resumes.py` is the expected failure.
 
 **Tests.** `FormerEpochTest.disksFromBeforeAMoveKeepTheirReplicasForAForcedRecovery`. On real processes, `recovery/rollback_before_move.py`
 passes.

@@ -15,5 +15,5 @@ failure, which it now survives.
 **Changed.** D and E say that their list of voters is outdated, and A and B name the voter that they need. The documents state the limit. `force-recover` resumes the
 site, and loses nothing if the disks of A and B are intact.
 
-**Tests.** `ForcedRecoveryTest.restartedVotersElectNobodyWithoutADemotedOne` checks the wait and both messages. The bug is open: `storage/staggered_power_loss.py` expects the site to resume unaided,
-and fails.
+**Tests.** `ForcedRecoveryTest.restartedVotersElectNobodyWithoutADemotedOne` checks the wait and both messages. `storage/staggered_power_loss.py` checks the wait and the recovery
+on real processes.

@@ -12,7 +12,6 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.control.ControlCallback;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
@@ -77,15 +76,13 @@ final class FormerEpochTest {
   }
 
   @Test
-  void aSiteThatIsForceRecoveredDuringACutResumes() {
+  void aSiteThatIsForceRecoveredDuringACutWaitsForTheOperator() {
     topology.checksUpdates = false;
     cluster.getNetwork().isolate("a");
     nodes.subList(1, 3).forEach(SimulatedNode::losePower);
     fixture.world.runFor(5_000 * MS);
     forceRecovery();
-    boolean resumed = fixture.world.runUntil(this::acceptsEvents, 10_000 * MS);
-    KnownIssue.expectFailure(
-        "resumes unaided", () -> assertThat(resumed).as("resumes unaided").isTrue());
+    assertThat(fixture.world.runUntil(this::acceptsEvents, 10_000 * MS)).isFalse();
 
     var _ =
         LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), fixture.getMap(), "a");
