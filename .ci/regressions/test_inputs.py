@@ -40,7 +40,7 @@ class InputTest(ClusterTest):
         self.start_cluster(("a", range(2)))
         header = b"meter_id,timestamp_ms,power_w\n"
         body = gzip.compress(header + b"M0,%d,5\n" % get_time_ms()) + gzip.compress(b"M1,%d,6\n" % get_time_ms())
-        for invalid_body in (body[:-9], header):
+        for invalid_body in (body[:-9], header, body + b"\x1f\x8b"):
             self.assertEqual(self.post_compressed_body(invalid_body)[0], 400)
         self.assertEqual(self.post_compressed_body(body, "br")[0], 415)
         self.assertEqual(self.post_compressed_body(gzip.compress(header + b"\n" * (16 << 20)))[0], 413)

@@ -18,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.zip.GZIPInputStream;
 
 /**
  * Receives request bodies within one memory budget. Bytes count from their arrival until the
@@ -30,7 +29,6 @@ final class BodyReader {
   private static final int SMALL_BODY_BYTES = 2 << 20;
   private static final long LARGE_BUDGET_BYTES = 34 << 20;
   private static final long TOTAL_BUDGET_BYTES = 48 << 20;
-  private static final int GZIP_BUFFER_BYTES = 8 << 10;
   private static final int DECOMPRESSED_CHUNK_BYTES = 64 << 10;
   private static final int CHUNK_OVERHEAD_BYTES = 64;
 
@@ -54,6 +52,7 @@ final class BodyReader {
     private int length;
     private long heldBytes;
     private int chunkOffset;
+    private int readBytes;
 
     Body(MemoryBudget memory) {
       account = memory.openAccount();
@@ -83,7 +82,7 @@ final class BodyReader {
     void decompress() {
       List<Buffer> decompressedChunks = new ArrayList<>();
       int decompressedLength = 0;
-      try (InputStream content = new GZIPInputStream(this, GZIP_BUFFER_BYTES)) {
+      try (InputStream content = new StrictGzipStream(this)) {
         for (byte[] bytes; (bytes = content.readNBytes(DECOMPRESSED_CHUNK_BYTES)).length > 0; ) {
           decompressedLength += bytes.length;
           if (decompressedLength > MAX_BODY_BYTES) {
@@ -101,6 +100,7 @@ final class BodyReader {
       chunks.clear();
       chunks.addAll(decompressedChunks);
       chunkOffset = 0;
+      readBytes = 0;
       length = decompressedLength;
     }
 
@@ -114,6 +114,11 @@ final class BodyReader {
         }
       }
       return count;
+    }
+
+    @Override
+    public int available() {
+      return length - readBytes;
     }
 
     @Override
@@ -134,6 +139,7 @@ final class BodyReader {
       int count = Math.min(maxCount, chunks.element().length() - chunkOffset);
       chunks.element().getBytes(chunkOffset, chunkOffset + count, destination, offset);
       chunkOffset += count;
+      readBytes += count;
       return count;
     }
   }

@@ -1,0 +1,35 @@
+package io.tieline.server.http;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/** Refuses the data after the last valid gzip member, which its superclass silently drops. */
+final class StrictGzipStream extends GZIPInputStream {
+  private static final int BUFFER_BYTES = 8 << 10;
+  private static final int TRAILER_BYTES = 8;
+
+  /** The input's bytes after those that the inflater has been given. */
+  private int unreadBytes;
+
+  /** {@code input.available()} must return all remaining bytes. */
+  StrictGzipStream(InputStream input) throws IOException {
+    super(input, BUFFER_BYTES);
+  }
+
+  @Override
+  protected void fill() throws IOException {
+    super.fill();
+    unreadBytes = in.available();
+  }
+
+  @Override
+  public int read(byte[] destination, int offset, int maxCount) throws IOException {
+    int count = super.read(destination, offset, maxCount);
+    if (count < 0 && inf.getRemaining() + unreadBytes != TRAILER_BYTES) {
+      throw new ZipException("other data follows the last gzip member");
+    }
+    return count;
+  }
+}
