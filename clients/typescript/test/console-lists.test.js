@@ -38,7 +38,14 @@ function createReply(url) {
     return { step_ms: 10_000, samples: node.samples, unreachable_sites: node.unreachableSites };
   }
   const replies = {
-    "/v1/events": { events: node.events, has_more: false, unreachable_sites: node.unreachableSites },
+    "/v1/events": {
+      events: node.events
+        .slice(Number(url.searchParams.get("cursor")))
+        .filter((event) => event.unix_ms >= Number(url.searchParams.get("from_unix_ms"))),
+      next_cursor: String(node.events.length),
+      has_more: false,
+      unreachable_sites: node.unreachableSites,
+    },
     "/v1/cluster": {
       node: { name: "a-1", site: "a" },
       nodes: [{ site: "a" }, { site: "b" }],
@@ -47,9 +54,9 @@ function createReply(url) {
       types: ["meter", "transformer", "region"].map((name) => ({ name })),
     },
     "/v1/rules": {
-      rules: node.rules,
+      rules: url.search ? node.wildcardStates : node.rules,
       removed_rules: node.removedRules,
-      wildcard_rules: [],
+      wildcard_rules: node.wildcardRules,
       inhibits: [],
       unreachable_sites: node.unreachableRuleSites,
     },
@@ -127,6 +134,8 @@ beforeEach(async () => {
   node = {
     matchesByQuery: {},
     events: [],
+    wildcardRules: [],
+    wildcardStates: [],
     samples: [],
     historyUrls: [],
     valuesByView: { "region_local/R1@a": { meter_count: 10 } },
@@ -210,6 +219,21 @@ test("a known shed stays on the page while its site is unreachable", async () =>
   await browser.waitForText('[aria-label="Rules"] tbody tr', /^r1 .*SHED.*UNREACHABLE/);
   node.unreachableRuleSites = [];
   await browser.waitForText(".banner", /^$/);
+});
+
+test("a wildcard rule's shed stays on the page while its site is unreachable, and a restored one does not", async () => {
+  const wildcard = { ...SHED_RULE, view: "region_local/*", shed_above: 1, view_count: 2, shed_count: 2 };
+  node.valuesByView["region_local/R1@b"] = { meter_count: 10 };
+  node.wildcardRules = [wildcard];
+  node.wildcardStates = ["a", "b"].map((site) => ({ ...SHED_RULE, view: `region_local/R1@${site}` }));
+  await browser.waitForText('[aria-label="Rules"] tbody tr', /R1@a .*SHED.*\n.*R1@b .*SHED/);
+  node.wildcardRules = [{ ...wildcard, view_count: 1, shed_count: 0 }];
+  Object.assign(node, { wildcardStates: [], unreachableRuleSites: ["b"], unprovenGroup: "b" });
+  await browser.waitForText(".banner", /^■ Load is shed by: r1 on 2 of 2 views \(last known\)\./);
+  await browser.waitForText('[aria-label="Rules"] tbody tr', /^r1 region_local\/R1@b .*SHED.*UNREACHABLE.*$/);
+  node.unreachableRuleSites = [];
+  await browser.waitForText(".banner", /^$/);
+  await browser.waitForText('[aria-label="Rules"] tbody tr', /^$/);
 });
 
 test("a disarmed or removed rule shows its shed until the load is restored", async () => {
@@ -343,8 +367,39 @@ test("the timeline has one row for the ninety transformers of a dark substation"
   ];
   await browser.waitForText(
     '[aria-label="Timeline"] tbody tr',
-    /^.* decision region\/R1 peak · shed\n.* ✕ outage transformer\/T90 7 of 50 meters\n.* ✕ outage substation\/S1 at 90 of its transformers$/,
+    /^.* decision region\/R1 peak · shed\n.* ✕ outage transformer\/T90 7 of 50 meters at first\n.* ✕ outage substation\/S1 at 90 of its transformers$/,
   );
   node.unreachableSites = ["b"];
   await browser.waitForText('[aria-label="Timeline"] .notice', /INCOMPLETE: no answer from b/);
+});
+
+test("an open timeline adds an outage that is logged 45 minutes after its start", async () => {
+  const createOutage = (index, ageMs) => ({
+    id: `1-0-${index}`,
+    type: "outage_start",
+    view: `transformer/T${index}`,
+    unix_ms: Date.now() - ageMs,
+    value: {},
+  });
+  node.events = [createOutage(0, 0)];
+  await browser.waitForText('[aria-label="Timeline"] tbody tr', /transformer\/T0$/);
+  node.events.push(createOutage(1, 45 * 60_000));
+  await browser.waitForText('[aria-label="Timeline"] tbody tr', /transformer\/T0\n.*transformer\/T1$/);
+});
+
+test("a trend does not deny the samples of an unreachable site", async () => {
+  node.unreachableSites = ["b"];
+  await browser.openPage("view=substation/S1");
+  await browser.waitForText('[aria-label="Trend"] .summary', /^No reachable site has samples/);
+});
+
+test("a long id does not push an overload's last column out of its panel", async () => {
+  const value = { load_percent: 200, power_w: 80_000, rating_va: 40_000, held_power_w: 0 };
+  node.matchesByQuery.overloads = [{ view: "transformer/Northern Industrial Estate 17", value }];
+  await browser.waitForText('[aria-label="Overloads"] tbody tr', /Estate/);
+  const overflowPx = await browser.page.$eval(
+    '[aria-label="Overloads"] .table',
+    (table) => table.scrollWidth - table.clientWidth,
+  );
+  assert.equal(overflowPx, 0);
 });

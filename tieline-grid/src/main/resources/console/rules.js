@@ -26,6 +26,7 @@ import {
   formatWords,
   splitViewName,
 } from "./format.js";
+import { readView } from "./live-view.js";
 import { Resource } from "./resource.js";
 import { requestJson } from "./session.js";
 import { createPagedTable, createPanel, createTextColumn } from "./tables.js";
@@ -40,21 +41,29 @@ const MAX_WILDCARD_STATE_COUNT = 100;
 /** @type {Resource<RuleList>} */
 const rules = new Resource("/v1/rules", undefined, loadRules);
 
+/** The counts of the last reply to which every site contributed. @type {Wildcard[]} */
+let completeWildcards = [];
+
 /** @param {Rule} rule */
 function getRuleKey({ name, view }) {
   return JSON.stringify([name, view]);
+}
+
+/** Appends those of `formerRules` that an incomplete `reply` lacks. @param {RuleList} reply @param {Rule[]} formerRules @returns {RuleList} */
+function addUnreachableRules(reply, formerRules) {
+  const listedKeys = new Set(reply.rules.map(getRuleKey));
+  const unreachableRules = (reply.unreachable_sites.length ? formerRules : [])
+    .filter((rule) => !listedKeys.has(getRuleKey(rule)))
+    .map((rule) => ({ ...rule, isUnreachable: true }));
+  return { ...reply, rules: [...reply.rules, ...unreachableRules] };
 }
 
 /** Adds the removed rules that have shed load, and the last known rules of unreachable sites. @param {string} path @returns {Promise<RuleList>} */
 async function loadRules(path) {
   /** @type {RuleList} */
   const reply = await requestJson(path);
-  const listedRules = [...reply.rules, ...reply.removed_rules];
-  const listedKeys = new Set(listedRules.map(getRuleKey));
-  const unreachableRules = (reply.unreachable_sites.length ? (rules.reply?.rules ?? []) : [])
-    .filter((rule) => !listedKeys.has(getRuleKey(rule)))
-    .map((rule) => ({ ...rule, isUnreachable: true }));
-  return { ...reply, rules: [...listedRules, ...unreachableRules] };
+  if (reply.unreachable_sites.length === 0) completeWildcards = reply.wildcard_rules;
+  return addUnreachableRules({ ...reply, rules: [...reply.rules, ...reply.removed_rules] }, rules.reply?.rules ?? []);
 }
 
 /** Returns whether the rule's state describes a breaker. A disarmed rule's does until its load is restored. @param {Rule} rule */
@@ -210,10 +219,17 @@ function getShownView(view) {
 function createStatePanel(view) {
   const filter = view ? `view=${encodeURIComponent(view)}` : `state=shed&limit=${MAX_WILDCARD_STATE_COUNT}`;
   /** @type {Resource<RuleList>} */
-  const states = new Resource(`/v1/rules?${filter}`);
+  const states = new Resource(`/v1/rules?${filter}`, undefined, async (path) =>
+    addUnreachableRules(await requestJson(path), listStates()),
+  );
+  /** A state that the filter omits is no longer shed if its view's owner answers. @returns {Rule[]} */
+  const listStates = () =>
+    (states.reply?.rules ?? []).filter(
+      (rule) => !rule.isUnreachable || readView(rule.view).reason === "owner_unreachable",
+    );
   const hasWildcards = () => Boolean(rules.reply?.wildcard_rules.length);
   const listRules = () => {
-    const wildcardStates = (hasWildcards() ? (states.reply?.rules ?? []) : []).map((rule) =>
+    const wildcardStates = (hasWildcards() ? listStates() : []).map((rule) =>
       states.isStale() ? { ...rule, isUnreachable: true } : rule,
     );
     return [
@@ -271,9 +287,18 @@ function describeNames(label, names) {
 
 /** @param {string} label @param {(rule: Rule) => boolean} filter @param {(rule: Wildcard) => number} countViews */
 function describeArmedRules(label, filter, countViews = () => 0) {
-  const wildcardNames = (rules.reply?.wildcard_rules ?? [])
-    .filter((rule) => rule.mode === "armed" && countViews(rule) > 0)
-    .map((rule) => `${rule.name} on ${formatCount(countViews(rule))} of ${formatCount(rule.view_count)} views`);
+  /** @param {Wildcard[]} wildcards @param {string} suffix */
+  const describeWildcards = (wildcards, suffix) =>
+    wildcards
+      .filter((rule) => rule.mode === "armed" && countViews(rule) > 0)
+      .map((rule) => `${rule.name} on ${formatCount(countViews(rule))} of ${formatCount(rule.view_count)} ${suffix}`);
+  const wildcards = rules.reply?.wildcard_rules ?? [];
+  const wildcardNames = rules.reply?.unreachable_sites.length
+    ? [
+        ...describeWildcards(wildcards, "reachable views"),
+        ...describeWildcards(completeWildcards, "views (last known)"),
+      ]
+    : describeWildcards(wildcards, "views");
   const names = (rules.reply?.rules ?? [])
     .filter((rule) => controlsLoad(rule) && filter(rule))
     .map((rule) => rule.name + (rule.isUnreachable ? " (last known)" : ""));

@@ -11,9 +11,6 @@ import { createBadge, createLink, createText } from "./widgets.js";
 
 const MAX_EVENT_COUNT = 2000;
 const MAX_REQUEST_COUNT = 8;
-
-/** Each poll repeats this period, because an event can be logged after it happened. */
-const OVERLAP_MS = 30_000;
 const GROUP_SPAN_MS = 15_000;
 
 /** The label and the colour of each type that is not shown under its name. @type {Record<string, [string, string]>} */
@@ -27,33 +24,65 @@ const TYPES = {
   recording_gap: ["■ not recorded", "degraded"],
 };
 
-/** Returns a loader that adds the new events to those that it has. @param {string} view */
+/** Joins up to `MAX_EVENT_COUNT` events into one page. @param {string} path @param {Record<string, string>} parameters */
+async function readPages(path, parameters) {
+  /** @type {RecordedEvent[]} */
+  const events = [];
+  /** @type {string[]} */
+  const unreachableSites = [];
+  let { cursor = "" } = parameters;
+  let hasMore = true;
+  for (let count = 0; hasMore && count < MAX_REQUEST_COUNT && events.length < MAX_EVENT_COUNT; count++) {
+    /** @type {EventPage} */
+    const page = await requestJson(
+      `${path}?${new URLSearchParams({ ...parameters, limit: String(MAX_EVENT_COUNT), cursor })}`,
+    );
+    events.push(...page.events);
+    unreachableSites.push(...page.unreachable_sites);
+    cursor = page.next_cursor;
+    hasMore = page.has_more;
+  }
+  return { events, cursor, hasMore, unreachableSites: [...new Set(unreachableSites)] };
+}
+
+/**
+ * Returns a loader that reads the newest events, and then follows the log by a cursor. A time would not do, because an
+ * outage is logged a silence timeout after it began.
+ * @param {string} view
+ */
 function createLoader(view) {
   /** @type {RecordedEvent[]} */
   let events = [];
-  let fromUnixMs = 0;
+  /** The position in every partition; null until all have answered, and after falling behind. @type {string | null} */
+  let cursor = null;
+  let wasComplete = true;
   const viewTypes =
     splitViewName(view).type === "meter"
       ? ["meter"]
       : ["site", ...(cluster.reply?.types ?? []).map(({ name }) => name).filter((name) => name !== "meter")];
-  const filter = { view, view_type: viewTypes.join(), order: "newest_first", limit: String(MAX_EVENT_COUNT) };
+  const filter = { view, view_type: viewTypes.join() };
+
+  /** @param {string} path */
+  const readNewest = async (path) => {
+    // No event matches, so this only finds the end of the log.
+    const end = wasComplete ? await readPages(path, { from_unix_ms: String(Number.MAX_SAFE_INTEGER) }) : null;
+    const page = await readPages(path, { ...filter, order: "newest_first" });
+    wasComplete = page.unreachableSites.length === 0;
+    if (wasComplete && end && !end.hasMore && end.unreachableSites.length === 0) cursor = end.cursor;
+    return page;
+  };
+  /** @param {string} path @param {string} startCursor */
+  const readNext = async (path, startCursor) => {
+    const page = await readPages(path, { ...filter, cursor: startCursor });
+    cursor = page.hasMore ? null : page.cursor;
+    return page;
+  };
   return async (/** @type {string} */ path) => {
-    const eventsById = new Map(events.map((event) => [event.id, event]));
-    const unreachableSites = new Set();
-    for (let cursor = "", requestCount = 0, eventCount = 0; requestCount < MAX_REQUEST_COUNT; requestCount++) {
-      /** @type {EventPage} */
-      const page = await requestJson(
-        `${path}?${new URLSearchParams({ ...filter, from_unix_ms: String(fromUnixMs), cursor })}`,
-      );
-      for (const event of page.events) eventsById.set(event.id, event);
-      for (const site of page.unreachable_sites) unreachableSites.add(site);
-      eventCount += page.events.length;
-      if (!page.has_more || eventCount >= MAX_EVENT_COUNT) break;
-      cursor = page.next_cursor;
-    }
-    events = [...eventsById.values()].sort((first, second) => second.unix_ms - first.unix_ms).slice(0, MAX_EVENT_COUNT);
-    if (unreachableSites.size === 0 && events.length > 0) fromUnixMs = Math.max(0, events[0].unix_ms - OVERLAP_MS);
-    return { rows: groupEvents(events, view), eventCount: events.length, unreachable_sites: [...unreachableSites] };
+    const page = await (cursor === null ? readNewest(path) : readNext(path, cursor));
+    events = [...new Map([...events, ...page.events].map((event) => [event.id, event])).values()]
+      .sort((first, second) => second.unix_ms - first.unix_ms)
+      .slice(0, MAX_EVENT_COUNT);
+    return { rows: groupEvents(events, view), eventCount: events.length, unreachable_sites: page.unreachableSites };
   };
 }
 
@@ -98,7 +127,7 @@ function describeExtent(type, value) {
   if (type === "overload_start") return formatPower(Number(value.power_w));
   if (type === "feed_lost") return `${value.unreachable_source_count} meters`;
   return type === "outage_start" && value.meter_count
-    ? `${value.matching_source_count} of ${value.meter_count} meters`
+    ? `${value.matching_source_count} of ${value.meter_count} meters at first`
     : "";
 }
 

@@ -75,7 +75,10 @@ function listStaleIntervals({ samples, step_ms }) {
 /** Says in words what the chart shows. @param {Series | null} series @param {string} field */
 function describeSeries(series, field) {
   if (series === null) return "";
-  if (series.samples.length === 0) return "Nothing is recorded in this range yet.";
+  if (series.samples.length === 0)
+    return series.unreachable_sites.length
+      ? "No reachable site has samples in this range."
+      : "Nothing is recorded in this range yet.";
   const known = series.samples.filter(({ mean }) => mean !== null);
   const lowest = Math.min(...known.map(({ min }) => min ?? 0));
   const highest = Math.max(...known.map(({ max }) => max ?? 0));
