@@ -52,7 +52,7 @@ export interface EventQuery {
     to_unix_ms?: number;
     order?: "oldest_first" | "newest_first";
     limit?: number;
-    cursor?: string;
+    cursor?: string | null;
 }
 export interface ClientOptions {
     /** Requires each URL to be https:// or loopback. */

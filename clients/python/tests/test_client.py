@@ -53,7 +53,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_follower_gets_the_start_and_the_end_of_an_outage(self):
         async with Client(self.nodes[0]["http_url"]) as client, asyncio.timeout(60):
-            pages = client.follow_events(view="transformer/T3", view_type=["meter"])
+            pages = client.follow_events(view="transformer/T3", view_type=["meter"], cursor=None)
             events = []
             for voltage_mv in (0, 230_000):
                 reading = {"meter_id": "M3", "timestamp_ms": time.time_ns() // 1_000_000, "power_w": 0}

@@ -100,15 +100,17 @@ class Client:
             reply["saved_count"], reply["duplicate_count"], reply["errors"], reply.get("not_shown_count", 0)
         )
 
-    async def read_events(self, **parameters: str | int | Sequence[str]) -> EventPage:
-        """Reads one page of the event log. parameters are those of GET /v1/events; type may be a list."""
+    async def read_events(self, **parameters: str | int | Sequence[str] | None) -> EventPage:
+        """Reads one page of the event log. parameters are those of GET /v1/events: None is omitted, a list joined."""
         values = {
-            name: value if isinstance(value, (str, int)) else ",".join(value) for name, value in parameters.items()
+            name: value if isinstance(value, (str, int)) else ",".join(value)
+            for name, value in parameters.items()
+            if value is not None
         }
         reply = await self._send_request(f"/v1/events?{urllib.parse.urlencode(values)}", None, "events")
         return EventPage.parse_reply(reply)
 
-    async def follow_events(self, **parameters: str | int | Sequence[str]) -> AsyncIterator[EventPage]:
+    async def follow_events(self, **parameters: str | int | Sequence[str] | None) -> AsyncIterator[EventPage]:
         """Yields the pages of the event log as it grows; an empty one at least every few seconds while a node answers.
 
         It retries without end, and raises only a refusal. Store next_cursor, and pass it as cursor to resume later.

@@ -54,7 +54,7 @@ export interface EventQuery {
   to_unix_ms?: number;
   order?: "oldest_first" | "newest_first";
   limit?: number;
-  cursor?: string;
+  cursor?: string | null;
 }
 
 export interface ClientOptions {
@@ -135,7 +135,7 @@ function isRefusal(error: unknown): boolean {
 }
 
 function createEventPath(parameters: object): string {
-  const entries = Object.entries(parameters).filter(([, value]) => value !== undefined);
+  const entries = Object.entries(parameters).filter(([, value]) => value !== undefined && value !== null);
   return `/v1/events?${new URLSearchParams(entries.map(([name, value]) => [name, String(value)]))}`;
 }
 

@@ -64,7 +64,7 @@ test("a follower gets the start and the end of an outage, and a refusal ends it"
   await postVoltage(0);
   const events = [];
   for await (const page of client.followEvents(
-    { view: "substation/S2", view_type: ["meter"] },
+    { view: "substation/S2", view_type: ["meter"], cursor: null },
     AbortSignal.timeout(60_000),
   )) {
     events.push(...page.events);

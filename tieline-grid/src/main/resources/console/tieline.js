@@ -18,7 +18,7 @@ function isRefusal(error) {
     return typeof status === "number" && status >= 400 && status < 500 && ![408, 429].includes(status);
 }
 function createEventPath(parameters) {
-    const entries = Object.entries(parameters).filter(([, value]) => value !== undefined);
+    const entries = Object.entries(parameters).filter(([, value]) => value !== undefined && value !== null);
     return `/v1/events?${new URLSearchParams(entries.map(([name, value]) => [name, String(value)]))}`;
 }
 function checkUrl(text, hasToken) {
