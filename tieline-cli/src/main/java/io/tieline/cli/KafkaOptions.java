@@ -1,8 +1,7 @@
 package io.tieline.cli;
 
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
@@ -32,9 +31,7 @@ public final class KafkaOptions {
   public Map<String, String> readProperties() throws IOException {
     Properties properties = new Properties();
     if (configurationFile != null) {
-      try (Reader reader = Files.newBufferedReader(configurationFile)) {
-        properties.load(reader);
-      }
+      properties.load(new StringReader(TextFiles.readText(configurationFile)));
     }
     return properties.stringPropertyNames().stream()
         .collect(Collectors.toMap(name -> name, properties::getProperty));

@@ -75,7 +75,8 @@ final class Header {
         minMissingCount = missing.size();
         error =
             "line %d: the header %s lacks %s"
-                .formatted(lineNumber, CsvException.quoteText(line), String.join(", ", missing));
+                    .formatted(lineNumber, CsvException.quoteText(line), String.join(", ", missing))
+                + (line.contains("\uFFFD") ? " and is not UTF-8 text; save it as CSV UTF-8" : "");
       }
     }
     throw new CsvException(

@@ -1,5 +1,6 @@
 package io.tieline.csv;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -156,6 +157,14 @@ class CsvTableTest {
   void readsEachOfTwoConcatenatedFilesByItsOwnHeader(String secondFile) throws IOException {
     assertThat(readRows("id,power_w,rating\na,1921,250\n" + secondFile))
         .containsExactly("a=1921", "b=-7");
+  }
+
+  @Test
+  void namesTheEncodingOfAHeaderThatLacksAColumn() {
+    byte[] bytes = "Zähler,power_w\na,1\n".getBytes(ISO_8859_1);
+    assertThatThrownBy(
+            () -> new CsvTable(new ByteArrayInputStream(bytes), List.of("Zähler"), List.of()))
+        .hasMessageContaining("is not UTF-8 text");
   }
 
   @Test

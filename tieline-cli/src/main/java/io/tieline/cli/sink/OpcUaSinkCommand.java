@@ -1,11 +1,11 @@
 package io.tieline.cli.sink;
 
+import io.tieline.cli.TextFiles;
 import io.tieline.connectors.sink.OpcUaCertificates;
 import io.tieline.connectors.sink.OpcUaEndpoint;
 import io.tieline.connectors.sink.OpcUaSink;
 import io.tieline.protocol.runtime.Endpoint;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -56,7 +56,7 @@ final class OpcUaSinkCommand implements Callable<Integer> {
     private @Nullable Path trustedClientsFile;
 
     OpcUaEndpoint.Security readSecurity() throws IOException {
-      String password = Files.readString(passwordFile).lines().findFirst().orElse("");
+      String password = TextFiles.readText(passwordFile).lines().findFirst().orElse("");
       if (password.isBlank()) {
         throw new IllegalArgumentException("the first line of " + passwordFile + " is empty");
       }

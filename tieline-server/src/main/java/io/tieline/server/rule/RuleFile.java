@@ -143,7 +143,8 @@ public final class RuleFile {
     Path file = section.getPath("webhook_secret_file");
     String content;
     try (InputStream input = Files.newInputStream(file)) {
-      content = new String(input.readNBytes(1_024), StandardCharsets.ISO_8859_1);
+      content =
+          new String(input.readNBytes(1_024), StandardCharsets.UTF_8).replaceFirst("^\\uFEFF", "");
     } catch (IOException exception) {
       throw section.createError("webhook_secret_file", file + " is not a readable file");
     }

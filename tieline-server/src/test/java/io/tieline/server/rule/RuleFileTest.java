@@ -86,6 +86,15 @@ class RuleFileTest {
   }
 
   @Test
+  void readsASecretFileWithAByteOrderMark() throws IOException {
+    String text = VALID + "    webhook: https://host/\n    webhook_secret_file: key\n";
+    Files.writeString(directory.resolve("key"), "0123456789abcdef");
+    var expected = readRules(text);
+    Files.writeString(directory.resolve("key"), "\uFEFF0123456789abcdef\r\n");
+    assertThat(readRules(text)).isEqualTo(expected);
+  }
+
+  @Test
   void omitsAnInvalidWebhookUrlFromTheMessage() {
     assertThatThrownBy(() -> readRules(VALID + "    webhook: http://host/secret key\n"))
         .hasMessageContaining(":7: rules[0].webhook: expected an http")
