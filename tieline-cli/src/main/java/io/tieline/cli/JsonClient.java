@@ -5,6 +5,7 @@ import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
 import io.tieline.client.transport.Credentials;
 import io.tieline.protocol.ingest.RouterOptions;
+import io.tieline.runtime.Role;
 import io.tieline.transport.HttpFailures;
 import java.io.IOException;
 import java.net.URI;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -58,7 +60,7 @@ public final class JsonClient {
                     ? ""
                     : "the node has not joined a cluster yet; a new cluster needs 'tieline cluster init'");
     String actualRole = cluster.path("role").asString("");
-    if (!actualRole.equals(role) && !actualRole.equals("admin")) {
+    if (!parseRole(actualRole).includes(parseRole(role))) {
       throw new IllegalArgumentException(
           "the command needs the role " + role + "; the token has the role " + actualRole);
     }
@@ -68,6 +70,10 @@ public final class JsonClient {
             .withRouterOptions(routerOptions)
             .withCredentials(connection.getCredentials())
             .withSite(cluster.path("node").path("site").asString("")));
+  }
+
+  private static Role parseRole(String name) {
+    return Role.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
   /** Returns the body of a 200 response; otherwise the exception has each node's cause. */

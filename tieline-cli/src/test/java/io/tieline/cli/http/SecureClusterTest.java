@@ -52,6 +52,7 @@ class SecureClusterTest {
   private Path secrets;
   private Path caFile;
   private String viewerToken;
+  private String dispatcherToken;
   private String ingestToken;
   private String revocableToken;
 
@@ -61,6 +62,7 @@ class SecureClusterTest {
     secrets = nodes.cluster.getDirectory().resolve("security");
     caFile = secrets.resolve("ca.pem");
     viewerToken = createToken("operator", "viewer");
+    dispatcherToken = createToken("dispatcher", "dispatcher");
     ingestToken = createToken("gateway", "ingest");
     revocableToken = createToken("visitor", "viewer");
     Credentials newest = Credentials.forClient(caFile, revocableToken);
@@ -188,6 +190,17 @@ class SecureClusterTest {
                     connection[1],
                     "--token",
                     viewerToken,
+                    "--seconds=2")
+                .output())
+        .contains("power_w=5");
+    assertThat(
+            runCommand(
+                    "watch",
+                    "meter/B2",
+                    connection[0],
+                    connection[1],
+                    "--token",
+                    dispatcherToken,
                     "--seconds=2")
                 .output())
         .contains("power_w=5");
