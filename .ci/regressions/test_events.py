@@ -3,7 +3,7 @@
 import json
 import urllib.request
 
-from cluster import ClusterTest, get_time_ms, run_command, send_request
+from cluster import ClusterTest, find_free_port, get_time_ms, run_command, send_request
 
 
 class EventTest(ClusterTest):
@@ -48,6 +48,8 @@ class EventTest(ClusterTest):
         for path, status, detail in (
             ("events?cursor=x", 400, "cursor must be"),
             ("events?from_unix_ms=2&to_unix_ms=1", 400, "to_unix_ms must be"),
+            ("events?type=outage", 400, "type must list some of outage_start, outage_end"),
+            ("events?view_type=transformers", 400, "view_type must list some of meter"),
             ("events?wait_ms=30001", 400, "wait_ms must be"),
             ("events?view=transformer/T9", 404, "no transformer"),
             ("history/region/R1?field=watts", 400, "field must be one of meter_count"),
@@ -61,3 +63,23 @@ class EventTest(ClusterTest):
             self.assertEqual(problem["status"], status, path)
             self.assertIn(detail, problem["detail"])
         self.assertIn("expected Unix milliseconds", run_command("events", "--from", "yesterday").stderr)
+
+    def test_a_follower_prints_an_outage_that_is_dated_before_its_start(self):
+        topology = self.write_file(
+            "slow.csv", "meter_id,transformer_id,substation_id,region_id,site,report_interval_s\nM0,T0,S0,R1,a,8\n"
+        )
+        self.start_cluster(options=("--topology", topology))
+        gateway = self.start_gateway(range(1), 100)
+        self.wait_until(self.read_power, ("fresh", 100))
+        gateway.stop()
+        self.assert_constant(lambda: self.list_events("type=outage_start"), [], 11)
+        output = self.check_command("events", "--follow", "--seconds", 18, "--url", self.url)
+        self.assertRegex(output, "outage_start +meter/M0")
+        self.assertIn("decisions", self.check_command("rules", "decisions", "--from", "10m", "--url", self.url))
+        report = self.check_command("report", "reliability", "--from", "2020-01-01", "--to", "2020-01-02", "--url", self.url)
+        self.assertRegex(report, "Range +2020-01-01T00:00:00.* to 2020-01-02T00:00:00")
+        result = run_command(
+            "sink", "kafka", "--bootstrap-servers", "127.0.0.1:%d" % find_free_port(), "--events-topic", "events",
+            "--event-types", "outage", "--url", self.url, timeout_s=30,
+        )
+        self.assertIn("type must list some of", result.stderr)

@@ -5,6 +5,7 @@ import io.tieline.cli.ChangeLogger;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.view.TimeConverter;
 import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
@@ -164,9 +165,10 @@ public final class RulesCommand {
     private int limit = 20;
 
     @Option(
-        names = "--from-unix-ms",
+        names = {"--from", "--from-unix-ms"},
         paramLabel = "TIME",
-        description = "Only decisions from this time on.")
+        converter = TimeConverter.class,
+        description = "Only decisions from this time on: " + TimeConverter.FORMS + ".")
     private @Nullable Long fromUnixMs;
 
     @Mixin private FilterOptions filter;

@@ -1,5 +1,6 @@
 package io.tieline.cli.sink;
 
+import io.tieline.cli.JsonClient;
 import io.tieline.cli.KafkaOptions;
 import io.tieline.client.TielineClient;
 import io.tieline.connectors.sink.KafkaEventSink;
@@ -57,6 +58,12 @@ final class KafkaSinkCommand implements Callable<Integer> {
     if (intervalMs < MIN_INTERVAL_MS) {
       throw new IllegalArgumentException(
           "--interval-ms must be at least " + MIN_INTERVAL_MS + ", got " + intervalMs);
+    }
+    if (!eventTypes.isEmpty()) {
+      // The sink would retry the refusal of an unknown type without end.
+      JsonClient.fetchJson(
+          sinks.getConnection(),
+          "/v1/events?limit=1&type=" + JsonClient.encodeSegment(String.join(",", eventTypes)));
     }
     KafkaTarget target = new KafkaTarget(kafka.getBootstrapServers(), kafka.readProperties());
     return sinks.runSinks(client -> createSinks(client, target));

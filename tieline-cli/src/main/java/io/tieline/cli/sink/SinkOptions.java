@@ -30,6 +30,10 @@ final class SinkOptions {
       description = "The types of the views to copy. Default: all but sources.")
   private List<String> viewTypes = List.of();
 
+  ConnectionOptions getConnection() {
+    return connection;
+  }
+
   List<String> getViewTypes() {
     return viewTypes;
   }

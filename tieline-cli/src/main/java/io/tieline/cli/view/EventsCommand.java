@@ -72,7 +72,7 @@ public final class EventsCommand implements Callable<Integer> {
   @Option(
       names = "--follow",
       description =
-          "Print each event as it is logged, from now or from --from or --cursor. With --json, each is one line.")
+          "Print each event as it is logged, from 10 s ago or from --from or --cursor. With --json, each is one line.")
   private boolean follow;
 
   @Option(
@@ -124,8 +124,8 @@ public final class EventsCommand implements Callable<Integer> {
   }
 
   private void followEvents() throws IOException, InterruptedException {
-    // An outage that is found by silence is dated before its event is logged.
-    if (range.fromUnixMs == null && cursor.isEmpty()) {
+    boolean hasDefaultStart = range.fromUnixMs == null && cursor.isEmpty();
+    if (hasDefaultStart) {
       range.fromUnixMs = System.currentTimeMillis() - 2 * WAIT_MS;
     }
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
@@ -137,11 +137,20 @@ public final class EventsCommand implements Callable<Integer> {
         JsonNode page =
             fetchPage(
                 limit,
-                Math.clamp(
-                    TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime()), 0, WAIT_MS));
+                first
+                    ? 0
+                    : Math.clamp(
+                        TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime()), 0, WAIT_MS));
         errors.print(page.path("gap").asBoolean() ? GAP_MESSAGE : "");
         page.path("events").forEach(event -> output.printResult(event, formatEvent(event)));
         problem = range.describeOmissions(page);
+        if (hasDefaultStart
+            && !page.path("has_more").asBoolean()
+            && page.path("unreachable_sites").isEmpty()) {
+          // The cursor has passed the earlier events. A new one may be dated a silence timeout
+          // back.
+          range.fromUnixMs = null;
+        }
       } catch (IOException exception) {
         if (first) {
           throw exception;

@@ -52,6 +52,7 @@ public final class ReportCommand {
                   + (sustainedAfterMs == null ? "" : "&sustained_after_ms=" + sustainedAfterMs));
       String text =
           """
+          Range    %s to %s
           SAIDI    %s minutes per meter
           SAIFI    %s sustained interruptions per meter
           CAIDI    %s minutes per sustained interruption
@@ -62,6 +63,8 @@ public final class ReportCommand {
       output.printResult(
           report,
           text.formatted(
+              TimeConverter.formatTime(report.path("from_unix_ms").asLong()),
+              TimeConverter.formatTime(report.path("to_unix_ms").asLong()),
               formatIndex(report.path("saidi_minutes")),
               formatIndex(report.path("saifi")),
               formatIndex(report.path("caidi_minutes")),

@@ -3,6 +3,7 @@ package io.tieline.cli.view;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -12,9 +13,12 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converts between the times that a user writes or reads, and Unix milliseconds. */
-final class TimeConverter implements ITypeConverter<Long> {
-  static final String FORMS =
-      "Unix milliseconds, 2026-01-31T08:00Z, a local date, now, or an age such as 90s, 10m, 2h or 7d";
+public final class TimeConverter implements ITypeConverter<Long> {
+  public static final String FORMS =
+      "Unix milliseconds, 2026-01-31T08:00Z, a local date or date and time, now, or an age such as 90s, 10m, 2h or 7d";
+
+  /** A smaller number is likely a year, a date or Unix seconds. */
+  private static final long MIN_UNIX_MS = 365L * 24 * 3_600_000;
 
   private static final DateTimeFormatter FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX").withZone(ZoneId.systemDefault());
@@ -25,9 +29,13 @@ final class TimeConverter implements ITypeConverter<Long> {
 
   @Override
   public Long convert(String text) {
+    return parseTime(text, ZoneId.systemDefault());
+  }
+
+  static long parseTime(String text, ZoneId zone) {
     try {
       if (text.matches("[0-9]{1,18}")) {
-        return Long.parseLong(text);
+        return checkUnixMs(Long.parseLong(text));
       } else if (text.equals("now")) {
         return System.currentTimeMillis();
       } else if (text.matches("[0-9]{1,6}[smhd]")) {
@@ -35,14 +43,31 @@ final class TimeConverter implements ITypeConverter<Long> {
             Duration.parse((text.endsWith("d") ? "P" : "PT") + text.toUpperCase(Locale.ROOT));
         return Math.max(0, System.currentTimeMillis() - age.toMillis());
       } else if (text.matches("[0-9]{4}-[0-9]{2}-[0-9]{2}")) {
-        return LocalDate.parse(text)
-            .atStartOfDay(ZoneId.systemDefault())
-            .toInstant()
-            .toEpochMilli();
+        return LocalDate.parse(text).atStartOfDay(zone).toInstant().toEpochMilli();
       }
-      return OffsetDateTime.parse(text).toInstant().toEpochMilli();
+      String isoText = text.replace(' ', 'T');
+      return isoText.matches(".*T[0-9:.]+")
+          ? convertLocalTime(LocalDateTime.parse(isoText), zone)
+          : OffsetDateTime.parse(isoText).toInstant().toEpochMilli();
     } catch (DateTimeParseException exception) {
       throw new TypeConversionException("expected " + FORMS + "; got '" + text + "'");
     }
+  }
+
+  private static long checkUnixMs(long unixMs) {
+    if (unixMs > 0 && unixMs < MIN_UNIX_MS) {
+      throw new TypeConversionException(
+          unixMs + " Unix milliseconds is in 1970; expected " + FORMS);
+    }
+    return unixMs;
+  }
+
+  private static long convertLocalTime(LocalDateTime time, ZoneId zone) {
+    int offsetCount = zone.getRules().getValidOffsets(time).size();
+    if (offsetCount != 1) {
+      throw new TypeConversionException(
+          time + " occurs " + offsetCount + " times in " + zone + "; add its offset");
+    }
+    return time.atZone(zone).toInstant().toEpochMilli();
   }
 }

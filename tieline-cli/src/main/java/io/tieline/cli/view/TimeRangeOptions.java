@@ -17,7 +17,7 @@ final class TimeRangeOptions {
       names = {"--to", "--to-unix-ms"},
       paramLabel = "TIME",
       converter = TimeConverter.class,
-      description = "The end of the range.")
+      description = "The end of the range. A date means the start of that day.")
   @Nullable Long toUnixMs;
 
   /** Returns query parameters, each after an ampersand. */

@@ -9,6 +9,7 @@ import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Rows;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,20 @@ public final class EventRows {
 
   public static final String FEED_LOST_TYPE = "feed_lost";
   public static final String FEED_RESTORED_TYPE = "feed_restored";
+  public static final String TOPOLOGY_CHANGE_TYPE = "topology_change";
+  public static final String DECISION_TYPE = "decision";
+  public static final String OPERATOR_ACTION_TYPE = "operator_action";
+
+  /** The types that are not the start or end of an application's condition. */
+  public static final List<String> PLATFORM_TYPES =
+      List.of(
+          FEED_LOST_TYPE,
+          FEED_RESTORED_TYPE,
+          GAP_TYPE,
+          TOPOLOGY_CHANGE_TYPE,
+          DECISION_TYPE,
+          OPERATOR_ACTION_TYPE);
+
   public static final String START_SUFFIX = "_start";
   public static final String END_SUFFIX = "_end";
 

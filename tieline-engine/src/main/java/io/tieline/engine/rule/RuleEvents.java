@@ -2,6 +2,7 @@ package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.recording.EventRows;
 import io.tieline.engine.rule.Decision.Cause;
 import io.tieline.engine.rule.Decision.Justification;
 import java.util.LinkedHashMap;
@@ -26,7 +27,8 @@ final class RuleEvents {
     value.put("cause", justification.cause().name().toLowerCase(Locale.ROOT));
     graph
         .getRecording()
-        .appendEvent("decision", proposal.evidence().view(), proposal.wallClockMs(), value);
+        .appendEvent(
+            EventRows.DECISION_TYPE, proposal.evidence().view(), proposal.wallClockMs(), value);
     if (justification.cause() == Cause.OPERATOR) {
       logAction(
           graph,
@@ -52,6 +54,8 @@ final class RuleEvents {
     value.put("rule", rule);
     value.put("token", token);
     value.put("reason", reason);
-    graph.getRecording().appendEvent("operator_action", view, graph.getWallClockMs(), value);
+    graph
+        .getRecording()
+        .appendEvent(EventRows.OPERATOR_ACTION_TYPE, view, graph.getWallClockMs(), value);
   }
 }

@@ -35,6 +35,7 @@ public final class TimelineService {
 
   private final EventLoop loop;
   private final Directory directory;
+  private final PartitionHost host;
   private final PartitionQueries partitions;
   private final OwnerCalls calls;
   private final ScopeResolver scopes;
@@ -49,6 +50,7 @@ public final class TimelineService {
       PartitionHost host) {
     this.loop = loop;
     this.directory = directory;
+    this.host = host;
     partitions = new PartitionQueries(directory, client);
     calls = new OwnerCalls(self, directory, client, partitions, host);
     scopes = new ScopeResolver(loop, queries);
@@ -73,7 +75,10 @@ public final class TimelineService {
   }
 
   public CompletableFuture<EventPage> readEvents(EventQuery query) {
-    return runRequest(_ -> pollEvents(query, loop.getNowNs() + query.waitMs() * NS_PER_MS));
+    return runRequest(map -> {
+      EventFilters.checkTypes(query, map.getSettings(), host);
+      return pollEvents(query, loop.getNowNs() + query.waitMs() * NS_PER_MS);
+    });
   }
 
   private CompletableFuture<EventPage> pollEvents(EventQuery query, long deadlineNs) {

@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
+import io.tieline.engine.recording.EventRows;
 import io.tieline.engine.recording.Recording;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -64,7 +65,7 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     value.put("topology_version", topologyVersion);
     value.put("arrived_count", (long) edit.arrivals().size());
     value.put("departed_count", (long) edit.departures().size());
-    recording.appendEvent("topology_change", null, graph.getWallClockMs(), value);
+    recording.appendEvent(EventRows.TOPOLOGY_CHANGE_TYPE, null, graph.getWallClockMs(), value);
   }
 
   /** Call this on the edited graph. */
