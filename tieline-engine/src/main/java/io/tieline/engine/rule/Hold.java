@@ -134,6 +134,10 @@ final class Hold {
     return Math.max(0, provenMs - startMs - pausedMs);
   }
 
+  long getFirstWeightMargin() {
+    return samples.isEmpty() ? 0 : Math.max(0, samples.getFirst().weightMargin);
+  }
+
   boolean isPaused() {
     return paused;
   }

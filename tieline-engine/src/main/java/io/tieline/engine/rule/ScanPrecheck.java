@@ -9,10 +9,8 @@ import org.agrona.collections.IntArrayList;
  * new. It applies to a view that links only sources, which its rule's own partition has.
  */
 final class ScanPrecheck {
-  /**
-   * A scan rarely confirms a hold before this share of the live sources has reported since its end.
-   */
-  private static final int MIN_REPORTED_PERCENT = 90;
+  /** Sources differ in weight, so at most this share of them is expected to be unneeded. */
+  private static final double MAX_UNNEEDED_SHARE = 0.1;
 
   private ScanPrecheck() {}
 
@@ -20,8 +18,9 @@ final class ScanPrecheck {
    * Returns true only if no source is unproven, and too few have reported to confirm the hold.
    *
    * @param endMs the owner time of the hold's end; {@link Long#MAX_VALUE} if it has not elapsed
+   * @param marginShare the part of the value that the hold did not need at its start
    */
-  static boolean isScanRedundant(ActorGraph graph, Rule rule, long liveCount, long endMs) {
+  static boolean isScanRedundant(ActorGraph graph, Rule rule, long liveCount, long endMs, double marginShare) {
     int view = graph.getViews().findOwnedView(rule.view());
     if (view < 0 || !graph.getViews().getNode(view).inputs().isEmpty()) {
       return false;
@@ -37,6 +36,6 @@ final class ScanPrecheck {
       }
       reportedCount += sources.getActivityMs(handle) >= endMs ? 1 : 0;
     }
-    return 100 * reportedCount < MIN_REPORTED_PERCENT * liveCount;
+    return liveCount - reportedCount > Math.min(MAX_UNNEEDED_SHARE, marginShare) * liveCount;
   }
 }

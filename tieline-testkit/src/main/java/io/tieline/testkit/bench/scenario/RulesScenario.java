@@ -34,7 +34,7 @@ record RulesScenario() implements Scenario {
   private static final long RATING_VA_PER_METER = 20_000;
 
   private static final int SURGE_POWER_W = 30_000;
-  private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+  private static final Duration APPLY_TIME = Duration.ofSeconds(6);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @Override
@@ -61,9 +61,9 @@ record RulesScenario() implements Scenario {
       Duration duration = options.duration();
       long surgeMs =
           System.currentTimeMillis()
-              + SETTLING_TIME.multipliedBy(3).plus(duration.multipliedBy(2)).toMillis();
+              + duration.multipliedBy(4).plus(APPLY_TIME).toMillis();
       harness.getDriver().scheduleSurge(surgeMs, SURGE_POWER_W);
-      Thread.sleep(SETTLING_TIME);
+      Thread.sleep(duration);
       Measurement withoutRules = harness.measureWindow(duration);
       applyRule(harness, port);
       Thread.sleep(Math.max(0, surgeMs - duration.toMillis() - 2_000 - System.currentTimeMillis()));
