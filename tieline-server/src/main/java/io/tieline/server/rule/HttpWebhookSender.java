@@ -73,6 +73,9 @@ public final class HttpWebhookSender implements WebhookSender {
   /** {@link DateFormatter} throws on longer text. */
   private static final int MAX_DATE_LENGTH = 64;
 
+  /** From this many armed rule states on, a burst of commands must find compiled code. */
+  private static final int WARM_UP_RULE_COUNT = 500;
+
   private record Result(Delivery delivery, String failure, long retryAfterMs) {}
 
   private record Target(URI url, List<InetAddress> addresses) {}
@@ -94,6 +97,7 @@ public final class HttpWebhookSender implements WebhookSender {
   private final Map<String, InetAddress> firstAddresses = new ConcurrentHashMap<>();
 
   private @Nullable CompletableFuture<Vertx> vertx;
+  private long preparedCount;
 
   public HttpWebhookSender(Executor loop) {
     this.loop = loop;
@@ -101,7 +105,16 @@ public final class HttpWebhookSender implements WebhookSender {
 
   @Override
   public void prepareWebhook(Rule rule) {
-    getClient(rule);
+    CompletableFuture<Client> client = getClient(rule);
+    if (++preparedCount == WARM_UP_RULE_COUNT) {
+      client.thenAcceptAsync(this::warmUpClient, Thread::startVirtualThread);
+    }
+  }
+
+  private void warmUpClient(Client client) {
+    WebhookWarmUp.postSamples(
+        client.context.owner(),
+        (url, command) -> startPost(client, lookUpTarget(url), command, ""));
   }
 
   /** Creating a client takes too long for the loop. */
@@ -156,27 +169,23 @@ public final class HttpWebhookSender implements WebhookSender {
     getClient(rule)
         .thenCombine(
             resolveTarget(rule.webhookUrl()),
-            (client, target) -> {
-              CompletableFuture<Result> result = new CompletableFuture<>();
-              client.context.runOnContext(ignored ->
-                  Future.succeededFuture()
-                      .compose(started ->
-                          postCommand(
-                              client.agent,
-                              target.url,
-                              orderAddresses(target),
-                              0,
-                              command,
-                              rule.webhookSecret()))
-                      .onComplete(result::complete, result::completeExceptionally));
-              return result;
-            })
+            (client, target) -> startPost(client, target, command, rule.webhookSecret()))
         .thenCompose(result -> result)
         .exceptionally(failure -> createFailure(Delivery.NOT_DELIVERED, failure))
         .thenAcceptAsync(
             result ->
                 callback.completeAttempt(result.delivery, result.failure, result.retryAfterMs),
             loop);
+  }
+
+  private CompletableFuture<Result> startPost(Client client, Target target, Decision command, String secret) {
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    client.context.runOnContext(ignored ->
+        Future.succeededFuture()
+            .compose(started ->
+                postCommand(client.agent, target.url, orderAddresses(target), 0, command, secret))
+            .onComplete(result::complete, result::completeExceptionally));
+    return result;
   }
 
   /** Shares one look-up among the attempts of a second. */
