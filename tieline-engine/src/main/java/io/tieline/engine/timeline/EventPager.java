@@ -35,7 +35,7 @@ final class EventPager {
     cursor = EventCursor.decode(query.cursor(), query.newestFirst());
   }
 
-  CompletableFuture<EventPage> readPage(OwnerCalls calls, ClusterMap map, Scope scope) {
+  CompletableFuture<EventPage> readPage(OwnerCalls calls, ClusterMap map, Scope scope, long scanTimeNs) {
     int partitionCount = map.getSites().stream().mapToInt(site -> site.partitions().size()).sum();
     int share =
         Math.max(
@@ -46,7 +46,7 @@ final class EventPager {
             map,
             EventRead.METHOD,
             scope,
-            id -> EventRead.encodeRequest(request, cursor.positions().get(id)),
+            id -> EventRead.encodeRequest(request, scanTimeNs, cursor.positions().get(id)),
             (id, reply) -> replies.put(id, Reply.read(reply)))
         .thenApply(this::createPage);
   }

@@ -13,13 +13,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one partition's share of a page of events. */
+/** Reads one partition's share of a page of events. A sparse filter can get an empty page that has more. */
 final class EventRead implements EventScan.Visitor {
   static final OwnerCalls.Method METHOD =
       new OwnerCalls.Method("partition.events", false, EventRead::startRead);
-
-  /** About 100 ms. A sparse filter gets an empty page that has more. */
-  private static final int MAX_SCANNED_COUNT = 1 << 18;
 
   private static final int MAX_REPLY_BYTES = 256 << 10;
 
@@ -58,7 +55,6 @@ final class EventRead implements EventScan.Visitor {
   private final long[] typeKeys;
   private final long[] viewTypeKeys;
   private final WireWriter entries = new WireWriter();
-  private int scannedCount;
   private int matchCount;
 
   private EventRead(OwnedRecording recording, Scope scope, EventQuery query) {
@@ -73,14 +69,15 @@ final class EventRead implements EventScan.Visitor {
     return names.stream().mapToLong(EventRows::computeKey).toArray();
   }
 
-  static WireWriter encodeRequest(EventQuery query, @Nullable Position position) {
-    WireWriter request = query.write(new WireWriter());
+  static WireWriter encodeRequest(EventQuery query, long scanTimeNs, @Nullable Position position) {
+    WireWriter request = query.write(new WireWriter()).writeVarLong(scanTimeNs);
     return position == null ? request : position.write(request);
   }
 
   private static CompletableFuture<WireWriter> startRead(
       OwnedRecording recording, Scope scope, WireReader request) {
     EventQuery query = EventQuery.read(request);
+    long scanTimeNs = request.readVarLong();
     Position position = request.hasRemaining() ? Position.read(request) : null;
     Recording state = recording.graph().getRecording();
     int step = query.newestFirst() ? -1 : 1;
@@ -99,7 +96,7 @@ final class EventRead implements EventScan.Visitor {
     Position start = new Position(state.getLineage(), startNumber);
     EventRead read = new EventRead(recording, scope, query);
     return new EventScan(recording, startNumber + step, step, query.fromUnixMs(), read)
-        .start()
+        .start(recording.loop().getNowNs() + scanTimeNs)
         .thenApply(scan ->
             start
                 .write(new WireWriter())
@@ -111,9 +108,6 @@ final class EventRead implements EventScan.Visitor {
 
   @Override
   public boolean visitEvent(Rows rows, int row) {
-    if (scannedCount++ == MAX_SCANNED_COUNT) {
-      return false;
-    }
     long unixMs = EventRows.getUnixMs(rows, row);
     if (unixMs < query.fromUnixMs()
         || unixMs > query.toUnixMs()

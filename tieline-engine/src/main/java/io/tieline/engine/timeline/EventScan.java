@@ -33,6 +33,7 @@ final class EventScan {
   private final Rows rows = new Rows();
   private final CompletableFuture<EventScan> result = new CompletableFuture<>();
   private long nextNumber;
+  private long deadlineNs;
   private boolean stopped;
   private boolean gap;
 
@@ -66,7 +67,9 @@ final class EventScan {
     return gap;
   }
 
-  CompletableFuture<EventScan> start() {
+  /** The scan ends with the first job that finishes after {@code endNs}. */
+  CompletableFuture<EventScan> start(long endNs) {
+    deadlineNs = endNs;
     startNextJob(true);
     return result;
   }
@@ -104,7 +107,10 @@ final class EventScan {
   }
 
   private void runJob(Consumer<SegmentOpener> job) {
-    recording.queue().runSearch(job, this::startNextJob);
+    recording.queue().runSearch(job, succeeded -> {
+ stopped |= recording.loop().getNowNs() >= deadlineNs;
+ startNextJob(succeeded);
+});
   }
 
   private void readBatches() {

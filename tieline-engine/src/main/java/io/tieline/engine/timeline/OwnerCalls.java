@@ -9,6 +9,7 @@ import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
@@ -18,10 +19,12 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +36,7 @@ import java.util.function.IntFunction;
  * Sends a read to the owner of every partition, and runs such reads.
  *
  * <p>The first request goes to the node that answered last, or else to all replicas, with a short
- * timeout and only the digest of a large scope. A reply starts with the owner's name. If the owner
+ * timeout and only the digest of a large scope that this node has sent before. A reply starts with the owner's name. If the owner
  * lacks that scope, or the read is slow, it ends there, and the owner gets the whole request.
  */
 final class OwnerCalls {
@@ -55,12 +58,14 @@ final class OwnerCalls {
   /** One kind of read. A slow one may take longer than an unreachable site should delay it. */
   record Method(String name, boolean slow, Handler handler) {}
 
+  private final EventLoop loop;
   private final NodeInfo self;
   private final Directory directory;
   private final ControlClient client;
   private final PartitionQueries partitions;
   private final PartitionHost host;
   private final SequencedMap<Long, Scope> scopesByDigest = new LinkedHashMap<>();
+  private final SequencedSet<Long> sentDigests = new LinkedHashSet<>();
   private final ReadQueue queue;
 
   /** The node that last answered for each partition, by id. */
@@ -69,11 +74,13 @@ final class OwnerCalls {
   private int runningReadCount;
 
   OwnerCalls(
+      EventLoop loop,
       NodeInfo self,
       Directory directory,
       ControlClient client,
       PartitionQueries partitions,
       PartitionHost host) {
+    this.loop = loop;
     this.self = self;
     this.directory = directory;
     this.client = client;
@@ -95,6 +102,10 @@ final class OwnerCalls {
       IntFunction<WireWriter> requestFactory,
       BiConsumer<Integer, WireReader> onReply) {
     Set<String> unreachableSites = new TreeSet<>(scope.unreachableSites());
+    boolean includesKeys = !method.slow() && (scope.keys().length <= MAX_INLINE_KEY_COUNT || sentDigests.add(scope.digest()));
+    if (sentDigests.size() > MAX_CACHED_SCOPE_COUNT) {
+      sentDigests.removeFirst();
+    }
     List<CompletableFuture<Boolean>> calls = new ArrayList<>();
     for (SiteMap site : map.getSites()) {
       for (PartitionInfo partition :
@@ -111,7 +122,7 @@ final class OwnerCalls {
                   call.complete(true);
                 },
                 failure -> call.complete(unreachableSites.add(site.name())));
-        callOwner(map, method, id, scope, requestFactory.apply(id), callback);
+        callOwner(map, method, id, scope, includesKeys, requestFactory.apply(id), callback);
       }
     }
     return AdminClient.runForEach(calls, call -> call)
@@ -123,11 +134,10 @@ final class OwnerCalls {
       Method method,
       int id,
       Scope scope,
+      boolean includesKeys,
       WireWriter body,
       ControlCallback callback) {
-    WireWriter request =
-        encodeRequest(
-            id, scope, !method.slow() && scope.keys().length <= MAX_INLINE_KEY_COUNT, body);
+    WireWriter request = encodeRequest(id, scope, includesKeys, body);
     Consumer<WireReader> onReply =
         reply -> {
           NodeInfo owner = map.findNode(reply.readString());
@@ -200,7 +210,7 @@ final class OwnerCalls {
             Objects.requireNonNull(directory.getMap()).getHomeSite(id).name(),
             owner.getGraph(),
             Objects.requireNonNull(host.findHistory(id)),
-            queue);
+            queue, loop);
     CompletableFuture<WireWriter> read = method.handler().startRead(recording, scope, request);
     runningReadCount++;
     read.whenComplete((result, failure) -> {

@@ -40,7 +40,7 @@ final class ReportRead implements EventScan.Visitor {
         recording.graph().getRecording().getEvents().computeRetainedFromMs(recording.getCatalog());
     read.addOpenPeriods(recording.graph());
     return new EventScan(recording, 1, 1, read.request.fromUnixMs(), read)
-        .start()
+        .start(Long.MAX_VALUE)
         .thenApply(_ -> read.report.write(new WireWriter()));
   }
 

@@ -30,6 +30,11 @@ import java.util.function.Function;
  */
 public final class TimelineService {
   private static final long POLL_INTERVAL_NS = 250_000_000;
+
+  /** A page's time for finding the views below its view, and then for scanning at the owners. */
+  private static final long SCAN_TIME_NS = 120_000_000;
+
+  private static final long MIN_SCAN_TIME_NS = 20_000_000;
   private static final long NS_PER_MS = 1_000_000;
   private static final int MAX_RUNNING_COUNT = 512;
 
@@ -52,7 +57,7 @@ public final class TimelineService {
     this.directory = directory;
     this.host = host;
     partitions = new PartitionQueries(directory, client);
-    calls = new OwnerCalls(self, directory, client, partitions, host);
+    calls = new OwnerCalls(loop, self, directory, client, partitions, host);
     scopes = new ScopeResolver(loop, queries);
   }
 
@@ -84,9 +89,10 @@ public final class TimelineService {
   private CompletableFuture<EventPage> pollEvents(EventQuery query, long deadlineNs) {
     ClusterMap map = getMap();
     EventPager pager = new EventPager(query);
+    long scanEndNs = loop.getNowNs() + SCAN_TIME_NS;
     return scopes
         .resolveScope(map, query.view())
-        .thenCompose(scope -> pager.readPage(calls, map, scope))
+        .thenCompose(scope -> pager.readPage(calls, map, scope, Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs())))
         .thenCompose(page -> {
           if (!page.events().isEmpty()
               || page.hasMore()
