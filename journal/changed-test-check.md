@@ -10,7 +10,7 @@ No change was found to hide a bug of the product. Two leave a promise with less 
 | Change | Finding | Remedy |
 |---|---|---|
 | `SETTLING_NS` from 14 to 47 s | The value follows from the 30 s probation, but a `ground-truth` run lasts at most 47 s. A meter that may need a probation therefore never has to be live again: no meter reached the bound in the 400 seeds from 1000, and all of them pass with a probation that never ends. 42 cases of `CurrentEventTest` and `AmbiguousReadingTest` catch that bug, outside the simulator's random faults | Run some seeds for 50 s after the heal, and plant that bug |
-| No `OWN_RESTORE` check of the first command after a rollback | The oracle cannot know the lost shed, but the rule for a missing record needs none. `closed-loop` has no rollback, so no seed checks it. One case of `OwnRestoreTest` catches a planted bug there | Add a site rollback to `closed-loop` |
+| No `OWN_RESTORE` check of the first command after a rollback | The oracle cannot know the lost shed, but the rule for a missing record needs none. `closed-loop` has no rollback, so no seed checks it. One case of `OwnRestoreTest` catches a planted bug there | Done: `closed-loop` ends with a rollback. In clusters of one site it gave `FALSE_RESTORED` in 6 of 100 seeds, because nothing witnesses the loss; docs/rules.md states that, and only clusters with several sites get the fault |
 
 ## Justified
 
@@ -65,5 +65,5 @@ Not tried on real processes: a takeover whose standby lacks segments, and an own
 | `RecordedStormTest`, `EventLogTest` | A bound from the delivery delay replaces a tolerance of 6%; waits 5 s for expiry |
 | `SingleSiteForkTest`, `HistoryTransferTest.aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice` | New tests of outcomes that replace known issues |
 | `ConflictMergeTest`, `RolledBackChangeTest`, `CheckpointTest`, `SalvageTest`, `LinkFaultTest`, `LinkMemoryTest`, `test_closed_loop.py` | Changed set-up, with the same assertions |
-| The closed-loop workload | Its hanging webhook times out, and its operator arms after a refused rename. It still has no rollback |
+| The closed-loop workload | Its hanging webhook times out, and its operator arms after a refused rename. |
 | `SnapshotCodecTest.nullsAddOneBitToAColumn` | The same bound, after the array's new header of 11 bytes |

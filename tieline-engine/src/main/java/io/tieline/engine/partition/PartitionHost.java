@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.history.PartitionHistory;
+import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.InputList;
@@ -280,6 +281,11 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
    */
   public String findTopologyProblem(int partitionId) {
     return findOwnedState(partitionId) == null ? "" : topologyProblemFinder.apply(partitionId);
+  }
+
+  @Override
+  public List<SiteLink> listSiteLinks(int partitionId) {
+    return Objects.requireNonNull(findOwnedState(partitionId)).getChange().getSiteLinks();
   }
 
   /** Returns the state of a partition that this node owns; otherwise null. */

@@ -20,6 +20,10 @@ public record QueryRequest(
   /** Collects {@link QueryPage#streamViewKeys} instead of matches. */
   public static final QueryRequest VIEW_KEYS = new QueryRequest("", List.of(), "", Rank.START, 1);
 
+  /** Also collects the views of other sites that link a visited one. */
+  public static final QueryRequest SPANNING_VIEW_KEYS =
+      new QueryRequest("", List.of(), "", Rank.START, 2);
+
   WireWriter write(WireWriter output) {
     output.writeString(name).writeList(columnNames, WireWriter::writeString).writeString(search);
     return after.write(output).writeVarLong(limit - 1);

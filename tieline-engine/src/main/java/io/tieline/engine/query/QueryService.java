@@ -1,7 +1,6 @@
 package io.tieline.engine.query;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.api.ViewDefinition;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.explain.Explanation;
@@ -22,8 +21,8 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -80,7 +79,7 @@ public final class QueryService {
       Consumer<QueryPage> onPage,
       Consumer<Explanation> onFailure) {
     Execution execution = new Execution(request, TIMEOUT_NS);
-    List<PinnedView> localViews = listLocalViews(map, view);
+    List<PinnedView> localViews = map.listLocalViews(view);
     if (localViews.isEmpty()) {
       partitions.findPartition(
           view, id -> execution.askViewOwner(map, id, view).thenAccept(onPage), onFailure);
@@ -98,20 +97,6 @@ public final class QueryService {
             onPage.accept(page);
           });
     }
-  }
-
-  private static List<PinnedView> listLocalViews(ClusterMap map, ActorAddress view) {
-    PinnedView pinned = map.findPinnedView(view);
-    List<String> names =
-        pinned == null
-            ? List.of()
-            : pinned.attributes().getOrDefault(ViewDefinition.LOCAL_VIEWS, List.of());
-    List<PinnedView> localViews =
-        map.getSites().stream()
-            .flatMap(site -> site.pinnedViews().stream())
-            .filter(local -> !names.isEmpty() && names.contains(local.address().toString()))
-            .toList();
-    return localViews.size() == names.size() ? localViews : List.of();
   }
 
   private void handleRequest(WireReader input, ControlCallback reply) {
@@ -157,8 +142,8 @@ public final class QueryService {
         throw new AdminException("not a confirmed owner, or the query timed out in the queue");
       }
       GraphWalk.Visitor scan =
-          request.equals(QueryRequest.VIEW_KEYS)
-              ? new ViewKeyScan(owner.getGraph().getViews(), page)
+          request.equals(QueryRequest.VIEW_KEYS) || request.equals(QueryRequest.SPANNING_VIEW_KEYS)
+              ? new ViewKeyScan(owner.getGraph().getViews(), page, new HashSet<>())
               : new QueryScan(
                   partitionId, owner.getGraph(), request, page, scope == Scope.PARTITION);
       GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
@@ -176,6 +161,9 @@ public final class QueryService {
           .thenApply(complete -> {
             if (scan instanceof QueryScan queryScan) {
               queryScan.flushMatchCount();
+            } else if (scan instanceof ViewKeyScan keyScan
+                && request.equals(QueryRequest.SPANNING_VIEW_KEYS)) {
+              keyScan.addParents(host.listSiteLinks(partitionId));
             }
             // An edit in place can be activated between two slices.
             recordTopology(partitionId);
@@ -189,10 +177,7 @@ public final class QueryService {
     }
 
     private List<ActorAddress> listLinkedInputs(int partitionId, List<ActorAddress> parents) {
-      return Objects.requireNonNull(host.findOwnedState(partitionId))
-          .getChange()
-          .getSiteLinks()
-          .stream()
+      return host.listSiteLinks(partitionId).stream()
           .filter(link -> parents.contains(link.parent()))
           .map(SiteLink::input)
           .toList();

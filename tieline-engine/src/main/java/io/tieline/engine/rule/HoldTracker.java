@@ -196,7 +196,8 @@ final class HoldTracker {
             rule,
             view.row[RowLayout.SOURCE_COUNT] - view.row[RowLayout.HELD_COUNT],
             overdueMs < 0 ? Long.MAX_VALUE : nowMs - view.freshness.ageMs() - overdueMs,
- hold.getFirstWeightMargin() / Math.max(1, Math.abs((double) condition.getLiveValue(view.row))));
+            hold.getFirstWeightMargin()
+                / Math.max(1, Math.abs((double) condition.getLiveValue(view.row))));
   }
 
   /** Returns whether a scan has confirmed the hold, which then waits only for a proof. */

@@ -39,6 +39,7 @@ public final class RuleEvaluator {
   private final RuleScheduler scheduler;
   private final PolicyReplicator replicator;
   private final Timer timer;
+  private final boolean hasInheritedRules;
   private final Map<RuleKey, RuleWatch> watches = new LinkedHashMap<>();
 
   /** Those whose watch may be missing or outdated. An outdated one decides nothing. */
@@ -52,6 +53,7 @@ public final class RuleEvaluator {
     this.context = context;
     this.book = book;
     loop = context.loop();
+    hasInheritedRules = predecessor == null ? book.rules.size() > 0 : predecessor.hasInheritedRules;
     replicator = new PolicyReplicator(context, book);
     if (predecessor == null || !predecessor.replicator.isPolicyCurrent()) {
       replicator.checkForLostInhibits();
@@ -159,6 +161,16 @@ public final class RuleEvaluator {
     return Stream.concat(book.getRules().stream(), book.listArrivingRules().stream())
         .filter(state -> state.isAwaitingRestore() && state.getCommandRule().armed())
         .count();
+  }
+
+  /**
+   * Returns whether all voters have just restarted. If their disks were old, other sites have yet
+   * to report the versions and inhibits that the partition lacks.
+   */
+  boolean mayHaveUndetectedLoss() {
+    long restartMs = context.owner().getGraph().getSources().getLastRestartMs();
+    return hasInheritedRules
+        && context.owner().getTimeMs() < restartMs + context.getSettings().staleAfterMs();
   }
 
   public int countInhibits() {

@@ -1,5 +1,6 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.runtime.Role;
@@ -7,6 +8,7 @@ import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ public final class RuleMethods {
     @Nullable RuleEvaluator findProvenRuleEvaluator(int partitionId);
 
     PartitionCoverage createCoverage(int partitionId);
+
+    /** The node must own the partition. */
+    List<SiteLink> listSiteLinks(int partitionId);
 
     void submitCommand(int partitionId, byte[] command, ControlCallback reply);
   }
@@ -50,7 +55,11 @@ public final class RuleMethods {
     methods.registerMethod(
         ViewLister.LIST_METHOD,
         Role.ADMIN,
-        (rules, request) -> ViewLister.answerRequest(rules.context.owner().getGraph(), request));
+        (rules, request) ->
+            ViewLister.answerRequest(
+                rules.context.owner().getGraph(),
+                host.listSiteLinks(rules.context.replica().getGroupId()),
+                request));
     server.register(
         RuleOperations.LOG_METHOD,
         Role.ADMIN,
@@ -72,7 +81,12 @@ public final class RuleMethods {
   }
 
   private WireWriter writeCoverage(RuleEvaluator rules) {
-    return host.createCoverage(rules.context.replica().getGroupId()).write(new WireWriter());
+    int partitionId = rules.context.replica().getGroupId();
+    PartitionCoverage coverage = host.createCoverage(partitionId);
+    if (rules.mayHaveUndetectedLoss()) {
+      coverage.markOutdated(partitionId);
+    }
+    return coverage.write(new WireWriter());
   }
 
   private void registerMethod(

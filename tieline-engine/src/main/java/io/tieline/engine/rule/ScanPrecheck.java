@@ -20,7 +20,8 @@ final class ScanPrecheck {
    * @param endMs the owner time of the hold's end; {@link Long#MAX_VALUE} if it has not elapsed
    * @param marginShare the part of the value that the hold did not need at its start
    */
-  static boolean isScanRedundant(ActorGraph graph, Rule rule, long liveCount, long endMs, double marginShare) {
+  static boolean isScanRedundant(
+      ActorGraph graph, Rule rule, long liveCount, long endMs, double marginShare) {
     int view = graph.getViews().findOwnedView(rule.view());
     if (view < 0 || !graph.getViews().getNode(view).inputs().isEmpty()) {
       return false;

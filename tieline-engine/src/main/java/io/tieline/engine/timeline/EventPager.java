@@ -35,7 +35,8 @@ final class EventPager {
     cursor = EventCursor.decode(query.cursor(), query.newestFirst());
   }
 
-  CompletableFuture<EventPage> readPage(OwnerCalls calls, ClusterMap map, Scope scope, long scanTimeNs) {
+  CompletableFuture<EventPage> readPage(
+      OwnerCalls calls, ClusterMap map, Scope scope, long scanTimeNs) {
     int partitionCount = map.getSites().stream().mapToInt(site -> site.partitions().size()).sum();
     int share =
         Math.max(

@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one partition's share of a page of events. A sparse filter can get an empty page that has more. */
+/**
+ * Reads one partition's share of a page of events. A sparse filter can get an empty page that has
+ * more.
+ */
 final class EventRead implements EventScan.Visitor {
   static final OwnerCalls.Method METHOD =
       new OwnerCalls.Method("partition.events", false, EventRead::startRead);

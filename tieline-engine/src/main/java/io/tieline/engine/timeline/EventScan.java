@@ -107,10 +107,14 @@ final class EventScan {
   }
 
   private void runJob(Consumer<SegmentOpener> job) {
-    recording.queue().runSearch(job, succeeded -> {
- stopped |= recording.loop().getNowNs() >= deadlineNs;
- startNextJob(succeeded);
-});
+    recording
+        .queue()
+        .runSearch(
+            job,
+            succeeded -> {
+              stopped |= recording.loop().getNowNs() >= deadlineNs;
+              startNextJob(succeeded);
+            });
   }
 
   private void readBatches() {

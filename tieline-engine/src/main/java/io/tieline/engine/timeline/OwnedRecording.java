@@ -7,7 +7,12 @@ import io.tieline.store.SegmentCatalog;
 
 /** What an owner reads for one request. The graph is valid only until the first job starts. */
 record OwnedRecording(
-    int partitionId, String site, ActorGraph graph, PartitionHistory history, ReadQueue queue, EventLoop loop) {
+    int partitionId,
+    String site,
+    ActorGraph graph,
+    PartitionHistory history,
+    ReadQueue queue,
+    EventLoop loop) {
   SegmentCatalog getCatalog() {
     return graph.getSources().getHistory().getCatalog();
   }

@@ -36,8 +36,9 @@ import java.util.function.IntFunction;
  * Sends a read to the owner of every partition, and runs such reads.
  *
  * <p>The first request goes to the node that answered last, or else to all replicas, with a short
- * timeout and only the digest of a large scope that this node has sent before. A reply starts with the owner's name. If the owner
- * lacks that scope, or the read is slow, it ends there, and the owner gets the whole request.
+ * timeout and only the digest of a large scope that this node has sent before. A reply starts with
+ * the owner's name. If the owner lacks that scope, or the read is slow, it ends there, and the
+ * owner gets the whole request.
  */
 final class OwnerCalls {
   private static final long TIMEOUT_NS = 1_200_000_000L;
@@ -102,7 +103,9 @@ final class OwnerCalls {
       IntFunction<WireWriter> requestFactory,
       BiConsumer<Integer, WireReader> onReply) {
     Set<String> unreachableSites = new TreeSet<>(scope.unreachableSites());
-    boolean includesKeys = !method.slow() && (scope.keys().length <= MAX_INLINE_KEY_COUNT || sentDigests.add(scope.digest()));
+    boolean includesKeys =
+        !method.slow()
+            && (scope.keys().length <= MAX_INLINE_KEY_COUNT || sentDigests.add(scope.digest()));
     if (sentDigests.size() > MAX_CACHED_SCOPE_COUNT) {
       sentDigests.removeFirst();
     }
@@ -210,7 +213,8 @@ final class OwnerCalls {
             Objects.requireNonNull(directory.getMap()).getHomeSite(id).name(),
             owner.getGraph(),
             Objects.requireNonNull(host.findHistory(id)),
-            queue, loop);
+            queue,
+            loop);
     CompletableFuture<WireWriter> read = method.handler().startRead(recording, scope, request);
     runningReadCount++;
     read.whenComplete((result, failure) -> {

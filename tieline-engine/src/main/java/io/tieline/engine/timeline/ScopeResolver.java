@@ -45,7 +45,10 @@ final class ScopeResolver {
     CompletableFuture<Scope> result = new CompletableFuture<>();
     queries.queryView(
         map,
-        QueryRequest.VIEW_KEYS,
+        // A view that spans sites is in no local view.
+        map.listLocalViews(address).isEmpty()
+            ? QueryRequest.VIEW_KEYS
+            : QueryRequest.SPANNING_VIEW_KEYS,
         address,
         page -> result.complete(cacheScope(map, address, page)),
         failure -> result.completeExceptionally(new ActorLookupException(address, failure)));

@@ -92,7 +92,9 @@ public final class TimelineService {
     long scanEndNs = loop.getNowNs() + SCAN_TIME_NS;
     return scopes
         .resolveScope(map, query.view())
-        .thenCompose(scope -> pager.readPage(calls, map, scope, Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs())))
+        .thenCompose(scope ->
+            pager.readPage(
+                calls, map, scope, Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs())))
         .thenCompose(page -> {
           if (!page.events().isEmpty()
               || page.hasMore()

@@ -1,6 +1,7 @@
 package io.tieline.protocol.cluster;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ViewDefinition;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -142,5 +143,20 @@ public final class ClusterMap {
 
   public @Nullable PinnedView findPinnedView(ActorAddress address) {
     return pinnedViews.get(address);
+  }
+
+  /** Returns the {@link ViewDefinition#LOCAL_VIEWS} of {@code view}; empty unless it has all. */
+  public List<PinnedView> listLocalViews(ActorAddress view) {
+    PinnedView pinned = findPinnedView(view);
+    List<String> names =
+        pinned == null
+            ? List.of()
+            : pinned.attributes().getOrDefault(ViewDefinition.LOCAL_VIEWS, List.of());
+    List<PinnedView> localViews =
+        getSites().stream()
+            .flatMap(site -> site.pinnedViews().stream())
+            .filter(local -> !names.isEmpty() && names.contains(local.address().toString()))
+            .toList();
+    return localViews.size() == names.size() ? localViews : List.of();
   }
 }

@@ -178,7 +178,8 @@ public final class HttpWebhookSender implements WebhookSender {
             loop);
   }
 
-  private CompletableFuture<Result> startPost(Client client, Target target, Decision command, String secret) {
+  private CompletableFuture<Result> startPost(
+      Client client, Target target, Decision command, String secret) {
     CompletableFuture<Result> result = new CompletableFuture<>();
     client.context.runOnContext(ignored ->
         Future.succeededFuture()

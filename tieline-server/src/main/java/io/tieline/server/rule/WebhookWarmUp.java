@@ -25,7 +25,8 @@ final class WebhookWarmUp {
           1,
           "sample",
           Action.SHED,
-          new Decision.Evidence(ActorAddress.parse("view/sample"), 1, ViewStatus.FRESH, 0, "value", 1),
+          new Decision.Evidence(
+              ActorAddress.parse("view/sample"), 1, ViewStatus.FRESH, 0, "value", 1),
           Decision.Justification.createForCondition(0, 1),
           0,
           0,
@@ -38,9 +39,12 @@ final class WebhookWarmUp {
   /** Blocks for some seconds. {@code sender} posts a command to a URL. */
   static void postSamples(Vertx vertx, BiFunction<String, Decision, CompletableFuture<?>> sender) {
     HttpServer server =
-        vertx.createHttpServer().requestHandler(request -> request.endHandler(_ -> request.response().end()));
+        vertx
+            .createHttpServer()
+            .requestHandler(request -> request.endHandler(_ -> request.response().end()));
     try {
-      int port = server.listen(0, HOST).toCompletionStage().toCompletableFuture().join().actualPort();
+      int port =
+          server.listen(0, HOST).toCompletionStage().toCompletableFuture().join().actualPort();
       for (int count = 0; count < SAMPLE_COUNT; count++) {
         sender.apply("http://" + HOST + ":" + port + "/", SAMPLE).join();
         LockSupport.parkNanos(INTERVAL_NS);

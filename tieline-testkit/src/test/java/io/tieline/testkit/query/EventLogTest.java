@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.rule.Restoration;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.timeline.Report;
 import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.protocol.event.EventPage;
@@ -61,6 +65,42 @@ class EventLogTest {
         .isBetween(30_000L, 35_000L);
     assertThat(computeReport(fixture).unknownSourceMs).isBetween(20 * 30_000L, 20 * 35_000L);
     assertThat(follower.gapCount).isZero();
+  }
+
+  /** A region links no substation, and S2 is in none of its local views. */
+  @Test
+  void aRegionsRulesAndEventsIncludeItsSubstations() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    Rule rule =
+        new Rule(
+            "rule",
+            ActorAddress.parse("substation/*"),
+            "meter_count",
+            1,
+            0,
+            0,
+            false,
+            "",
+            5_000,
+            Rule.DEFAULT_MAX_HELD_PERCENT,
+            Rule.DEFAULT_MAX_CLOCK_LAG_MS,
+            "",
+            false,
+            Rule.DEFAULT_RESTORE_AFTER_MS,
+            0,
+            Restoration.createDefault(0),
+            "",
+            ActorAddress.parse("region/R"));
+    fixture.cluster.waitForResult(
+        new RuleAdministration(fixture.cluster.createAdminClient("a"), fixture.getMap())
+            .replaceRules(List.of(rule)));
+    fixture.runForMs(10_000);
+    EventQuery decisions = EventQuery.ALL.withTypes(List.of("decision"));
+
+    assertThat(describeEvents(readPage(fixture, decisions.withView("region/R")).events()))
+        .containsExactlyInAnyOrder(
+            "decision substation/S0", "decision substation/S1", "decision substation/S2");
+    assertThat(readPage(fixture, decisions.withView("transformer/T2")).events()).isEmpty();
   }
 
   @Test

@@ -2,9 +2,14 @@ package io.tieline.testkit.rule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleStatus.Reason;
 import io.tieline.testkit.issue.KnownIssue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +42,33 @@ final class RuleFaultTest {
     assertThat(emptyCount).isPositive();
     fixture.runFor(3_000);
     assertThat(listRules().rules()).hasSize(1);
+  }
+
+  @Test
+  void aCompleteListNeverShowsALostShedAsRestored() {
+    RuleFixture.Gateway gateway = fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule("transformer/T3", 0);
+    fixture.runFor(1_000);
+    var images = fixture.captureImages("b");
+    gateway.powerW = 200;
+    fixture.waitForCommand();
+    gateway.running = false;
+    fixture.runFor(1_000);
+    fixture.rollBackSite("b", images);
+    RuleAdministration administration =
+        new RuleAdministration(
+            fixture.cluster.createAdminClient("b"), fixture.cluster.getNewestMap("a"));
+    List<CompletableFuture<RuleList>> lists = new ArrayList<>();
+    for (int poll = 0; poll < 600; poll++) {
+      lists.add(administration.listRules());
+      fixture.runFor(5);
+    }
+    assertThat(
+            lists.stream()
+                .map(fixture.cluster::waitForResult)
+                .filter(list -> list.unreachableSites().isEmpty()))
+        .isNotEmpty()
+        .allMatch(list -> list.rules().getFirst().command().state() == Action.NONE);
   }
 
   /** Each change of owner pauses the hold, and pauses that total over 2 s reset it. */

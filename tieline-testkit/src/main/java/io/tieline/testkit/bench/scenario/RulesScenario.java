@@ -60,8 +60,7 @@ record RulesScenario() implements Scenario {
               .actualPort();
       Duration duration = options.duration();
       long surgeMs =
-          System.currentTimeMillis()
-              + duration.multipliedBy(4).plus(APPLY_TIME).toMillis();
+          System.currentTimeMillis() + duration.multipliedBy(4).plus(APPLY_TIME).toMillis();
       harness.getDriver().scheduleSurge(surgeMs, SURGE_POWER_W);
       Thread.sleep(duration);
       Measurement withoutRules = harness.measureWindow(duration);

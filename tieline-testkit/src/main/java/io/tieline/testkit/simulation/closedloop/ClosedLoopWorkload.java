@@ -11,9 +11,11 @@ import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.closedloop.Breaker.Behavior;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.fault.SiteFaults;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -189,11 +191,36 @@ public final class ClosedLoopWorkload {
     cluster.waitForResult(operator.stopOperations());
     inhibitor.releaseAll();
     cluster.waitForResult(operator.applyRule(true));
-    long timeoutNs =
-        Disruptions.RECOVERY_NS + silentAfterNs + MAX_DELAY_NS + operator.holdMs * NS_PER_MS;
-    waitForBreaker(false, timeoutNs + operator.restoreAfterMs * NS_PER_MS);
-    grid.setHighDemand(true);
-    waitForBreaker(true, timeoutNs);
+    switchBreaker(false);
+    switchBreaker(true);
+    checkDeliveries();
+  }
+
+  /**
+   * Follows {@link #checkProgress}. A site returns to disks from before a change of the demand, and
+   * so may lose the shed or the restore that the change caused.
+   */
+  public void checkRollback(SiteFaults faults) {
+    boolean losesShed = random.nextBoolean();
+    switchBreaker(!losesShed);
+    long durationNs = random.nextLong(1_000, 12_000) * NS_PER_MS;
+    List<String> sites = cluster.listSites();
+    faults.rollBackSite(sites.get(random.nextInt(sites.size())), durationNs, () -> {});
+    grid.setHighDemand(losesShed);
+    world.runFor(durationNs + silentAfterNs + MAX_DELAY_NS + random.nextLong(10_000) * NS_PER_MS);
+    switchBreaker(false);
+    switchBreaker(true);
+    checkDeliveries();
+  }
+
+  private void switchBreaker(boolean open) {
+    long timeoutMs = operator.holdMs + (open ? 0 : operator.restoreAfterMs);
+    grid.setHighDemand(open);
+    waitForBreaker(
+        open, Disruptions.RECOVERY_NS + silentAfterNs + MAX_DELAY_NS + timeoutMs * NS_PER_MS);
+  }
+
+  private void checkDeliveries() {
     cluster
         .waitForResult(operator.createAdministration().readAudit(1_000))
         .decisions()
