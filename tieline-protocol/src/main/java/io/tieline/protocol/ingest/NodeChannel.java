@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class NodeChannel implements ConnectionListener {
   private static final long DIAL_INTERVAL_NS = 200_000_000L;
   private static final long SILENCE_TIMEOUT_NS = 1_500_000_000L;
+
+  /** Covers two keep-alive intervals of a node whose frames wait in its queue. */
+  private static final long SLOW_NODE_SILENCE_NS = 1_000_000_000L;
+
   private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
   private static final long MAX_QUEUED_BYTES = 2 << 20;
 
@@ -38,6 +42,9 @@ final class NodeChannel implements ConnectionListener {
   private long nextDialNs;
   private long lastUseNs;
   private boolean timedOut;
+
+  /** The node counts as responsive until this time. */
+  private long responsiveUntilNs;
 
   /** Since when a frame from the node is due; 0 if none is. */
   private long silentSinceNs;
@@ -89,6 +96,14 @@ final class NodeChannel implements ConnectionListener {
     frame.reset();
   }
 
+  /**
+   * Returns whether the node has sent a frame recently. After a late frame, a longer silence is
+   * expected.
+   */
+  boolean isResponsive() {
+    return connection != null && loop.getNowNs() < responsiveUntilNs;
+  }
+
   /** Closes a silent connection, and returns whether the channel is unused. */
   boolean checkTimeouts() {
     long nowNs = loop.getNowNs();
@@ -129,6 +144,12 @@ final class NodeChannel implements ConnectionListener {
 
   @Override
   public void onFrame(Connection source, WireReader input) {
+    long nowNs = loop.getNowNs();
+    boolean isLate = silentSinceNs != 0 && nowNs - silentSinceNs >= OwnerRoute.SEARCH_DELAY_NS;
+    responsiveUntilNs =
+        Math.max(
+            responsiveUntilNs,
+            nowNs + (isLate ? SLOW_NODE_SILENCE_NS : OwnerRoute.SEARCH_DELAY_NS));
     while (input.hasRemaining() && source == connection) {
       IngestMessage type = IngestMessage.readType(input);
       unansweredCount -= type.isBatchReply() ? 1 : 0;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the search goes on. Across sites that saves the feed's proof a round trip.
  */
 final class OwnerRoute {
-  private static final long SEARCH_DELAY_NS = 150_000_000L;
+  static final long SEARCH_DELAY_NS = 150_000_000L;
   private static final long QUERY_INTERVAL_NS = 400_000_000L;
   private static final long MIN_SEARCH_INTERVAL_NS = 25_000_000L;
   static final long STALL_DELAY_NS = 600_000_000L;
@@ -72,6 +72,11 @@ final class OwnerRoute {
   /** Returns whether the owner has made no progress for longer than a failover takes. */
   boolean isStalled() {
     return hasWaited(STALL_DELAY_NS);
+  }
+
+  /** Returns whether the presumed owner sends frames, however late, and has not refused. */
+  boolean hasResponsiveOwner() {
+    return usable && !unconfirmed && channel != null && channel.isResponsive();
   }
 
   /** Returns whether a scan of {@code eventCount} waiting events for moved sources is due. */

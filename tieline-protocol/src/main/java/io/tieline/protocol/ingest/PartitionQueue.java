@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a router has for one partition. Batches go to one node at a time, current ones
@@ -78,7 +79,6 @@ final class PartitionQueue {
   private long currentResumeNs;
   private long backfillResumeNs;
   private long backfillPauseNs;
-  private long backfillAnswerNs = Long.MIN_VALUE / 2;
   private long activeUntilNs;
   private long nextSealNs;
 
@@ -160,11 +160,15 @@ final class PartitionQueue {
     addBufferedEvents(-batch.getCount(), batch.isBackfill());
   }
 
-  /** While the owner is slow or unknown, looks for waiting events whose source has moved. */
+  /**
+   * While the owner is silent or unknown, looks for waiting events whose source has moved. An owner
+   * that is only slow reports those itself, and the look-ups would sustain its overload.
+   */
   void verifyRoutes(boolean routesChanged) {
     if (bufferedCount > 0
         && route.isSearching()
-        && (routesChanged || route.tryStartVerification(bufferedCount))) {
+        && (routesChanged
+            || (!route.hasResponsiveOwner() && route.tryStartVerification(bufferedCount)))) {
       Set<Lane> lanes = new LinkedHashSet<>();
       sentBatches.values().forEach(batch -> lanes.add(batch.lane()));
       waitingBatches.forEach(batch -> lanes.add(batch.lane()));
@@ -232,13 +236,15 @@ final class PartitionQueue {
         || route.needsSearch();
   }
 
-  /** Returns whether backfill is queued up for an owner that answers. */
+  /** Returns whether batches of either kind are queued up for an owner that answers. */
   boolean isBackfillCongested() {
-    Batch batch = waitingBatches.peek();
-    return batch != null
-        && batch.isBackfill()
-        && router.loop.getNowNs() - batch.oldestNs() > MAX_BACKFILL_DELAY_NS
-        && router.loop.getNowNs() - backfillAnswerNs < MAX_BACKFILL_PAUSE_NS;
+    return (!route.isStalled() || route.hasResponsiveOwner())
+        && (isDelayed(waitingBatches.peek())
+            || (!sentBatches.isEmpty() && isDelayed(sentBatches.values().iterator().next())));
+  }
+
+  private boolean isDelayed(@Nullable Batch batch) {
+    return batch != null && router.loop.getNowNs() - batch.oldestNs() > MAX_BACKFILL_DELAY_NS;
   }
 
   boolean isActive() {
@@ -407,7 +413,6 @@ final class PartitionQueue {
       window.onApplied(batch.getCount(), bufferedCount, router.loop.getNowNs());
       if (batch.isBackfill()) {
         backfillPauseNs /= 2;
-        backfillAnswerNs = router.loop.getNowNs();
       }
       if (!waitingBatches.isEmpty() || !openLanes.isEmpty()) {
         router.scheduleFlush(this);
@@ -449,7 +454,6 @@ final class PartitionQueue {
 
   private void pauseBackfill() {
     long nowNs = router.loop.getNowNs();
-    backfillAnswerNs = nowNs;
     if (nowNs >= backfillResumeNs) {
       backfillPauseNs =
           Math.min(Math.max(2 * backfillPauseNs, REFUSAL_PAUSE_NS), MAX_BACKFILL_PAUSE_NS);

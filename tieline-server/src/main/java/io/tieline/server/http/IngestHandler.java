@@ -88,6 +88,7 @@ final class IngestHandler {
   private final Map<EventSchema, EventLayout> layouts = new HashMap<>();
   private final BodyReader bodies;
   private final EventBufferPool buffers = new EventBufferPool();
+  private int openBackfillCount;
   private volatile long startupEndNs = Long.MAX_VALUE;
 
   IngestHandler(NodeBridge node, IngestRouter router, ServerMetrics metrics) {
@@ -111,7 +112,8 @@ final class IngestHandler {
         request,
         body -> {
           RequestGuard.repeatCheck(request);
-          if (submission.backfill() && router.isBackfillCongested()) {
+          // One request is always admitted, so that backfill ends on a slow cluster too.
+          if (submission.backfill() && openBackfillCount > 0 && router.isBackfillCongested()) {
             throw new HttpProblem(
                 503,
                 "overloaded",
@@ -280,19 +282,24 @@ final class IngestHandler {
         Math.max(
             nowNs + MIN_OWNER_TIMEOUT_NS,
             startNs + (startNs < startupEndNs ? STARTUP_OWNER_TIMEOUT_NS : OWNER_TIMEOUT_NS));
-    return node.callNode(
-        (ownerDeadlineNs + (submission.feedToken() == null ? NODE_GRACE_NS : FEED_GRACE_NS) - nowNs)
-            / NS_PER_MS,
-        reply ->
-            router.submit(
-                new IngestRequest(
-                    submission.typeIndex(),
-                    events.getValidEvents(),
-                    submission.feed(),
-                    submission.backfill(),
-                    submission.feedToken(),
-                    ownerDeadlineNs - node.getLoop().getNowNs()),
-                reply));
+    int backfillCount = submission.backfill() ? 1 : 0;
+    openBackfillCount += backfillCount;
+    return node.<IngestReply>callNode(
+            (ownerDeadlineNs
+                    + (submission.feedToken() == null ? NODE_GRACE_NS : FEED_GRACE_NS)
+                    - nowNs)
+                / NS_PER_MS,
+            reply ->
+                router.submit(
+                    new IngestRequest(
+                        submission.typeIndex(),
+                        events.getValidEvents(),
+                        submission.feed(),
+                        submission.backfill(),
+                        submission.feedToken(),
+                        ownerDeadlineNs - node.getLoop().getNowNs()),
+                    reply))
+        .andThen(_ -> openBackfillCount -= backfillCount);
   }
 
   /** A feed keeps its {@code token}. Without one it gets a token that names no partition. */

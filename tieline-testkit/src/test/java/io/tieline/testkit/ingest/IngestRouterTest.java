@@ -64,6 +64,27 @@ class IngestRouterTest {
   }
 
   @Test
+  void lateCurrentEventsAreCongestion() {
+    local.commitDelayNs = 500 * MS;
+    gateway.writeFor(1_000, "a1");
+    assertThat(router.isBackfillCongested()).isTrue();
+  }
+
+  @Test
+  void verifiesNoRouteToAnOwnerThatIsOnlySlow() {
+    local.commitDelayNs = 2_000 * MS;
+    gateway.writeFor(1_000, "a1");
+    cluster.locatedIdCount = 0;
+
+    for (int number = 2; number < 102; number++) {
+      gateway.writeEvent("a" + number);
+    }
+    gateway.writeFor(900);
+
+    assertThat(cluster.locatedIdCount).isEqualTo(100);
+  }
+
+  @Test
   void findsASuccessorWithoutPollingTheReplicas() {
     gateway.writeFor(200, "a1");
     cluster.getNode("a-1").pause();

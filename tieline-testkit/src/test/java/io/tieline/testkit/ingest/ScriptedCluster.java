@@ -43,6 +43,7 @@ final class ScriptedCluster {
   final Map<String, Integer> movedSiteIndexes = new HashMap<>();
   private final Map<String, Integer> addedPartitionIds = new HashMap<>();
   PathConditions crossSiteConditions = PathConditions.withDelay(40 * MS);
+  int locatedIdCount;
   private ClusterMap map;
   private int clientCount;
 
@@ -161,6 +162,7 @@ final class ScriptedCluster {
 
     @Override
     public void locate(int typeIndex, List<String> ids, LocationListener listener) {
+      locatedIdCount += ids.size();
       for (int index = 0; index < ids.size(); index++) {
         String id = ids.get(index);
         int siteIndex = movedSiteIndexes.getOrDefault(id, id.charAt(0) - 'a');
