@@ -23,6 +23,12 @@ merge at the same time, which would add seconds to the lag.
 **A copy waits for new readings only.** The design says that a checkpoint counts once the standby has every reading up to its index. Taken literally, a new standby has no usable copy for hours. A copy now waits for the segments that
 are new since the previous copy and at most 15 minutes old, so it is never worse than the one that it replaces. A first copy waits 10 s at most. The status reports the remainder.
 
+"Never worse" was false at first. A holder cannot repeat a merge of imported segments, yet it released the inputs and fetched the result in the background. A takeover in that time lost a moved meter's whole history
+(`HistoryTransferTest.aCopyCountsOnlyWithTheImportedSegmentsAndTheirMerge`). A copy now also waits for any merge that replaces a file of the holder, and makes one attempt at up to 4 MiB of other new segments.
+Waiting for every import was rejected: a split imports days of readings, and the lag would grow for as long.
+
+**Only an upload postpones the verdict "lost".** A backup's lease did too, and the backup waited for that verdict, so a missing segment blocked both until the backup timed out. A model that tested real processes found it.
+
 **The destination pulls a moved meter's history, by saved time.** A cursor over segment ids would not survive the origin's merges. On a second move the unfinished imports travel with the state, so no partition waits for another's import. Equal rows
 collapse, so every step can be repeated.
 

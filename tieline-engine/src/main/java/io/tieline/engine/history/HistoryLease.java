@@ -18,12 +18,13 @@ import java.util.stream.Stream;
 
 /**
  * A command's claim on the history of some partitions. Until it is closed or no longer renewed,
- * their replicas keep the leased files within the node's limit, and declare no segment lost.
+ * their replicas keep the leased files within the node's limit or, during an upload, declare no
+ * segment lost.
  */
 public final class HistoryLease {
   /**
-   * The request is a lease id, a partition id, a duration in nanoseconds, whether every file is
-   * leased, and otherwise their segment ids.
+   * The request is a lease id, a partition id, a duration in nanoseconds, whether the command
+   * uploads files, whether every file is leased, and otherwise their segment ids.
    */
   static final String METHOD = "history.lease";
 
@@ -33,12 +34,26 @@ public final class HistoryLease {
   private final AdminClient admin;
   private final ClusterMap map;
   private final List<Integer> partitionIds;
+  private final boolean uploading;
   private final long id;
   private final Timer timer;
   private final Map<Integer, List<Long>> segmentIdsByPartition = new HashMap<>();
 
   /** Leases every file of {@code partitionIds}, from the first {@link #renewLease} on. */
-  public HistoryLease(AdminClient admin, ClusterMap map, List<Integer> partitionIds) {
+  public static HistoryLease createForDownload(
+      AdminClient admin, ClusterMap map, List<Integer> partitionIds) {
+    return new HistoryLease(admin, map, partitionIds, false);
+  }
+
+  /** Announces files for {@code partitionIds}, from the first {@link #renewLease} on. */
+  public static HistoryLease createForUpload(
+      AdminClient admin, ClusterMap map, List<Integer> partitionIds) {
+    return new HistoryLease(admin, map, partitionIds, true);
+  }
+
+  private HistoryLease(
+      AdminClient admin, ClusterMap map, List<Integer> partitionIds, boolean uploading) {
+    this.uploading = uploading;
     this.admin = admin;
     this.map = map;
     this.partitionIds = partitionIds;
@@ -70,7 +85,8 @@ public final class HistoryLease {
               .writeLong(id)
               .writeVarLong(partitionId)
               .writeVarLong(durationNs)
-              .writeBoolean(!segmentIdsByPartition.containsKey(partitionId))
+              .writeBoolean(uploading)
+              .writeBoolean(!uploading && !segmentIdsByPartition.containsKey(partitionId))
               .writeList(
                   segmentIdsByPartition.getOrDefault(partitionId, List.of()),
                   WireWriter::writeLong);
@@ -82,7 +98,12 @@ public final class HistoryLease {
   /** The leases that one node has granted. */
   static final class Table {
     private record Grant(
-        long leaseId, int partitionId, long expiryNs, boolean coversAll, Set<Long> segmentIds) {}
+        long leaseId,
+        int partitionId,
+        long expiryNs,
+        boolean uploading,
+        boolean coversAll,
+        Set<Long> segmentIds) {}
 
     private final EventLoop loop;
     private final List<Grant> grants = new ArrayList<>();
@@ -98,6 +119,7 @@ public final class HistoryLease {
               request.readVarInt(),
               loop.getNowNs() + Math.min(request.readVarLong(), DURATION_NS),
               request.readBoolean(),
+              request.readBoolean(),
               Set.copyOf(request.readList(WireReader::readLong)));
       grants.removeIf(other ->
           other.expiryNs() <= loop.getNowNs()
@@ -107,8 +129,8 @@ public final class HistoryLease {
       reply.onSuccess(new WireWriter(0));
     }
 
-    boolean hasLease(int partitionId) {
-      return listGrants(partitionId).findAny().isPresent();
+    boolean expectsUpload(int partitionId) {
+      return listGrants(partitionId).anyMatch(Grant::uploading);
     }
 
     boolean needsFile(SegmentName name) {

@@ -226,7 +226,7 @@ final class SegmentRepairer {
                 long nowNs = loop.getNowNs();
                 long nowhereSinceNs =
                     result.lackingEndpoints().containsAll(sources)
-                            && !service.leases.hasLease(replica.getGroupId())
+                            && !service.leases.expectsUpload(replica.getGroupId())
                         ? Math.min(nowNs, previous == null ? NO_TIME : previous.nowhereSinceNs())
                         : NO_TIME;
                 failures.put(

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The segments that the checkpoints of a {@link StoredCopy} list.
  *
- * <p>A new copy counts only once this node has the readings that were sealed since the previous
- * one, as far as they are recent. All other segments follow in the background, newest first, as do
- * repairs. A merged segment is not copied: this node repeats the merge, so that each reading
- * crosses between the sites once.
+ * <p>A new copy counts only once this node has every listed reading that it had before, and the
+ * recent ones that were sealed since. Other segments follow newest first, as do repairs. A merged
+ * segment is copied only if this node cannot repeat the merge, so that a reading usually crosses
+ * between the sites once.
  */
 final class StandbyHistory {
   private static final long SCAN_INTERVAL_NS = 5_000_000_000L;
@@ -46,6 +47,9 @@ final class StandbyHistory {
 
   /** The look-ups of a replay that starts a minute early read segments up to this old. */
   private static final long REPLAY_SPAN_MS = 60_000 + ReadingLookup.MAX_SKEW_MS;
+
+  /** A copy also waits for one attempt at this much of its other new segments, such as imports. */
+  private static final long MAX_OPTIONAL_BYTES = 4 << 20;
 
   private final AdminClient admin;
   private final NodeDirectory directory;
@@ -154,20 +158,33 @@ final class StandbyHistory {
     incomingCatalogs.put(located.copy().id(), incoming);
     long recentFromMs =
         located.copy().completeUnixMs() - Math.max(REPLAY_SPAN_MS, history.getRecentPeriodMs());
-    List<Segment> segments =
-        listMissingSegments(incoming).stream()
-            .filter(segment ->
-                segment.kind() != Segment.Kind.DELETED_RANGES
-                    && segment.maxSavedMs() >= recentFromMs)
-            .filter(segment -> hasNewReadings(segment) && findMergeInputs(segment).isEmpty())
-            .toList();
+    List<Segment> requiredSegments = new ArrayList<>();
+    List<Segment> optionalSegments = new ArrayList<>();
+    long optionalBytes = 0;
+    for (Segment segment : listMissingSegments(incoming)) {
+      if (!findMergeInputs(segment).isEmpty()) {
+        continue;
+      }
+      if (segment.kind() != Segment.Kind.DELETED_RANGES
+          && ((segment.maxSavedMs() >= recentFromMs && hasNewReadings(segment))
+              || replacesLocalFile(segment, incoming))) {
+        requiredSegments.add(segment);
+      } else if (!getCatalog(segment).containsFile(segment.getName())
+          && optionalBytes + segment.byteCount() <= MAX_OPTIONAL_BYTES) {
+        optionalSegments.add(segment);
+        optionalBytes += segment.byteCount();
+      }
+    }
+    Function<Segment, List<Endpoint>> sourceLister =
+        segment ->
+            listSources(segment, Stream.ofNullable(located.endpoints().get(segment.groupId())));
     CompletableFuture<Boolean> download =
-        downloader.downloadSegments(
-            files,
-            segments,
-            segment ->
-                listSources(
-                    segment, Stream.ofNullable(located.endpoints().get(segment.groupId()))));
+        downloader
+            .downloadSegments(files, requiredSegments, sourceLister)
+            .thenCompose(ignored ->
+                downloader
+                    .downloadSegments(files, optionalSegments, sourceLister)
+                    .exceptionally(failure -> true));
     return firstOfEpoch
         ? download
             .exceptionally(failure -> true)
@@ -180,12 +197,31 @@ final class StandbyHistory {
    * A segment that ends like one of the present copy is that segment, or a merge that ends with it.
    */
   private boolean hasNewReadings(Segment segment) {
-    return catalogs.getOrDefault(segment.groupId(), SegmentCatalog.EMPTY).segments().stream()
+    return getCatalog(segment).segments().stream()
         .noneMatch(present ->
             present.id() == segment.id()
                 || (segment.level() > present.level()
                     && present.lastBatch() == segment.lastBatch()
                     && present.maxSavedMs() == segment.maxSavedMs()));
+  }
+
+  /** Returns whether {@code merged} may have the rows of a file that {@code incoming} releases. */
+  private boolean replacesLocalFile(Segment merged, Map<Integer, SegmentCatalog> incoming) {
+    SegmentCatalog catalog = Objects.requireNonNull(incoming.get(merged.groupId()));
+    return Stream.concat(getCatalog(merged).segments().stream(), mergeInputs.stream())
+        .anyMatch(input ->
+            input.groupId() == merged.groupId()
+                && input.kind() == merged.kind()
+                && input.level() < merged.level()
+                && input.minSavedMs() >= merged.minSavedMs()
+                && input.maxSavedMs() <= merged.maxSavedMs()
+                && files.hasFile(input)
+                && !catalog.containsFile(input.getName()));
+  }
+
+  /** Returns the present copy's catalog of the partition of {@code segment}. */
+  private SegmentCatalog getCatalog(Segment segment) {
+    return catalogs.getOrDefault(segment.groupId(), SegmentCatalog.EMPTY);
   }
 
   /** Returns the segments of earlier copies that a copy with {@code incoming} depends on. */
@@ -208,7 +244,7 @@ final class StandbyHistory {
 
   /** Returns local segments that have exactly the rows of {@code merged}; otherwise none. */
   private List<Segment> findMergeInputs(Segment merged) {
-    SegmentCatalog catalog = catalogs.getOrDefault(merged.groupId(), SegmentCatalog.EMPTY);
+    SegmentCatalog catalog = getCatalog(merged);
     if (merged.level() == 0
         || merged.firstBatch() == 0
         || unmergeableNames.contains(merged.getName())) {

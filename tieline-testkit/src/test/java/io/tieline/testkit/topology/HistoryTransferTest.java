@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.ReadingLookup.Fact;
+import io.tieline.engine.standby.StandbyService;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.HistoryWaiter;
 import io.tieline.engine.standby.operation.SiteTakeover;
@@ -110,6 +111,50 @@ final class HistoryTransferTest {
       assertThat(merged).allMatch(getFiles(holder)::hasFile);
       assertThat(getFiles(holder).getRepeatedMergeCount()).isGreaterThanOrEqualTo(merged.size());
     }
+  }
+
+  /** A standby cannot repeat the merge of imported segments, which have no batch numbers. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aCopyCountsOnlyWithTheImportedSegmentsAndTheirMerge(int movedCount) {
+    fixture.world.replaceConstant(900_000, 1_000);
+    runForSeconds(60);
+    topology.getGateway("b").stop();
+    topology.getGateway("c").stop();
+    runForSeconds(130);
+    for (int meter = 12; meter < 12 + movedCount; meter++) {
+      // Each transformer keeps one of its three meters.
+      moveMeter(12 + (meter - 12) * 3 / 2, 0);
+    }
+    int level = movedCount == 1 ? 0 : 1;
+    cluster.waitUntil(
+        "the segment is listed",
+        20_000 * MS,
+        () ->
+            listSegments(locateMeter(0)).stream()
+                .anyMatch(segment -> segment.firstBatch() == 0 && segment.level() == level));
+    long listedNs = fixture.world.getTimeNs();
+    StandbyService standby = cluster.getNode("b-2").getNode().getStandbyService();
+    cluster.waitUntil(
+        "a later copy counts",
+        20_000 * MS,
+        () ->
+            standby.listLagsMs().getOrDefault("a", Long.MAX_VALUE) - 1_000
+                < (fixture.world.getTimeNs() - listedNs) / MS);
+
+    fixture.destroySite("a");
+    cluster.waitForResult(fixture.startTakeover("a"));
+    readings.checkMeter(12, false);
+  }
+
+  @Test
+  void aBackupEndsAlthoughASegmentIsMissingEverywhere() {
+    runForSeconds(20);
+    int partitionId = locateMeter(0);
+    deleteSegmentFiles(partitionId);
+
+    fixture.writeBackup(new HashMap<>());
+    assertThat(listSegments(partitionId)).anyMatch(Segment::lost);
   }
 
   @Test

@@ -113,7 +113,7 @@ public final class BackupWriter {
   private CompletableFuture<List<LocatedCopy>> captureSites(List<Rule> expectedRules) {
     closeLease();
     lease =
-        new HistoryLease(
+        HistoryLease.createForDownload(
             admin,
             map,
             map.getSites().stream()

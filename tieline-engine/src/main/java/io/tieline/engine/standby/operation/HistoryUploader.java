@@ -58,8 +58,7 @@ final class HistoryUploader {
             .map(PartitionInfo::id)
             .filter(groupIds::contains)
             .toList();
-    HistoryLease lease = new HistoryLease(admin, map, partitionIds);
-    partitionIds.forEach(id -> lease.limitLease(id, List.of()));
+    HistoryLease lease = HistoryLease.createForUpload(admin, map, partitionIds);
     lease.renewLease();
     return runRounds(partitionIds).whenComplete((result, failure) -> lease.close());
   }
