@@ -1,5 +1,6 @@
 package io.tieline.testkit.partition;
 
+import static io.tieline.testkit.partition.ScriptedCluster.createReading;
 import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static io.tieline.testkit.partition.ScriptedCluster.createView;
 import static java.util.Objects.requireNonNull;
@@ -66,6 +67,25 @@ class DefinitionTest {
         .contains("twice");
     assertThat(submit(encode(createTransformer("T1", 0, "M")))).isEmpty();
     assertThat(submit(encode(createTransformer("T1", 0, "N")))).hasSize(2);
+  }
+
+  /** An owner can log a batch after the edit that moves its partition's last view away. */
+  @Test
+  void aFollowerOfAPartitionWithoutViewsAppliesABatch() {
+    ScriptedCluster beforeMove =
+        new ScriptedCluster(List.of(List.of(createTransformer("T", 0, "M"))));
+    beforeMove.submit(
+        0, "", false, IntStream.range(1, 100).mapToObj(index -> createReading("M", index, 1)).toList());
+    assertThat(submit(encode())).isEmpty();
+    cluster.runForMs(100);
+
+    partition.getReplica().proposals.addAll(beforeMove.getPartition(0).getReplica().proposals);
+    partition.commitProposals();
+
+    assertThat(partition.writeFollowerSnapshot()).isEqualTo(partition.writeLeaderSnapshot());
+    partition.failOver();
+    cluster.runForMs(100);
+    assertThat(partition.getHost().findOwnedTable(0)).isNotNull();
   }
 
   @Test

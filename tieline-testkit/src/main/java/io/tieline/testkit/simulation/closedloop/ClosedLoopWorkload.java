@@ -2,12 +2,14 @@ package io.tieline.testkit.simulation.closedloop;
 
 import io.tieline.api.Graph;
 import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.CommandStatus;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleFilter;
 import io.tieline.engine.rule.RuleFilter.Selection;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.closedloop.Breaker.Behavior;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -16,7 +18,9 @@ import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.HashMap;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -47,6 +51,11 @@ public final class ClosedLoopWorkload {
   private final RuleOperator operator;
   private final Inhibitor inhibitor;
   private final Map<String, Decision> commandsById = new HashMap<>();
+
+  /** The processes that have attempted the command with {@link #newestSequence}. */
+  private final Set<SimulatedLoop> newestSenders = new HashSet<>();
+
+  private long newestSequence;
   private long lastShedNs;
   private int lastRestoreNumber;
   private long checkCount;
@@ -77,6 +86,7 @@ public final class ClosedLoopWorkload {
               if (commandsById.putIfAbsent(command.id(), command) == null) {
                 checkCommand(command);
               }
+              recordSender(command, node.getLoop());
               breaker.handleAttempt(node.getLoop(), command, callback);
             }));
     grid.startGateways(cluster, breaker::isOpen);
@@ -112,6 +122,16 @@ public final class ClosedLoopWorkload {
       world.writeLog(
           "workload", "webhook=" + breaker.behavior + " hasDelayedLoad=" + grid.hasDelayedLoad);
       world.schedule(random.nextLong(500, 8_000) * NS_PER_MS, this::changeConditions);
+    }
+  }
+
+  private void recordSender(Decision command, SimulatedLoop sender) {
+    if (command.sequence() > newestSequence) {
+      newestSequence = command.sequence();
+      newestSenders.clear();
+    }
+    if (command.sequence() == newestSequence) {
+      newestSenders.add(sender);
     }
   }
 
@@ -234,10 +254,7 @@ public final class ClosedLoopWorkload {
       RuleList list =
           cluster.waitForResult(operator.createAdministration().listRules(ALL_STATES, 100));
       if (breaker.isOpen() == open
-          && list.rules().stream()
-              .anyMatch(status ->
-                  status.command().state() == (open ? Action.SHED : Action.RESTORE)
-                      && status.command().unconfirmedAction() == Action.NONE)) {
+          && list.rules().stream().anyMatch(status -> hasFinalState(status.command(), open))) {
         return;
       }
       if (world.getTimeNs() > deadlineNs) {
@@ -247,6 +264,19 @@ public final class ClosedLoopWorkload {
       }
       world.runFor(POLL_INTERVAL_NS);
     }
+  }
+
+  /**
+   * If the owner changes during a command, each late answer can miss the owner that waits for it.
+   * A shed then stays unconfirmed, because the reduced load justifies no second one.
+   */
+  private boolean hasFinalState(CommandStatus command, boolean open) {
+    return command.unconfirmedAction() == Action.NONE
+        ? command.state() == (open ? Action.SHED : Action.RESTORE)
+        : open
+            && command.unconfirmedAction() == Action.SHED
+            && breaker.behavior == Behavior.ANSWERS_LATE
+            && newestSenders.size() > 1;
   }
 
   private void checkDelivery(Decision decision) {
