@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowTable;
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +54,49 @@ final class LiveMoveTest {
     fixture.world.disableSlowTasks();
 
     checkLiveDuring(fixture.topology, fixture.startMove("a", "b"));
+  }
+
+  /** The move edits site a only because its {@code region_global} views link the other sites. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void viewsOfAnUninvolvedSiteKeepTheirProofs(long seed) {
+    TopologyFixture fixture = new TopologyFixture(seed, Map.of(), true);
+    fixture.cluster.waitForResult(
+        new PartitionSplitter(
+                fixture.cluster.createAdminClient("a"), fixture.cluster.getNewestMap("a"), _ -> {})
+            .splitSite("a"));
+    fixture.world.runFor(3_000 * MS);
+    fixture.draft.sites[4] = "c";
+    fixture.draft.sites[7] = "b";
+    TopologyEditor editor = fixture.createEditor("a");
+
+    TopologyPlan plan = fixture.planDraft(editor);
+    List<ActorAddress> views =
+        Stream.of("region_local/R0@a", "region_local/R1@a").map(ActorAddress::parse).toList();
+    Map<ActorAddress, Integer> partitionIds = plan.base().locateViews();
+
+    CompletableFuture<?> move = editor.applyPlan(plan);
+
+    // A reader gets whichever proof the owner has at a flush, so this checks after every task.
+    fixture.cluster.waitUntil(
+        "the move has finished", 10_000 * MS,
+        () -> {
+          views.forEach(view ->
+              assertThat(readOwnerProof(fixture, partitionIds.get(view), view).hasFeedTime())
+                  .as("%s has a feed time", view)
+                  .isTrue());
+          return move.isDone();
+        });
+    move.join();
+  }
+
+  private static Proof readOwnerProof(TopologyFixture fixture, int partitionId, ActorAddress view) {
+    RowTable table =
+        fixture.cluster.findOwner(partitionId).getNode().getPartitionHost().findOwnedTable(partitionId);
+    int slot = table.acquire(view);
+    Proof proof = table.getProof(table.getProofGroup(slot));
+    table.release(slot);
+    return proof;
   }
 
   private static void checkLiveDuring(TopologyFixture fixture, CompletableFuture<?> operation) {

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 
 /** An owner's link to one partial of another partition. */
 final class InputLink {
+  record Origin(int partitionId, ActorAddress address) {}
 
   final RowTable table;
   final int slot;
@@ -98,6 +99,10 @@ final class InputLink {
   void discardRecords() {
     partial = appliedPartial.createCopy();
     changed = true;
+  }
+
+  Origin getOrigin() {
+    return new Origin(partial.getPartitionId(), partial.getAddress());
   }
 
   long getLoggedProofWallClockMs() {

@@ -35,6 +35,18 @@ final class InputProof {
     return number;
   }
 
+  /** Keeps the proof from before an edit, unless the edit has changed the view's partials. */
+  void continueFrom(InputProof former) {
+    if (listOrigins().equals(former.listOrigins())) {
+      applied = former.applied.withRetention(former.applied.retention().combineWith(applied.retention()));
+      captured = applied;
+    }
+  }
+
+  private List<InputLink.Origin> listOrigins() {
+    return links.stream().map(InputLink::getOrigin).toList();
+  }
+
   /** Returns the proof that holds for the partials that are applied. */
   Proof getProof() {
     return applied;

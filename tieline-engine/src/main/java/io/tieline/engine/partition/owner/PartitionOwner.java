@@ -179,6 +179,7 @@ public final class PartitionOwner implements IngestTarget {
             new WritePath(log, feeds, feedRemovals, batches));
     successor.tickIndex = tickIndex;
     successor.ready = ready;
+    successor.inputs.continueFrom(inputs);
     successor.table.withholdMixedViews(table);
     replaced = true;
     closeReadPath();

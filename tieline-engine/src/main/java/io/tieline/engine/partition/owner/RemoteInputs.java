@@ -5,6 +5,7 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.partition.state.Partial;
 import io.tieline.engine.partition.state.ViewNode;
+import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.protocol.link.PartialAddress;
 import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.Proof;
@@ -33,6 +34,7 @@ final class RemoteInputs {
   private static final int MAX_SWEEPS_IN_FLIGHT = 4;
 
   private final OwnerLog log;
+  private final ViewTable views;
   private final Runnable progressListener;
   private final Map<Integer, TableListener> listeners = new TreeMap<>();
 
@@ -66,6 +68,7 @@ final class RemoteInputs {
       long inheritedProofWallClockMs,
       Runnable progressListener) {
     this.log = log;
+    views = graph.getViews();
     this.progressListener = progressListener;
     Map<Integer, List<InputLink>> linksByParent = new TreeMap<>();
     for (Partial partial : graph.getPartials().listPartials()) {
@@ -103,6 +106,17 @@ final class RemoteInputs {
     return expiresTogether
         ? partial.getAddress()
         : new PartialAddress(type, type, List.of()).encode();
+  }
+
+  /** Keeps the proofs that the inputs had before an edit. Call it before the first sweep. */
+  void continueFrom(RemoteInputs former) {
+    proofsByView.forEach((view, proof) -> {
+      InputProof formerProof =
+          former.findInputProof(former.views.findOwnedView(views.getNode(view).address()));
+      if (formerProof != null) {
+        proof.continueFrom(formerProof);
+      }
+    });
   }
 
   /** Returns the proof of the view's direct remote inputs; null if it has none. */
