@@ -54,6 +54,8 @@ public final class IngestRouter {
   /** The look-ups of closed streams continue for 1/4 as many ids as the buffer has events. */
   private static final int ABANDONED_ID_DIVISOR = 4;
 
+  private static final PartitionQueue.TokenListener TOKEN_DISCARDER = (queue, presence, token) -> {};
+
   final EventLoop loop;
   final Directory directory;
   final BatchBuilder.Pool builders;
@@ -370,7 +372,15 @@ public final class IngestRouter {
 
   /** Returns whether no feed may be confirmed to {@code queue}; see {@link RollbackDetector}. */
   boolean hasObsoleteOrigin(PartitionQueue queue) {
-    return rollbackDetector.hasObsoleteOrigin(queue.partitionId, loop.getNowNs());
+    int originId = rollbackDetector.findObsoleteOrigin(queue.partitionId, loop.getNowNs());
+    if (originId == RollbackDetector.NO_ORIGIN) {
+      return false;
+    }
+    if (rollbackDetector.needsRecheck(queue.partitionId, loop.getNowNs())) {
+      // The answer is preceded by the origin's edit versions, if they have changed.
+      getQueue(originId).requestToken("", TOKEN_DISCARDER);
+    }
+    return true;
   }
 
   int getFreeCount() {

@@ -15,6 +15,14 @@ final class RollbackDetector {
   /** A partition that has not answered for this long is no longer in use. */
   private static final long REPLY_TIMEOUT_NS = 3_000_000_000L;
 
+  /**
+   * An origin announces a reconciliation as it finishes, which can be after the destination has.
+   * For this long, an origin that seems obsolete is therefore asked again.
+   */
+  private static final long RECHECK_DURATION_NS = 1_000_000_000L;
+
+  static final int NO_ORIGIN = -1;
+
   private static final class Report {
     EditVersions versions = EditVersions.INITIAL;
     long replyNs;
@@ -24,6 +32,9 @@ final class RollbackDetector {
      * precede the move, and shows no rollback.
      */
     long changedNs = Long.MIN_VALUE;
+
+    /** The same, or else the time of the first report. */
+    long originsReportedNs;
   }
 
   private final Map<Integer, Report> reportsByPartition = new HashMap<>();
@@ -44,9 +55,11 @@ final class RollbackDetector {
     Report report = reportsByPartition.get(partitionId);
     if (report == null) {
       report = new Report();
+      report.originsReportedNs = nowNs;
       reportsByPartition.put(partitionId, report);
     } else if (!report.versions.originVersions().equals(versions.originVersions())) {
       report.changedNs = nowNs;
+      report.originsReportedNs = nowNs;
     }
     report.versions = versions;
     report.replyNs = nowNs;
@@ -60,14 +73,20 @@ final class RollbackDetector {
     }
   }
 
+  /** Returns whether the result of {@link #findObsoleteOrigin} may rest on an outdated report. */
+  boolean needsRecheck(int partitionId, long nowNs) {
+    Report report = reportsByPartition.get(partitionId);
+    return report != null && nowNs - report.originsReportedNs < RECHECK_DURATION_NS;
+  }
+
   /**
-   * Returns whether a partition in use may have an obsolete copy of a source of {@code
-   * partitionId}.
+   * Returns a partition in use that may have an obsolete copy of a source of {@code partitionId},
+   * or {@link #NO_ORIGIN}.
    */
-  boolean hasObsoleteOrigin(int partitionId, long nowNs) {
+  int findObsoleteOrigin(int partitionId, long nowNs) {
     Report report = reportsByPartition.get(partitionId);
     if (report == null) {
-      return false;
+      return NO_ORIGIN;
     }
     for (Map.Entry<Integer, Long> required :
         report.versions.originVersions().versions().entrySet()) {
@@ -75,9 +94,9 @@ final class RollbackDetector {
       if (origin != null
           && origin.versions.transferVersion() < required.getValue()
           && origin.replyNs > Math.max(report.changedNs, nowNs - REPLY_TIMEOUT_NS)) {
-        return true;
+        return required.getKey();
       }
     }
-    return false;
+    return NO_ORIGIN;
   }
 }

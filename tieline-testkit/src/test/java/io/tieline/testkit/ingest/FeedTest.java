@@ -3,6 +3,8 @@ package io.tieline.testkit.ingest;
 import static io.tieline.testkit.ingest.ScriptedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
@@ -77,6 +79,40 @@ class FeedTest {
     cluster.updateSite("b", site -> site.withTopology(site.topologyVersion() + 1, true));
     gateway.writeFor(1000, "a1");
     assertThat(remote.getFeedAgeMs()).isLessThan(300);
+  }
+
+  /** The gateway has no source in the origin, and so asks it only once after the change. */
+  @Test
+  void confirmsSoonAfterAnOriginHasFinishedAReconciliationLast() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(1000, "b1");
+    recordMoveFromLocalPartition();
+    gateway.writeFor(300, "b1");
+    cluster.updateSite("a", site -> site.withTopology(site.topologyVersion() + 1, true));
+    gateway.writeFor(300, "b1");
+    assertThat(remote.getFeedAgeMs()).isGreaterThan(350);
+
+    local.editVersions = EditVersions.INITIAL.withTransferVersion(2);
+    gateway.writeFor(500, "b1");
+
+    assertThat(remote.getFeedAgeMs()).isLessThan(350);
+  }
+
+  @Test
+  void confirmsNothingToTheDestinationWhileItWritesToAnObsoleteOrigin() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(1000, "a1", "b1");
+    recordMoveFromLocalPartition();
+
+    gateway.writeFor(10_000, "a1", "b1");
+
+    assertThat(remote.getFeedAgeMs()).isGreaterThan(9_500);
+    assertThat(local.getFeedAgeMs()).isLessThan(170);
+  }
+
+  private void recordMoveFromLocalPartition() {
+    remote.editVersions =
+        new EditVersions(2, 2, 0, 0, PartitionVersions.create(List.of(local.id), id -> 2));
   }
 
   @Test

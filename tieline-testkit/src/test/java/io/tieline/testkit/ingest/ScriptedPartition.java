@@ -1,5 +1,6 @@
 package io.tieline.testkit.ingest;
 
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
@@ -31,6 +32,7 @@ final class ScriptedPartition {
   final Set<Long> overloadedHandles = new HashSet<>();
   final Set<String> feeds = new HashSet<>();
   String owner;
+  EditVersions editVersions = EditVersions.INITIAL;
   long commitDelayNs = ScriptedCluster.MS;
   boolean refusesBackfill;
   int maxBatchEventCount;
@@ -73,6 +75,11 @@ final class ScriptedPartition {
       public int getHandleChecksum(long handle) {
         byte[] sourceId = idsByHandle.apply(handle).getBytes(StandardCharsets.UTF_8);
         return HandleChecksum.computeChecksum((int) handle, sourceId, 0, sourceId.length);
+      }
+
+      @Override
+      public EditVersions getEditVersions() {
+        return editVersions;
       }
 
       @Override
