@@ -143,7 +143,7 @@ public record Decision(
     return createCopy(ownerTimeMs, newOutcome, newDelivery);
   }
 
-  Decision withOwnerTime(long timeMs) {
+  public Decision withOwnerTime(long timeMs) {
     return createCopy(timeMs, outcome, delivery);
   }
 

@@ -43,7 +43,7 @@ public final class PartitionClient {
   }
 
   /** Returns a client that shares the owners which this one finds. */
-  PartitionClient withAdmin(AdminClient otherAdmin) {
+  public PartitionClient withAdmin(AdminClient otherAdmin) {
     return new PartitionClient(otherAdmin, maps, owners);
   }
 

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -52,18 +53,21 @@ public final class AdminClient {
   private final EventLoop loop;
   private final ControlClient control;
   private final long retryTimeoutNs;
+  private final BooleanSupplier cancelled;
 
   private final CatalogCaller catalogs;
 
   public AdminClient(EventLoop loop, ControlClient control, long retryTimeoutNs) {
-    this(loop, control, retryTimeoutNs, new HashMap<>());
+    this(loop, control, retryTimeoutNs, new HashMap<>(), () -> false);
   }
 
   private AdminClient(
       EventLoop loop,
       ControlClient control,
       long retryTimeoutNs,
-      Map<String, NodeInfo> catalogLeaders) {
+      Map<String, NodeInfo> catalogLeaders,
+      BooleanSupplier cancelled) {
+    this.cancelled = cancelled;
     catalogs = new CatalogCaller(this, catalogLeaders);
     this.loop = loop;
     this.control = control;
@@ -73,7 +77,20 @@ public final class AdminClient {
   /** Returns a client on the same connections that retries for at most {@code timeoutNs}. */
   public AdminClient withRetryTimeout(long timeoutNs) {
     return new AdminClient(
-        loop, control, Math.min(retryTimeoutNs, timeoutNs), catalogs.catalogLeaders);
+        loop, control, Math.min(retryTimeoutNs, timeoutNs), catalogs.catalogLeaders, cancelled);
+  }
+
+  /**
+   * Runs {@code operation} with a client that retries nothing and sends no request once the result
+   * is complete. A step that outlived a failed operation could overwrite a later one.
+   */
+  public <T> CompletableFuture<T> runInScope(Function<AdminClient, CompletableFuture<T>> operation) {
+    AtomicBoolean ended = new AtomicBoolean();
+    return operation
+        .apply(
+            new AdminClient(
+                loop, control, retryTimeoutNs, catalogs.catalogLeaders, () -> ended.get() || cancelled.getAsBoolean()))
+        .whenComplete((result, failure) -> ended.set(true));
   }
 
   public ControlClient getControlClient() {
@@ -147,6 +164,10 @@ public final class AdminClient {
       WireWriter body,
       int replyBytes,
       Function<WireReader, T> decoder) {
+    if (cancelled.getAsBoolean()) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("the operation ended before its request " + method));
+    }
     CompletableFuture<T> result = new CompletableFuture<>();
     control.call(
         target,
@@ -384,7 +405,7 @@ public final class AdminClient {
         .whenComplete((value, failure) -> {
           if (failure == null) {
             result.complete(value);
-          } else if (!(unwrapFailure(failure) instanceof AdminException cause)) {
+          } else if (!(unwrapFailure(failure) instanceof AdminException cause) || cancelled.getAsBoolean()) {
             result.completeExceptionally(failure);
           } else if (loop.getNowNs() >= deadlineNs) {
             result.completeExceptionally(

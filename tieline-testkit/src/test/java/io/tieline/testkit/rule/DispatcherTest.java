@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.OperatorRequest;
@@ -155,6 +162,27 @@ class DispatcherTest {
         .hasMessageContaining("which is inhibited");
     fixture.runFor(10_000);
     assertThat(runAtPower(200)).isEmpty();
+  }
+
+  @Test
+  void aRefusedApplyDoesNotRemoveLaterRulesWhenASiteReturns() {
+    fixture.applyPowerRule("transformer/T0", 500);
+    inhibitRules("a", "rule", "");
+    fixture.cluster.getNetwork().isolate("b");
+    AdminClient admin = fixture.cluster.createAdminClient("a");
+    SimulatedLoop process = (SimulatedLoop) admin.getLoop();
+    Rule renamed = new Rule("other", ActorAddress.parse("transformer/T0"), "power_w", 1_000, 800, 500, true, "http://receiver", 5_000);
+    CompletableFuture<?> refusal = new RuleAdministration(admin, fixture.cluster.getNewestMap("a")).replaceRules(List.of(renamed));
+    assertThatThrownBy(() -> fixture.cluster.waitForResult(refusal))
+        .hasMessageContaining("which is inhibited");
+    process.pause();
+
+    fixture.cluster.getNetwork().heal();
+    fixture.applyPowerRule("transformer/*", 500);
+    process.resume();
+    fixture.runFor(10_000);
+
+    assertThat(fixture.listRules().wildcards()).hasSize(1);
   }
 
   @Test

@@ -158,7 +158,8 @@ final class RuleTruth {
   void checkCommand(Decision command, long clockErrorNs, long nowNs) {
     Decision known = commandsById.putIfAbsent(command.id(), command);
     if (known != null) {
-      if (!known.equals(command)) {
+      // The owner time is not sent, and a move converts it to that of the new partition.
+      if (!known.withOwnerTime(0).equals(command.withOwnerTime(0))) {
         throw new Violation("COMMAND_ORDER", "one id names " + known + " and " + command);
       }
       return;
