@@ -73,6 +73,39 @@ class AmbiguousReadingTest {
     meter.assertLive(7, 7);
   }
 
+  /** The second history has a clock that is corrected, and then set forward behind a backlog. */
+  @Test
+  void holdsAFastClockAfterBackfillIfALongDelayHadCancelledItsLead() {
+    meter.clockErrorMs = 8_000;
+    meter.reportReadings(1, 1, true);
+    Reading late = meter.measureReading(2, 2);
+    Reading later = meter.measureReading(3, 3);
+    meter.cluster.runForMs(3_000);
+    meter.sendReading(late);
+    meter.cluster.runForMs(5_000);
+    meter.sendReading(later);
+    meter.sendReadings(true, List.of(meter.measureReading(4, 4)));
+    meter.cluster.runForMs(2_000);
+    meter.reportReadings(5, 5, true);
+    assertLiveOrHeld(5, 5, 5);
+    meter.reportReadings(6, 21, true);
+    meter.assertLive(21, 21);
+  }
+
+  /** The second history has a backlog that drains by 2 s per probation. */
+  @Test
+  void holdsAWrongClockAgainWhenItsOffsetFallsByOverTheJitter() {
+    meter.clockErrorMs = -HOUR_MS - 2_030;
+    meter.reportReadings(1, 1, true);
+    meter.clockErrorMs = -HOUR_MS - 50;
+    meter.reportReadings(2, 14, true);
+    meter.clockErrorMs = -HOUR_MS;
+    meter.reportReadings(15, 29, true);
+    assertLiveOrHeld(29, 29, 29);
+    meter.reportReadings(30, 31, true);
+    meter.assertLive(31, 31);
+  }
+
   /** The second history has a corrected series under its old keys. */
   @Test
   void holdsARestartedCounterWhoseClockHasStopped() {

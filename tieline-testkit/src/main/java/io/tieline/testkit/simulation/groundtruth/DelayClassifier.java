@@ -20,6 +20,15 @@ final class DelayClassifier {
   /** An earlier probation can take 12 s to end, the next takes 30 s, and a reading follows each. */
   private static final long SETTLING_NS = 47 * SECOND_NS;
 
+  /** The offset of a probation may vary by this much. */
+  private static final long JITTER_NS = 2 * SECOND_NS;
+
+  /**
+   * If a probation began about {@link #JITTER_NS} above the final offset, a slightly faster reading
+   * can restart it at any time of its 30 s.
+   */
+  private static final long RESTARTED_SETTLING_NS = 65 * SECOND_NS;
+
   /** A failover can add this much to an offset. */
   private static final long MAX_OWNER_TIME_ERROR_NS = SECOND_NS / 4;
 
@@ -34,8 +43,14 @@ final class DelayClassifier {
   /** The same for a wrong clock whose meter was not live. */
   private final long toleranceAfterGapNs;
 
-  /** The usual offset of a wrong clock includes the delay of its first reading. */
-  private boolean hasDelayedFirstOffset;
+  /**
+   * The usual offset of a wrong clock includes the delay of its first reading, or a delay that made
+   * the clock seem corrected.
+   */
+  private boolean hasDelayedOffset;
+
+  /** The lowest possible delay of the readings that may have started such a probation. */
+  private long minProbationDelayNs = NEVER;
 
   private @Nullable Measurement previous;
   private boolean hasClockStepped;
@@ -88,33 +103,45 @@ final class DelayClassifier {
     if (mayNeedProbation(reading)) {
       settledNs = NEVER;
     }
-    settledNs = Math.min(settledNs, reading.measuredNs + SETTLING_NS);
+    long delayNs = reading.mayBeLost ? NEVER : reading.acknowledgedNs - reading.measuredNs;
+    if (settledNs == NEVER) {
+      boolean mayRestartLate = minProbationDelayNs - delayNs <= JITTER_NS;
+      settledNs = reading.measuredNs + (mayRestartLate ? RESTARTED_SETTLING_NS : SETTLING_NS);
+    }
     boolean isSettled = reading.measuredNs > settledNs;
     reading.hasUsualOffset = isSettled && hasRunningClock;
     reading.hasSteadyOffset =
         isSettled
             || reading.hasMeasuredTime()
             || (!hasClockStepped && Math.abs(reading.getClockErrorNs()) < toleranceNs);
-    long delayNs = reading.mayBeLost ? NEVER : reading.acknowledgedNs - reading.measuredNs;
-    hasDelayedFirstOffset |=
-        previous == null
-            && delayNs > toleranceAfterGapNs
-            && Math.abs(reading.getClockErrorNs()) >= toleranceNs;
+    hasDelayedOffset |=
+        Math.abs(reading.getClockErrorNs()) >= toleranceNs
+            && (previous == null ? delayNs > toleranceAfterGapNs : maySeemCorrected(reading, delayNs));
     boolean isDelayRelevant =
         (hidesDelay && delayNs > toleranceNs) || (!reading.hasUsualOffset && delayNs > TIMELY_NS);
     if (isDelayRelevant && (reading.hasResult() || reading.mayBeLost)) {
       settledNs = NEVER;
+      if (delayNs >= JITTER_NS) {
+        minProbationDelayNs = Math.min(minProbationDelayNs, reading.sentNs - reading.measuredNs);
+      }
     }
+  }
+
+  /** Returns whether a delay beyond the tolerance can cancel the lead of a fast clock. */
+  private boolean maySeemCorrected(Measurement reading, long maxDelayNs) {
+    return reading.getClockErrorNs() > 0
+        && maxDelayNs > Math.max(toleranceNs, reading.getClockErrorNs() - MAX_DELAY_RISE_NS)
+        && reading.sentNs - reading.measuredNs < reading.getClockErrorNs() + MAX_DELAY_RISE_NS;
   }
 
   /**
    * An old first reading does. A gap restarts a probation, and starts one for a stopped clock or
-   * after a delayed first offset.
+   * after a delayed offset.
    */
   private boolean mayNeedProbation(Measurement reading) {
     return previous == null
         ? reading.getClockErrorNs() < TIMELY_NS - MAX_CLOCK_ERROR_NS
-        : (!hasRunningClock || hasDelayedFirstOffset || reading.measuredNs <= settledNs)
+        : (!hasRunningClock || hasDelayedOffset || reading.measuredNs <= settledNs)
             && (reading.measuredNs - previous.measuredNs > toleranceNs
                 || reading.number > previous.number + 1
                 || (!hasRunningClock && hasCounterFallen(previous, reading))
