@@ -67,6 +67,10 @@ public final class HistoryReference {
     return new HistoryReference(parts, hasFastClock, includedAfterMs, MovedBatch.EMPTY);
   }
 
+  HistoryReference withIncludedAfter(long timeMs) {
+    return new HistoryReference(parts, hasFastClock, timeMs, readings);
+  }
+
   /** Drops the exporting partition's part, which has nothing up to {@code timeMs}. */
   HistoryReference withoutLastPart(long timeMs) {
     return new HistoryReference(parts.subList(0, parts.size() - 1), hasFastClock, timeMs, readings);

@@ -153,7 +153,7 @@ final class RecentReadingExport {
           && arrival.includedAfterMs >= state.getCatalog().retainedFromMs() - 1) {
         // The standby may lack the import, so the former partitions remain the older readings'
         // source.
-        older = arrival;
+        older = arrival.withIncludedAfter(Math.min(arrival.includedAfterMs, afterMs));
       } else if (arrival == null && !hasOlderSegments) {
         older = complete.withoutLastPart(afterMs);
       } else {
@@ -195,7 +195,7 @@ final class RecentReadingExport {
   }
 
   /** Leaves the oldest rows to the import if the source exceeds a limit. */
-  private static HistoryReference packRows(Source source, Rows rows, RowPacker packer) {
+  private HistoryReference packRows(Source source, Rows rows, RowPacker packer) {
     int start = Math.max(0, rows.getCount() - MAX_SOURCE_ROW_COUNT);
     MovedBatch readings = MovedBatch.create(packer, rows, start);
     while (readings.getByteCount() > MAX_SOURCE_BYTES) {
@@ -208,7 +208,10 @@ final class RecentReadingExport {
             : source
                 .complete()
                 .withLastPartThrough(rows.get(start - 1, Rows.SAVED), SealLog.UNKNOWN_ID);
+    // A further move judges by this time whether it can include the same readings again.
+    long includedAfterMs =
+        Math.max(older.includedAfterMs, start < rows.getCount() ? rows.get(start, Rows.SAVED) - 1 : nowMs);
     return new HistoryReference(
-        older.parts, source.complete().hasFastClock, older.includedAfterMs, readings);
+        older.parts, source.complete().hasFastClock, includedAfterMs, readings);
   }
 }

@@ -95,6 +95,29 @@ final class MovedReadingsTest {
         fixture.cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs());
   }
 
+  /** The second move has more meters, and so includes a shorter period than the first. */
+  @Test
+  void aSecondMoveLosesNoRangeWithTheSiteInBetween() {
+    int destinationId = fixture.cluster.locatePartition(new ActorAddress("meter", "M18"));
+    topology.draft.transformers[18] = 0;
+    topology.applyDraft();
+    for (int meter : new int[] {18, 0, 3, 6}) {
+      topology.draft.transformers[meter] = 6;
+    }
+    TopologyEditor editor = topology.createEditor("c");
+    var _ = editor.applyPlan(topology.planDraft(editor));
+    fixture.cluster.waitUntil(
+        "the activation", 10_000 * MS, () -> hasReached(topology.findStatus(destinationId), Phase.ACTIVATED));
+
+    fixture.destroySite("a");
+    long completeUnixMs =
+        fixture.cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+
+    fixture.waitUntilFresh(25_000);
+    fixture.checkExactAfterReplay(completeUnixMs);
+    assertThat(new StoredReadings(topology).waitForPage(18).retainedFromMs()).isZero();
+  }
+
   private void takeOverFromBackup(String site, Backup backup) {
     fixture.cluster.waitForResult(
         new SiteTakeover(fixture.cluster.createAdminClient("c"), fixture.getMap(), site, backup)
