@@ -210,7 +210,9 @@ final class RecentReadingExport {
                 .withLastPartThrough(rows.get(start - 1, Rows.SAVED), SealLog.UNKNOWN_ID);
     // A further move judges by this time whether it can include the same readings again.
     long includedAfterMs =
-        Math.max(older.includedAfterMs, start < rows.getCount() ? rows.get(start, Rows.SAVED) - 1 : nowMs);
+        Math.max(
+            older.includedAfterMs,
+            start < rows.getCount() ? rows.get(start, Rows.SAVED) - 1 : nowMs);
     return new HistoryReference(
         older.parts, source.complete().hasFastClock, includedAfterMs, readings);
   }

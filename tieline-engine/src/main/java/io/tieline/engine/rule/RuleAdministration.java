@@ -97,8 +97,10 @@ public final class RuleAdministration {
                             wildcards,
                             scopes,
                             partitionIds.subList(rules.size(), partitionIds.size()))
-                        .thenCompose(policy -> admin.runInScope(scoped ->
-                            editPartitions(partitions.withAdmin(scoped), rules, partitionIds, policy))))
+                        .thenCompose(policy ->
+                            admin.runInScope(scoped ->
+                                editPartitions(
+                                    partitions.withAdmin(scoped), rules, partitionIds, policy))))
                 .exceptionallyCompose(failure -> {
                   String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
                   return CompletableFuture.failedFuture(

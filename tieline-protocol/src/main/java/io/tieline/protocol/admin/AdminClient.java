@@ -84,12 +84,17 @@ public final class AdminClient {
    * Runs {@code operation} with a client that retries nothing and sends no request once the result
    * is complete. A step that outlived a failed operation could overwrite a later one.
    */
-  public <T> CompletableFuture<T> runInScope(Function<AdminClient, CompletableFuture<T>> operation) {
+  public <T> CompletableFuture<T> runInScope(
+      Function<AdminClient, CompletableFuture<T>> operation) {
     AtomicBoolean ended = new AtomicBoolean();
     return operation
         .apply(
             new AdminClient(
-                loop, control, retryTimeoutNs, catalogs.catalogLeaders, () -> ended.get() || cancelled.getAsBoolean()))
+                loop,
+                control,
+                retryTimeoutNs,
+                catalogs.catalogLeaders,
+                () -> ended.get() || cancelled.getAsBoolean()))
         .whenComplete((result, failure) -> ended.set(true));
   }
 
@@ -405,7 +410,8 @@ public final class AdminClient {
         .whenComplete((value, failure) -> {
           if (failure == null) {
             result.complete(value);
-          } else if (!(unwrapFailure(failure) instanceof AdminException cause) || cancelled.getAsBoolean()) {
+          } else if (!(unwrapFailure(failure) instanceof AdminException cause)
+              || cancelled.getAsBoolean()) {
             result.completeExceptionally(failure);
           } else if (loop.getNowNs() >= deadlineNs) {
             result.completeExceptionally(

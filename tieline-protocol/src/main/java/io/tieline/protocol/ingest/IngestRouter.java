@@ -54,7 +54,8 @@ public final class IngestRouter {
   /** The look-ups of closed streams continue for 1/4 as many ids as the buffer has events. */
   private static final int ABANDONED_ID_DIVISOR = 4;
 
-  private static final PartitionQueue.TokenListener TOKEN_DISCARDER = (queue, presence, token) -> {};
+  private static final PartitionQueue.TokenListener TOKEN_DISCARDER =
+      (queue, presence, token) -> {};
 
   final EventLoop loop;
   final Directory directory;

@@ -75,7 +75,10 @@ class DefinitionTest {
     ScriptedCluster beforeMove =
         new ScriptedCluster(List.of(List.of(createTransformer("T", 0, "M"))));
     beforeMove.submit(
-        0, "", false, IntStream.range(1, 100).mapToObj(index -> createReading("M", index, 1)).toList());
+        0,
+        "",
+        false,
+        IntStream.range(1, 100).mapToObj(index -> createReading("M", index, 1)).toList());
     assertThat(submit(encode())).isEmpty();
     cluster.runForMs(100);
 

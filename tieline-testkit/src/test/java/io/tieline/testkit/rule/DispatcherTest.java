@@ -4,21 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Rule;
-import io.tieline.engine.rule.RuleAdministration;
-import io.tieline.protocol.admin.AdminClient;
-import io.tieline.testkit.runtime.SimulatedLoop;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.OperatorRequest;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A dispatcher's actions on a wildcard rule that sheds above 1,000 W and restores below 800 W. */
@@ -171,8 +169,20 @@ class DispatcherTest {
     fixture.cluster.getNetwork().isolate("b");
     AdminClient admin = fixture.cluster.createAdminClient("a");
     SimulatedLoop process = (SimulatedLoop) admin.getLoop();
-    Rule renamed = new Rule("other", ActorAddress.parse("transformer/T0"), "power_w", 1_000, 800, 500, true, "http://receiver", 5_000);
-    CompletableFuture<?> refusal = new RuleAdministration(admin, fixture.cluster.getNewestMap("a")).replaceRules(List.of(renamed));
+    Rule renamed =
+        new Rule(
+            "other",
+            ActorAddress.parse("transformer/T0"),
+            "power_w",
+            1_000,
+            800,
+            500,
+            true,
+            "http://receiver",
+            5_000);
+    CompletableFuture<?> refusal =
+        new RuleAdministration(admin, fixture.cluster.getNewestMap("a"))
+            .replaceRules(List.of(renamed));
     assertThatThrownBy(() -> fixture.cluster.waitForResult(refusal))
         .hasMessageContaining("which is inhibited");
     process.pause();

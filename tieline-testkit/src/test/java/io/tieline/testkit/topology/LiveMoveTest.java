@@ -1,6 +1,7 @@
 package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
@@ -9,11 +10,12 @@ import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
-import java.util.stream.Stream;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,10 +81,13 @@ final class LiveMoveTest {
 
     // A reader gets whichever proof the owner has at a flush, so this checks after every task.
     fixture.cluster.waitUntil(
-        "the move has finished", 10_000 * MS,
+        "the move has finished",
+        10_000 * MS,
         () -> {
           views.forEach(view ->
-              assertThat(readOwnerProof(fixture, partitionIds.get(view), view).hasFeedTime())
+              assertThat(
+                      readOwnerProof(fixture, requireNonNull(partitionIds.get(view)), view)
+                          .hasFeedTime())
                   .as("%s has a feed time", view)
                   .isTrue());
           return move.isDone();
@@ -91,8 +96,8 @@ final class LiveMoveTest {
   }
 
   private static Proof readOwnerProof(TopologyFixture fixture, int partitionId, ActorAddress view) {
-    RowTable table =
-        fixture.cluster.findOwner(partitionId).getNode().getPartitionHost().findOwnedTable(partitionId);
+    SimulatedNode owner = requireNonNull(fixture.cluster.findOwner(partitionId));
+    RowTable table = requireNonNull(owner.getNode().getPartitionHost().findOwnedTable(partitionId));
     int slot = table.acquire(view);
     Proof proof = table.getProof(table.getProofGroup(slot));
     table.release(slot);

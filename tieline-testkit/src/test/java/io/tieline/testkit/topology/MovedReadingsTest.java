@@ -107,7 +107,9 @@ final class MovedReadingsTest {
     TopologyEditor editor = topology.createEditor("c");
     var _ = editor.applyPlan(topology.planDraft(editor));
     fixture.cluster.waitUntil(
-        "the activation", 10_000 * MS, () -> hasReached(topology.findStatus(destinationId), Phase.ACTIVATED));
+        "the activation",
+        10_000 * MS,
+        () -> hasReached(topology.findStatus(destinationId), Phase.ACTIVATED));
 
     fixture.destroySite("a");
     long completeUnixMs =

@@ -38,7 +38,8 @@ final class InputProof {
   /** Keeps the proof from before an edit, unless the edit has changed the view's partials. */
   void continueFrom(InputProof former) {
     if (listOrigins().equals(former.listOrigins())) {
-      applied = former.applied.withRetention(former.applied.retention().combineWith(applied.retention()));
+      applied =
+          former.applied.withRetention(former.applied.retention().combineWith(applied.retention()));
       captured = applied;
     }
   }

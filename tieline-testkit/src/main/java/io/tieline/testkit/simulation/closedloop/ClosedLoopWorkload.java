@@ -17,8 +17,8 @@ import io.tieline.testkit.simulation.fault.SiteFaults;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.HashMap;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -267,8 +267,8 @@ public final class ClosedLoopWorkload {
   }
 
   /**
-   * If the owner changes during a command, each late answer can miss the owner that waits for it.
-   * A shed then stays unconfirmed, because the reduced load justifies no second one.
+   * If the owner changes during a command, each late answer can miss the owner that waits for it. A
+   * shed then stays unconfirmed, because the reduced load justifies no second one.
    */
   private boolean hasFinalState(CommandStatus command, boolean open) {
     return command.unconfirmedAction() == Action.NONE

@@ -47,7 +47,7 @@ final class RuleOperator {
   private final AdminClient admin;
   private final boolean watchesRegion;
   private final int maxHeldPercent;
-  private final ClusterMap map;
+  private final SimulatedCluster cluster;
   private int nameIndex;
 
   /** An inhibit can refuse a renaming. To disarm under the new name would then be a removal. */
@@ -58,11 +58,11 @@ final class RuleOperator {
   private CompletableFuture<?> running = CompletableFuture.completedFuture(true);
 
   RuleOperator(SimulatedCluster cluster, SwitchedGrid grid) {
+    this.cluster = cluster;
     this.grid = grid;
     world = cluster.getWorld();
     random = world.getRandom().split();
     admin = cluster.createAdminClient(cluster.listSites().getFirst());
-    map = cluster.getNewestMap(cluster.listSites().getFirst());
     holdMs = HOLDS_MS[random.nextInt(HOLDS_MS.length)];
     restoreAfterMs = random.nextLong(4_000, 12_000);
     watchesRegion = random.nextBoolean();
@@ -78,7 +78,12 @@ final class RuleOperator {
   }
 
   RuleAdministration createAdministration() {
-    return new RuleAdministration(admin, map);
+    return new RuleAdministration(admin, getMap());
+  }
+
+  /** Each command of an operator starts with a current map. */
+  private ClusterMap getMap() {
+    return cluster.getNewestMap(cluster.listSites().getFirst());
   }
 
   /** Each call also changes the rule's expiry slightly. */
@@ -156,7 +161,7 @@ final class RuleOperator {
         yield createAdministration().replaceRules(List.of());
       }
       case RESTORE ->
-          new RuleOperations(admin, map)
+          new RuleOperations(admin, getMap())
               .decideAction(
                   new OperatorRequest(
                       getRuleName(), getView(), "", Integer.toString(++restoreCount)),
@@ -165,7 +170,7 @@ final class RuleOperator {
       case MOVE -> {
         grid.moveTransformer();
         Graph graph = grid.buildGraph();
-        TopologyEditor editor = new TopologyEditor(admin, map);
+        TopologyEditor editor = new TopologyEditor(admin, getMap());
         yield editor
             .readTopology()
             .thenCompose(topology -> editor.applyPlan(TopologyPlanner.planChange(topology, graph)));

@@ -116,7 +116,9 @@ final class DelayClassifier {
             || (!hasClockStepped && Math.abs(reading.getClockErrorNs()) < toleranceNs);
     hasDelayedOffset |=
         Math.abs(reading.getClockErrorNs()) >= toleranceNs
-            && (previous == null ? delayNs > toleranceAfterGapNs : maySeemCorrected(reading, delayNs));
+            && (previous == null
+                ? delayNs > toleranceAfterGapNs
+                : maySeemCorrected(reading, delayNs));
     boolean isDelayRelevant =
         (hidesDelay && delayNs > toleranceNs) || (!reading.hasUsualOffset && delayNs > TIMELY_NS);
     if (isDelayRelevant && (reading.hasResult() || reading.mayBeLost)) {

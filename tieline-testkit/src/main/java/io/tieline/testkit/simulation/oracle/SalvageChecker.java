@@ -1,16 +1,21 @@
 package io.tieline.testkit.simulation.oracle;
 
+import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.salvage.SalvageOptions;
 import io.tieline.engine.salvage.SalvageReport;
+import io.tieline.runtime.disk.FileOperations;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 
 /** Checks that the disks of a site that lost power restore every reading that it acknowledged. */
 public final class SalvageChecker {
+  private static final String MAP_FILE_NAME = "cluster-map";
+
   private final SimulatedCluster cluster;
   private final List<MeterHistory> meters;
   private final List<SimulatedNode> formerNodes;
@@ -43,8 +48,11 @@ public final class SalvageChecker {
     SimulatedSalvage salvage = new SimulatedSalvage(cluster, operatorSite);
     for (SimulatedNode node : formerNodes) {
       // A node that was still being added has no map, and therefore no replica.
-      if (node.getDisk().getFiles().getFileLength("cluster-map") < 0) {
+      if (node.getDisk().getFiles().getFileLength(MAP_FILE_NAME) < 0) {
         continue;
+      }
+      if (NodeDirectory.readStoredMap(node.getDisk().getFiles()) == null) {
+        copyMapFile(operatorSite, node);
       }
       SalvageReport report = salvage.salvageDirectory(node.getDisk(), SalvageOptions.DEFAULT);
       cluster.getWorld().writeLog("fault", "salvaged " + node + ": " + report);
@@ -65,5 +73,19 @@ public final class SalvageChecker {
                 meters.get(index).getId() + " lacks the acknowledged readings " + missingNumbers);
           }
         });
+  }
+
+  /** Follows the advice with which a salvage refuses a directory whose map is corrupt. */
+  private void copyMapFile(String site, SimulatedNode target) {
+    byte[] content =
+        cluster.listNodes(site).stream()
+            .map(node -> node.getDisk().getFiles())
+            .filter(files -> NodeDirectory.readStoredMap(files) != null)
+            .map(files -> Objects.requireNonNull(files.readFile(MAP_FILE_NAME)))
+            .findFirst()
+            .orElseThrow();
+    FileOperations files = target.getDisk().getFiles();
+    files.deleteFile(MAP_FILE_NAME);
+    files.writeFile(MAP_FILE_NAME, 0, content, 0, content.length);
   }
 }
