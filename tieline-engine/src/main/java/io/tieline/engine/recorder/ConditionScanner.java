@@ -216,7 +216,7 @@ final class ConditionScanner {
       }
       views.readPublishedRow(view, row);
       ViewPeriods periods = recording.getViewPeriods(node.address());
-      observedSinceMs = Math.max(recording.getLastGapEndMs(), scanFeeds(node, periods));
+      observedSinceMs = Math.max(recording.getLastGapEndMs(node.address()), scanFeeds(node, periods));
       watchedViews.clear(view);
       activeViews.clear(view);
       for (Condition condition : conditionsByType.get(node.typeIndex())) {

@@ -99,9 +99,16 @@ public final class Recording {
     return lineageStartNumber;
   }
 
-  /** Returns the end of the last time in which the partition could receive nothing; 0 if none. */
-  public long getLastGapEndMs() {
-    return lastGapEndMs;
+  /** Returns the end of the last time in which sources of {@code view} could deliver nothing; 0 if none. */
+  public long getLastGapEndMs(ActorAddress view) {
+    return Math.max(lastGapEndMs, getViewPeriods(view).inheritedGapEndMs);
+  }
+
+  /** Records that a source which has arrived in {@code view} could deliver nothing until {@code endMs}. */
+  public void inheritGap(ActorAddress view, long endMs) {
+    if (endMs > getLastGapEndMs(view)) {
+      viewPeriods.computeIfAbsent(view, _ -> new ViewPeriods()).inheritedGapEndMs = endMs;
+    }
   }
 
   public SourcePeriods getSourcePeriods(String condition) {
@@ -291,9 +298,16 @@ public final class Recording {
         new Transition(Transition.Kind.UNREACHABLE_COUNT, "", view, 0, unixMs, Map.of()));
   }
 
-  /** Returns the state that moves with a source; usually empty. */
-  public byte[] exportSource(int handle) {
+  /**
+   * Returns the state that moves with a source; usually empty.
+   *
+   * @param gapEndMs the end of a gap that may explain the source's silence; 0 without one
+   */
+  public byte[] exportSource(int handle, long gapEndMs) {
     WireWriter output = new WireWriter(0);
+    if (gapEndMs != 0) {
+      output.writeString("").writeVarLong(gapEndMs);
+    }
     sourcePeriods.forEach((name, periods) -> {
       if (periods.containsSource(handle)) {
         periods.writeSource(handle, 0, output.writeString(name));
@@ -302,13 +316,16 @@ public final class Recording {
     return output.toByteArray();
   }
 
-  /** Replaces the state of a source by a result of {@link #exportSource}. */
-  public void importSource(int handle, byte[] state) {
+  /** Replaces the state of a source by a result of {@link #exportSource}. Call it after {@link #importView}. */
+  public void importSource(int handle, ActorAddress view, byte[] state) {
     sourcePeriods.values().forEach(periods -> periods.removeSource(handle));
     for (WireReader input = new WireReader(state); input.hasRemaining(); ) {
-      sourcePeriods
-          .computeIfAbsent(input.readString(), _ -> new SourcePeriods())
-          .readSource(handle, 0, input);
+      String name = input.readString();
+      if (name.isEmpty()) {
+        inheritGap(view, input.readVarLong());
+      } else {
+        sourcePeriods.computeIfAbsent(name, _ -> new SourcePeriods()).readSource(handle, 0, input);
+      }
     }
   }
 

@@ -13,6 +13,9 @@ public final class ViewPeriods {
   int unreachableCount;
   long countChangeMs;
 
+  /** The end of the last gap that a source had in its former partition; 0 if none. */
+  long inheritedGapEndMs;
+
   public boolean isInCondition(String name) {
     return startsMs.containsKey(name);
   }
@@ -28,7 +31,7 @@ public final class ViewPeriods {
   }
 
   WireWriter write(WireWriter output) {
-    output.writeVarLong(unreachableCount).writeVarLong(countChangeMs);
+    output.writeVarLong(unreachableCount).writeVarLong(countChangeMs).writeVarLong(inheritedGapEndMs);
     return output.writeList(
         startsMs.entrySet(),
         (writer, entry) -> writer.writeString(entry.getKey()).writeVarLong(entry.getValue()));
@@ -38,6 +41,7 @@ public final class ViewPeriods {
     ViewPeriods periods = new ViewPeriods();
     periods.unreachableCount = input.readVarInt();
     periods.countChangeMs = input.readVarLong();
+    periods.inheritedGapEndMs = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       periods.startsMs.put(input.readString(), input.readVarLong());
     }

@@ -18,6 +18,7 @@ import io.tieline.store.Segment;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
+import io.tieline.engine.topology.PartitionSplitter;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -101,6 +102,52 @@ class EventLogTest {
         .containsExactlyInAnyOrder(
             "decision substation/S0", "decision substation/S1", "decision substation/S2");
     assertThat(readPage(fixture, decisions.withView("transformer/T2")).events()).isEmpty();
+  }
+
+  /** The gateway returns after the move, and within the silence timeout after the gap. */
+  @Test
+  void aGapMovesWithItsSilentMeters() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+ fixture.usesFeeds = false;
+ fixture.startGateways();
+    EventFollower follower = new EventFollower(fixture.cluster, "a", METER_EVENTS);
+    fixture.silentMeters.set(10, 20);
+    fixture.cluster.listNodes("b").forEach(SimulatedNode::kill);
+    fixture.runForMs(30_000);
+    fixture.cluster.listNodes("b").forEach(SimulatedNode::start);
+    fixture.runForMs(1_500);
+    fixture.sites[1] = "c";
+    fixture.applyTopology();
+    fixture.silentMeters.clear(11, 20);
+    fixture.runForMs(10_000);
+
+    assertThat(describeEvents(follower.events)).containsExactly("outage_start meter/M10");
+    assertThat(follower.events.getFirst().unixMs()).isGreaterThan(fixture.getWallClockMs() - 20_000);
+  }
+
+  @Test
+  void metersOfALostSplitHaveNoOutage() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+ fixture.usesFeeds = false;
+ fixture.startGateways();
+    List<SimulatedNode> nodes = fixture.cluster.listNodes("c");
+    var images = nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    fixture.cluster.waitForResult(
+        new PartitionSplitter(fixture.cluster.createAdminClient("c"), fixture.getMap(), _ -> {})
+            .splitPartition(fixture.cluster.locatePartition(ActorAddress.parse("transformer/T3")), 2));
+    fixture.runForMs(1_000);
+    fixture.silentMeters.set(30, 60);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).losePower();
+      nodes.get(index).getDisk().restoreImage(images.get(index));
+    }
+    fixture.runForMs(20_000);
+    nodes.forEach(SimulatedNode::start);
+    fixture.runForMs(5_000);
+    fixture.silentMeters.clear();
+    fixture.runForMs(10_000);
+
+    assertThat(describeEvents(readPage(fixture, METER_EVENTS).events())).isEmpty();
   }
 
   @Test

@@ -57,6 +57,7 @@ final class QueryFixture {
   final BitSet zeroVoltageMeters = new BitSet();
 
   final Map<String, Integer> reportIntervalsS = new HashMap<>();
+  boolean usesFeeds = true;
   final BitSet removedMeters = new BitSet();
   final BitSet stoppedGateways = new BitSet();
   final BitSet backfillingGateways = new BitSet();
@@ -155,7 +156,7 @@ final class QueryFixture {
               new IngestRequest(
                   0,
                   events,
-                  "gateway-" + gateway,
+                  usesFeeds ? "gateway-" + gateway : "",
                   backfillingGateways.get(gateway),
                   tokens.get(gateway),
                   1_000 * MS),

@@ -411,7 +411,7 @@ public final class ChangeState {
       edited = editor.applyEdit(states, index);
       siteLinks = getEdit().siteLinks();
     }
-    new RecordedActors(edited).importArrivals(states.values());
+    new RecordedActors(edited).importArrivals(states.values(), getEdit().recovery() != null);
     RecoverySteps.completeRuleMoves(edited, getEdit(), rules, index);
     versions = getEdit().versions();
     status = status.withPhase(Phase.ACTIVATED);

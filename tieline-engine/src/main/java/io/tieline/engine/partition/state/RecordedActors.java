@@ -14,6 +14,9 @@ import org.agrona.collections.IntArrayList;
 public record RecordedActors(ActorGraph graph) implements Recording.Actors {
   private static final byte[] NO_STATE = {};
 
+  /** A source has no transitions while it is frozen, for at most about this long before its export. */
+  private static final long MAX_FROZEN_MS = 600_000;
+
   @Override
   public boolean acceptsSource(int handle) {
     return handle < graph.getSources().getCount() && !graph.getSources().isFrozen(handle);
@@ -43,8 +46,22 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
 
   byte[] exportState(ActorAddress actor, int handle) {
     return isSource(actor)
-        ? graph.getRecording().exportSource(handle)
+        ? graph.getRecording().exportSource(handle, findRecentGapEndMs(handle))
         : graph.getRecording().exportView(actor);
+  }
+
+  /** Returns the end of a gap since which the source has not reported, if that may be undecided; otherwise 0. */
+  private long findRecentGapEndMs(int handle) {
+    long endMs = graph.getRecording().getLastGapEndMs(getViewAddress(handle));
+    long ageMs = graph.getWallClockMs() - endMs;
+    return ageMs < MAX_FROZEN_MS + graph.getSilenceTimeoutMs(handle)
+            && ageMs <= graph.getTimeMs() - graph.getSources().getActivityMs(handle)
+        ? endMs
+        : 0;
+  }
+
+  private ActorAddress getViewAddress(int handle) {
+    return graph.getViews().getNode(graph.getSources().getView(handle)).address();
   }
 
   /** Call this before the edit is applied. The conditions of a removed actor end. */
@@ -54,8 +71,7 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
       ActorAddress actor = departure.address();
       int handle = graph.findHandle(actor);
       if (departure.peerId() == Move.REMOVED && handle >= 0 && isSource(actor)) {
-        ActorAddress view = graph.getViews().getNode(graph.getSources().getView(handle)).address();
-        recording.endSource(handle, actor, view, graph.getWallClockMs());
+        recording.endSource(handle, actor, getViewAddress(handle), graph.getWallClockMs());
       } else if (departure.peerId() == Move.REMOVED) {
         recording.endView(actor, graph.getWallClockMs());
       }
@@ -68,18 +84,28 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     recording.appendEvent(EventRows.TOPOLOGY_CHANGE_TYPE, null, graph.getWallClockMs(), value);
   }
 
-  /** Call this on the edited graph. */
-  void importArrivals(Collection<ActorState> states) {
-    for (ActorState state : states) {
-      if (state.recorded.length > 0) {
-        importState(state.address, graph.findHandle(state.address), state.recorded);
+  /**
+   * Call this on the edited graph.
+   *
+   * @param recovered whether the states may come from an archive, and lack the events until now
+   */
+  void importArrivals(Collection<ActorState> states, boolean recovered) {
+    for (boolean importsSources : new boolean[] {false, true}) {
+      for (ActorState state : states) {
+        if ((recovered || state.recorded.length > 0) && isSource(state.address) == importsSources) {
+          int handle = graph.findHandle(state.address);
+          importState(state.address, handle, state.recorded);
+          if (recovered && importsSources && handle >= 0) {
+            graph.getRecording().inheritGap(getViewAddress(handle), graph.getWallClockMs());
+          }
+        }
       }
     }
   }
 
   private void importState(ActorAddress actor, int handle, byte[] state) {
     if (handle >= 0 && isSource(actor)) {
-      graph.getRecording().importSource(handle, state);
+      graph.getRecording().importSource(handle, getViewAddress(handle), state);
     } else if (handle >= 0) {
       graph.getRecording().importView(actor, state);
     }
