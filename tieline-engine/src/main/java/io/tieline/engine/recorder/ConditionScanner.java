@@ -216,7 +216,8 @@ final class ConditionScanner {
       }
       views.readPublishedRow(view, row);
       ViewPeriods periods = recording.getViewPeriods(node.address());
-      observedSinceMs = Math.max(recording.getLastGapEndMs(node.address()), scanFeeds(node, periods));
+      observedSinceMs =
+          Math.max(recording.getLastGapEndMs(node.address()), scanFeeds(node, periods));
       watchedViews.clear(view);
       activeViews.clear(view);
       for (Condition condition : conditionsByType.get(node.typeIndex())) {

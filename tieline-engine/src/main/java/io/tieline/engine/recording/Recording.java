@@ -99,12 +99,18 @@ public final class Recording {
     return lineageStartNumber;
   }
 
-  /** Returns the end of the last time in which sources of {@code view} could deliver nothing; 0 if none. */
+  /**
+   * Returns the end of the last time in which sources of {@code view} could deliver nothing; 0 if
+   * none.
+   */
   public long getLastGapEndMs(ActorAddress view) {
     return Math.max(lastGapEndMs, getViewPeriods(view).inheritedGapEndMs);
   }
 
-  /** Records that a source which has arrived in {@code view} could deliver nothing until {@code endMs}. */
+  /**
+   * Records that a source which has arrived in {@code view} could deliver nothing until {@code
+   * endMs}.
+   */
   public void inheritGap(ActorAddress view, long endMs) {
     if (endMs > getLastGapEndMs(view)) {
       viewPeriods.computeIfAbsent(view, _ -> new ViewPeriods()).inheritedGapEndMs = endMs;
@@ -316,7 +322,10 @@ public final class Recording {
     return output.toByteArray();
   }
 
-  /** Replaces the state of a source by a result of {@link #exportSource}. Call it after {@link #importView}. */
+  /**
+   * Replaces the state of a source by a result of {@link #exportSource}. Call it after {@link
+   * #importView}.
+   */
   public void importSource(int handle, ActorAddress view, byte[] state) {
     sourcePeriods.values().forEach(periods -> periods.removeSource(handle));
     for (WireReader input = new WireReader(state); input.hasRemaining(); ) {

@@ -31,7 +31,10 @@ public final class ViewPeriods {
   }
 
   WireWriter write(WireWriter output) {
-    output.writeVarLong(unreachableCount).writeVarLong(countChangeMs).writeVarLong(inheritedGapEndMs);
+    output
+        .writeVarLong(unreachableCount)
+        .writeVarLong(countChangeMs)
+        .writeVarLong(inheritedGapEndMs);
     return output.writeList(
         startsMs.entrySet(),
         (writer, entry) -> writer.writeString(entry.getKey()).writeVarLong(entry.getValue()));

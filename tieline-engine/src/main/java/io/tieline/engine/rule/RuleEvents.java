@@ -24,6 +24,7 @@ final class RuleEvents {
     value.put("action", action);
     value.put("sequence", sequence);
     value.put("armed", armed);
+    value.put("sends_command", armed && proposal.outcome() == Decision.Outcome.PENDING);
     value.put("cause", justification.cause().name().toLowerCase(Locale.ROOT));
     graph
         .getRecording()

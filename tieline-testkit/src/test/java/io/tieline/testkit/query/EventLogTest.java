@@ -11,6 +11,7 @@ import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.timeline.Report;
 import io.tieline.engine.timeline.ReportRequest;
+import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.protocol.event.EventPage;
 import io.tieline.protocol.event.EventQuery;
 import io.tieline.protocol.event.RecordedEvent;
@@ -18,7 +19,6 @@ import io.tieline.store.Segment;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
-import io.tieline.engine.topology.PartitionSplitter;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -101,6 +101,8 @@ class EventLogTest {
     assertThat(describeEvents(readPage(fixture, decisions.withView("region/R")).events()))
         .containsExactlyInAnyOrder(
             "decision substation/S0", "decision substation/S1", "decision substation/S2");
+    assertThat(readPage(fixture, decisions).events().getFirst().value())
+        .containsEntry("sends_command", false);
     assertThat(readPage(fixture, decisions.withView("transformer/T2")).events()).isEmpty();
   }
 
@@ -108,8 +110,8 @@ class EventLogTest {
   @Test
   void aGapMovesWithItsSilentMeters() {
     QueryFixture fixture = new QueryFixture(Map.of());
- fixture.usesFeeds = false;
- fixture.startGateways();
+    fixture.usesFeeds = false;
+    fixture.startGateways();
     EventFollower follower = new EventFollower(fixture.cluster, "a", METER_EVENTS);
     fixture.silentMeters.set(10, 20);
     fixture.cluster.listNodes("b").forEach(SimulatedNode::kill);
@@ -122,19 +124,21 @@ class EventLogTest {
     fixture.runForMs(10_000);
 
     assertThat(describeEvents(follower.events)).containsExactly("outage_start meter/M10");
-    assertThat(follower.events.getFirst().unixMs()).isGreaterThan(fixture.getWallClockMs() - 20_000);
+    assertThat(follower.events.getFirst().unixMs())
+        .isGreaterThan(fixture.getWallClockMs() - 20_000);
   }
 
   @Test
   void metersOfALostSplitHaveNoOutage() {
     QueryFixture fixture = new QueryFixture(Map.of());
- fixture.usesFeeds = false;
- fixture.startGateways();
+    fixture.usesFeeds = false;
+    fixture.startGateways();
     List<SimulatedNode> nodes = fixture.cluster.listNodes("c");
     var images = nodes.stream().map(node -> node.getDisk().captureImage()).toList();
     fixture.cluster.waitForResult(
         new PartitionSplitter(fixture.cluster.createAdminClient("c"), fixture.getMap(), _ -> {})
-            .splitPartition(fixture.cluster.locatePartition(ActorAddress.parse("transformer/T3")), 2));
+            .splitPartition(
+                fixture.cluster.locatePartition(ActorAddress.parse("transformer/T3")), 2));
     fixture.runForMs(1_000);
     fixture.silentMeters.set(30, 60);
     for (int index = 0; index < nodes.size(); index++) {

@@ -14,7 +14,9 @@ import org.agrona.collections.IntArrayList;
 public record RecordedActors(ActorGraph graph) implements Recording.Actors {
   private static final byte[] NO_STATE = {};
 
-  /** A source has no transitions while it is frozen, for at most about this long before its export. */
+  /**
+   * A source has no transitions while it is frozen, for at most about this long before its export.
+   */
   private static final long MAX_FROZEN_MS = 600_000;
 
   @Override
@@ -50,7 +52,10 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
         : graph.getRecording().exportView(actor);
   }
 
-  /** Returns the end of a gap since which the source has not reported, if that may be undecided; otherwise 0. */
+  /**
+   * Returns the end of a gap since which the source has not reported, if that may be undecided;
+   * otherwise 0.
+   */
   private long findRecentGapEndMs(int handle) {
     long endMs = graph.getRecording().getLastGapEndMs(getViewAddress(handle));
     long ageMs = graph.getWallClockMs() - endMs;
