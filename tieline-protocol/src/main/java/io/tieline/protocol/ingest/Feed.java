@@ -1,6 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -126,9 +127,10 @@ final class Feed implements PartitionQueue.TokenListener {
     ClusterMap map = router.directory.getMap();
     if (map != null && map != checkedMap) {
       checkedMap = map;
-      if (discovery.updateTopologies(map)) {
+      List<SiteMap> changedSites = discovery.updateTopologies(map);
+      if (!changedSites.isEmpty()) {
         tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
-        discovery.startDiscovery(map);
+        discovery.startDiscovery(map, changedSites);
       }
     }
     discovery.runStep(key);

@@ -3,19 +3,21 @@ package io.tieline.protocol.ingest;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Finds the partitions that have sources of a {@link Feed}. A restarted gateway does not know what
  * it wrote before, and moved sources bring their feed along, so every partition is asked at the
- * start and after each topology change. Other changes of the map must not repeat that.
+ * start, and a site's partitions after each topology change there. Other changes of the map must
+ * not repeat that.
  *
  * <p>A node of the client's site asks the other sites' owners on its own connections. Otherwise
  * each of thousands of gateways would connect to every owner.
@@ -38,12 +40,19 @@ final class FeedDiscovery {
           site.topologyStable(),
           site.partitions().stream().map(PartitionInfo::id).toList());
     }
+
+    /** A change that has only been announced has moved no source. */
+    boolean mayHaveNewSources(SiteTopology former) {
+      return version != former.version
+          || (stable && !former.stable)
+          || !partitionIds.equals(former.partitionIds);
+    }
   }
 
   private final IngestRouter router;
   private final IntConsumer candidateListener;
   private final Set<Integer> relayedIds = new LinkedHashSet<>();
-  private final ArrayDeque<Integer> directIds = new ArrayDeque<>();
+  private final Set<Integer> directIds = new LinkedHashSet<>();
   private List<SiteTopology> topologies = List.of();
   private long relayStartNs;
   private long nextRelayNs;
@@ -54,21 +63,27 @@ final class FeedDiscovery {
     this.candidateListener = candidateListener;
   }
 
-  /** Records the topology of {@code map}, and returns whether it has changed. */
-  boolean updateTopologies(ClusterMap map) {
+  /** Records the topology of {@code map}, and returns the sites that may have new sources. */
+  List<SiteMap> updateTopologies(ClusterMap map) {
     List<SiteTopology> former = topologies;
     topologies = map.getSites().stream().map(SiteTopology::create).toList();
-    return !topologies.equals(former);
+    return IntStream.range(0, topologies.size())
+        .filter(index ->
+            index >= former.size() || topologies.get(index).mayHaveNewSources(former.get(index)))
+        .mapToObj(map.getSites()::get)
+        .toList();
   }
 
-  void startDiscovery(ClusterMap map) {
+  /** Adds the partitions of {@code changedSites} to those that are still to be asked. */
+  void startDiscovery(ClusterMap map, List<SiteMap> changedSites) {
     String siteName = router.directory.getSiteName();
     boolean hasRelay =
         map.getSites().stream()
             .anyMatch(site -> site.name().equals(siteName) && !site.partitions().isEmpty());
     List<Integer> ids = new ArrayList<>();
-    relayedIds.clear();
-    for (SiteMap site : map.getSites()) {
+    relayedIds.removeIf(id -> map.findPartition(id) == null);
+    directIds.removeIf(id -> map.findPartition(id) == null);
+    for (SiteMap site : changedSites) {
       site.partitions()
           .forEach(partition ->
               (hasRelay && !site.name().equals(siteName) ? relayedIds : ids).add(partition.id()));
@@ -77,7 +92,6 @@ final class FeedDiscovery {
       // Feeds that start together begin with different owners.
       Collections.rotate(ids, router.loop.getRandom().nextInt(ids.size()));
     }
-    directIds.clear();
     directIds.addAll(ids);
     askDirectly(FIRST_DIRECT_COUNT);
     relayStartNs = router.loop.getNowNs();
@@ -102,8 +116,10 @@ final class FeedDiscovery {
   }
 
   private void askDirectly(int maxCount) {
-    for (int count = 0; count < maxCount && !directIds.isEmpty(); count++) {
-      candidateListener.accept(directIds.remove());
+    Iterator<Integer> ids = directIds.iterator();
+    for (int count = 0; count < maxCount && ids.hasNext(); count++) {
+      candidateListener.accept(ids.next());
+      ids.remove();
     }
   }
 

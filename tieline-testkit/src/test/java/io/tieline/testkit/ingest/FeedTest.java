@@ -67,12 +67,14 @@ class FeedTest {
   }
 
   @Test
-  void asksEveryPartitionAgainOnlyAfterATopologyChange() {
+  void asksAPartitionAgainOnlyAfterATopologyChangeInItsSite() {
     ScriptedGateway gateway = startGateway();
     gateway.writeFor(3000, "a1");
     remote.feeds.add("gateway");
 
     cluster.updateSite("b", site -> site.withVersion(2));
+    cluster.updateSite("b", site -> site.withTopology(site.topologyVersion(), false));
+    cluster.updateSite("a", site -> site.withTopology(site.topologyVersion() + 1, true));
     gateway.writeFor(3000, "a1");
     assertThat(remote.getFeedAgeMs()).isGreaterThan(3000);
 
