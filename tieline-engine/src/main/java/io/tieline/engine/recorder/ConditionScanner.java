@@ -324,6 +324,10 @@ final class ConditionScanner {
       if (test.test(source) == recorded) {
         return recorded;
       }
+      if (!recorded && !source.isReporting() && sources.getReportMs(handle) == 0) {
+        // It has only backfill, so its silence has no start.
+        return false;
+      }
       if (!recorded
           && !source.isReporting()
           && graph.getWallClockMs() < observedSinceMs + graph.getSilenceTimeoutMs(handle)) {

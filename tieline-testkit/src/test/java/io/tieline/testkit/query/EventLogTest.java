@@ -155,6 +155,21 @@ class EventLogTest {
   }
 
   @Test
+  void historyFromBeforeAMetersFirstCurrentReadingIsNoOutage() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+    fixture.backfillingGateways.set(1);
+    fixture.startGateways();
+    EventFollower follower = new EventFollower(fixture.cluster, "a", METER_EVENTS);
+    fixture.runForMs(15_000);
+    fixture.backfillingGateways.clear();
+    fixture.runForMs(2_000);
+    assertThat(follower.events).isEmpty();
+    fixture.silentMeters.set(10);
+    fixture.runForMs(8_000);
+    assertThat(describeEvents(follower.events)).containsExactly("outage_start meter/M10");
+  }
+
+  @Test
   void aSlowMeterHasItsOwnTimeoutAfterAGap() {
     QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
     fixture.reportIntervalsS.put("M10", 10);
