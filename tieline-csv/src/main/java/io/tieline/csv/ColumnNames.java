@@ -13,6 +13,19 @@ public final class ColumnNames {
 
   /** Returns equal text for {@code rating_kva}, {@code Rating (kVA)} and {@code ratingKva}. */
   public static String normalizeName(String name) {
-    return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    return isSnakeCase(name)
+        ? name.replace("_", "")
+        : PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
+  /** Each HTTP request has a header, and the pattern would cost as much as its rows. */
+  private static boolean isSnakeCase(String name) {
+    for (int index = 0; index < name.length(); index++) {
+      char character = name.charAt(index);
+      if (character != '_' && (character < 'a' || character > 'z')) {
+        return false;
+      }
+    }
+    return true;
   }
 }

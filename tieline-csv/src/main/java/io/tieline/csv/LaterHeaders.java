@@ -1,7 +1,6 @@
 package io.tieline.csv;
 
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,7 @@ final class LaterHeaders {
     this.names = names;
     this.requiredCount = requiredCount;
     minNameCount = Math.clamp(requiredCount, 1, 2);
-    letterSequences =
-        names.stream().map(name -> name.toLowerCase(Locale.ROOT).replaceAll("[^a-z]", "")).toList();
+    letterSequences = names.stream().map(this::extractLetters).toList();
     minLetterCount =
         letterSequences.stream().mapToInt(String::length).sorted().limit(minNameCount).sum();
   }
@@ -40,6 +38,11 @@ final class LaterHeaders {
     Header header =
         Header.splitHeader(new String(text, start, end - start), names, requiredCount, List.of());
     return header != null && header.countKnownColumns() >= nameCount ? header : null;
+  }
+
+  private String extractLetters(String name) {
+    collectLetters(name.toCharArray(), 0, name.length());
+    return letters.toString();
   }
 
   /** Fills {@link #letters}, and returns whether the text has a digit. */
