@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tieline-testkit</artifactId>
   <description>The simulator, the verifier and the benchmarks</description>
+  <properties>
+    <!-- A simulated cluster runs on one thread. -->
+    <forkCount>2</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tieline</groupId>

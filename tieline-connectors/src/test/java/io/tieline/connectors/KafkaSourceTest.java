@@ -31,6 +31,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class KafkaSourceTest extends SourceTestBase {
@@ -143,6 +144,7 @@ class KafkaSourceTest extends SourceTestBase {
   }
 
   @Test
+  @Tag("slow")
   void skipsALongBacklogAndSavesItOnce() throws Exception {
     applyMeters("M1", "M2", "M3", "M4");
     String reading =

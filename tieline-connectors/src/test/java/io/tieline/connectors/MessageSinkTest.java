@@ -6,8 +6,10 @@ import io.tieline.formats.EventFormat;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class MessageSinkTest extends ClusterTestBase {
   private static void writeMessage(MessageSink sink, MessageAge age, String text) throws Exception {
     startMessage(sink, age, text).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);

@@ -3,9 +3,11 @@ package io.tieline.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Backlogs that fill the MQTT window. The cluster is paused, so that nothing is acknowledged. */
+@Tag("slow")
 class MqttBacklogTest extends ClusterTestBase {
   private static final int WINDOW_SIZE = MqttSource.RECEIVE_MAXIMUM;
   private static final int MESSAGE_COUNT = WINDOW_SIZE + 1_000;

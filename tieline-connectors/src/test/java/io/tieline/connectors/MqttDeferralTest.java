@@ -20,9 +20,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Messages of mosquitto that wait for an unreachable site. */
+@Tag("slow")
 class MqttDeferralTest extends ClusterTestBase {
   private @Nullable Process broker;
   private @Nullable Mqtt5BlockingClient publisher;

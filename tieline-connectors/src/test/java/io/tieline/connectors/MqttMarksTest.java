@@ -7,8 +7,10 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.tieline.formats.EventFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class MqttMarksTest extends ClusterTestBase {
   /** Reconnects, and delivers the retained {@code mark} of a process with a higher id. */
   private static void receiveRetainedMark(MqttMarks marks, long mark) throws IOException {

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class MqttSourceTest extends SourceTestBase {
@@ -173,6 +174,7 @@ class MqttSourceTest extends SourceTestBase {
   }
 
   @Test
+  @Tag("slow")
   void aDisplacedSourceExitsWithoutRetainedMessages() throws Exception {
     stopBroker();
     startBroker(false);
@@ -184,6 +186,7 @@ class MqttSourceTest extends SourceTestBase {
   }
 
   @Test
+  @Tag("slow")
   void aRestartDoesNotWriteARetainedMessageIntoAReaddedMeter() throws Exception {
     publishRetainedReadings();
     RunningSource first = new RunningSource(this::createSource);
@@ -213,6 +216,7 @@ class MqttSourceTest extends SourceTestBase {
   }
 
   @Test
+  @Tag("slow")
   void savesARetainedMessageAsBackfillAndReadsAMessageWithAnInvalidProperty() throws Exception {
     publishRetainedReadings();
     RunningSource source = new RunningSource(this::createSource);

@@ -7,9 +7,11 @@ import static org.awaitility.Awaitility.await;
 import java.time.Duration;
 import java.util.List;
 import org.awaitility.core.ConditionTimeoutException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A first message that is slow to arrive, or to get its result. */
+@Tag("slow")
 class MqttStallTest extends ClusterTestBase {
   @Override
   List<String> listSites() {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -62,6 +63,7 @@ abstract class SourceTestBase extends ClusterTestBase {
   }
 
   @Test
+  @Tag("slow")
   void savesEachEventOnceAndFlagsALostBroker() throws Exception {
     checkRefusals();
     RunningSource first = new RunningSource(this::createSource);

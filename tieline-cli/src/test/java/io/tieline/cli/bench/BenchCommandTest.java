@@ -91,6 +91,7 @@ class BenchCommandTest {
   }
 
   @Test
+  @Tag("slow")
   void mergesShardsAndChecksTheirSums() throws Exception {
     String coordinator;
     try (DatagramSocket probe = new DatagramSocket(0, InetAddress.getByName("127.0.0.1"))) {
@@ -178,6 +179,7 @@ class BenchCommandTest {
   }
 
   @Test
+  @Tag("slow")
   void findsOnePlantedReading() throws Exception {
     ClusterAccess access = new ClusterAccess(List.of(url), cluster.getCredentials());
     LoadOptions options = LoadOptions.create(TOPOLOGY);

@@ -25,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +37,7 @@ final class ClusterCommandTest {
   @TempDir Path directory;
 
   @Test
+  @Tag("slow")
   void initializesAndReplacesANodeUnderLoad() throws Exception {
     LocalClusterOptions options =
         LocalClusterOptions.create("grid", List.of("a"))

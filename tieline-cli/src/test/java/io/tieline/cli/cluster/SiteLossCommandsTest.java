@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's session with two sites of one real process each. */
+@Tag("slow")
 final class SiteLossCommandsTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

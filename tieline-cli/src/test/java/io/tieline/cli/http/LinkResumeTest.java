@@ -18,10 +18,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** WebSocket clients that reconnect after a node's restart. */
+@Tag("slow")
 final class LinkResumeTest {
   @Test
   void aNodeThatAnswersNoReadsClosesTheSocket(@TempDir Path directory) throws Exception {

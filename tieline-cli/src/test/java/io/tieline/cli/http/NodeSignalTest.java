@@ -10,9 +10,11 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 final class NodeSignalTest {
   @Test
   void sigtermWaitsForABodyThatIsArriving(@TempDir Path directory) throws Exception {

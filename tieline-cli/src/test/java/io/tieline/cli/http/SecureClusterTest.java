@@ -37,6 +37,7 @@ import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -207,6 +208,7 @@ class SecureClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void alertsAndPanelsUseOnlyMetricsThatExistAndPassPromtool() throws Exception {
     await().atMost(TIMEOUT).until(() -> postReading(ingestToken) == 200);
     String metrics = nodes.get("/metrics").response().body();
@@ -300,6 +302,7 @@ class SecureClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void aDispatcherActsUnderItsTokensNameAndChangesNothingElse(@TempDir Path directory)
       throws Exception {
     String token = createAcceptedToken("alice", "dispatcher");
@@ -331,6 +334,7 @@ class SecureClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void revocationClosesAWebSocket() {
     assertThatThrownBy(() -> openSocket(ingestToken)).hasStackTraceContaining("403");
     WebSocket revoked = openSocket(revocableToken);
@@ -344,6 +348,7 @@ class SecureClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void revocationFailsAJavaClientsCalls() throws Exception {
     String token = createToken("program", "admin");
     Credentials credentials = Credentials.forClient(caFile, token);
@@ -442,6 +447,7 @@ class SecureClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void revocationSendsNoDataAfterAnUnansweredClose() throws Exception {
     String token = createAcceptedToken("reader", "viewer");
     try (Socket socket =

@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class ViewMetricsTest {
   private static final String PATH = "/v1/metrics/views";
   private static final String REGION = "{id=\"R1\",type=\"region\"}";

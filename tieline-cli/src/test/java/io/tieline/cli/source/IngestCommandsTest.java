@@ -33,6 +33,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -74,6 +75,7 @@ class IngestCommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void defaultMqttClientIdIsStableAndDiffersBetweenClusters() throws Exception {
     assertThat(readMqttClientId(0))
         .isEqualTo(readMqttClientId(0))
@@ -81,11 +83,13 @@ class IngestCommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void defaultKafkaGroupIsStableAndDiffersBetweenClusters() throws Exception {
     assertThat(readKafkaGroup(0)).isEqualTo(readKafkaGroup(0)).isNotEqualTo(readKafkaGroup(1));
   }
 
   @Test
+  @Tag("slow")
   void mqttSourceLogsAShortenedSessionExpiryAndARefusedReconnect() throws Exception {
     try (ServerSocket broker = openBroker()) {
       JavaProcess source = startMqttSource(0, broker);

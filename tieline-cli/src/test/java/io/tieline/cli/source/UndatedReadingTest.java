@@ -32,10 +32,12 @@ import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An MQTT source starts after a meter with a reading at the broker was removed and added again. */
+@Tag("slow")
 final class UndatedReadingTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

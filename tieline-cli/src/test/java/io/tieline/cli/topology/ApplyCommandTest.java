@@ -27,10 +27,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator changes the topology of two sites of one real process each, while meters report. */
+@Tag("slow")
 final class ApplyCommandTest {
   private static final int METER_COUNT = 40_000;
   private static final int REPORTING_STEP = 50;

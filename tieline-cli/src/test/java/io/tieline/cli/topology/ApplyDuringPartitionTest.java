@@ -27,10 +27,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Four sites of one real process each, split two against two, with an operator on each side. */
+@Tag("slow")
 final class ApplyDuringPartitionTest {
   private static final List<String> SITES = List.of("a", "b", "c", "d");
   private static final Duration TIMEOUT = Duration.ofSeconds(60);

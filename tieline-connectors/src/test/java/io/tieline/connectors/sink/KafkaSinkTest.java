@@ -14,12 +14,14 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 @SuppressWarnings("NullAway.Init")
+@Tag("slow")
 class KafkaSinkTest extends SinkTestBase {
   private static final List<String> OVERLOADS = List.of("overload_start", "overload_end");
 

@@ -40,6 +40,7 @@ import org.eclipse.milo.opcua.stack.core.util.SelfSignedCertificateBuilder;
 import org.eclipse.milo.opcua.stack.core.util.SelfSignedCertificateGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class OpcUaSinkTest extends SinkTestBase {
@@ -174,6 +175,7 @@ class OpcUaSinkTest extends SinkTestBase {
   }
 
   @Test
+  @Tag("slow")
   void needsEncryptionALoginAndATrustedCertificate() throws Exception {
     assertThatThrownBy(() -> new OpcUaEndpoint(new Endpoint("0.0.0.0", 4840), null).checkSecurity())
         .hasMessageContaining("--certificate");

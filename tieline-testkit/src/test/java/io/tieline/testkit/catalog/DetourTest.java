@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,7 @@ final class DetourTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void viewsAreFreshAcrossACutPairAndDuringTheReturn(boolean bothDirections) {
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
     blockDirection(HOME, REMOTE);
@@ -78,6 +80,7 @@ final class DetourTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 35, 70, 105, 140})
+  @Tag("slow")
   void linksResumeSoonAfterAPairIsCut(int phaseMs) {
     grid.world.runFor(phaseMs * MS);
     blockDirection(HOME, REMOTE);
@@ -138,6 +141,7 @@ final class DetourTest {
   }
 
   @Test
+  @Tag("slow")
   void detourSurvivesTheLossOfItsTransitNode() {
     blockDirection(HOME, REMOTE);
     grid.world.runFor(3 * SECOND);
@@ -147,6 +151,7 @@ final class DetourTest {
   }
 
   @Test
+  @Tag("slow")
   void flappingPathCausesOneDetour() {
     blockDirection(HOME, REMOTE);
     grid.world.runFor(2 * SECOND);
@@ -171,6 +176,7 @@ final class DetourTest {
   }
 
   @Test
+  @Tag("slow")
   void nodeFailuresAndAnIsolatedSiteCauseNoDetour() {
     grid.cluster.listNodes(REMOTE).subList(0, 2).forEach(SimulatedNode::losePower);
     assertThat(grid.world.runUntil(() -> countDetours() > 0, 3 * SECOND)).isFalse();

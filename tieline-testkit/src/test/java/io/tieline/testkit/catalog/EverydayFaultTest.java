@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class EverydayFaultTest {
   @ParameterizedTest
   @CsvSource({"0, 1", "0, 4", "1, 2", "3, 4", "4, 5"})
+  @Tag("slow")
   void twoNodesFailAtOnce(int firstIndex, int secondIndex) {
     GridFixture grid = new GridFixture(1, 2, 6, 120).initialize();
     GridTraffic traffic = startTraffic(grid);
@@ -82,6 +84,7 @@ final class EverydayFaultTest {
   }
 
   @Test
+  @Tag("slow")
   void racksThatAreConfiguredLaterSurviveTheLossOfOne() {
     GridFixture grid = new GridFixture(5, 1, 18, 40).initialize();
     List<SimulatedNode> nodes =
@@ -118,6 +121,7 @@ final class EverydayFaultTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"aaaabbbcc", "aaabc", "aabc", "aaaabcde"})
+  @Tag("slow")
   void hostsThatAreConfiguredLaterSurviveTheLossOfOne(String hosts) {
     GridFixture grid = restartOnHosts(hosts);
     assertThat(grid.collectStatus().sites().getFirst().placementWarnings()).isEmpty();
@@ -207,6 +211,7 @@ final class EverydayFaultTest {
 
   @ParameterizedTest
   @CsvSource({"site-a-1, 150, 0", "site-a-5, 150, 0", "site-a-1, 0, 0.2"})
+  @Tag("slow")
   void slowNodeOwnsNothingWhileItIsSlow(String nodeName, long delayMs, double lossProbability) {
     GridFixture grid = new GridFixture(7, 1, 5, 60).initialize();
     GridTraffic traffic = startTraffic(grid);

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +145,7 @@ final class FallbackRowTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 700, 1_400, 2_100, 2_800})
+  @Tag("slow")
   void aCutJustAfterASplitLeavesARowOfEveryView(int delayMs) {
     GridFixture grid = new GridFixture(1, 2, 3, 400).initialize();
     for (int count = 0; count < 3; count++) {
@@ -158,6 +160,7 @@ final class FallbackRowTest {
   }
 
   @Test
+  @Tag("slow")
   void aLargeSiteSharesAMeterWhoseRelayHasRestarted() {
     GridFixture grid = new GridFixture(1, 2, RelayLayout.MAX_FULL_MESH_NODES + 1, 400).initialize();
     ActorAddress meter =
@@ -201,6 +204,7 @@ final class FallbackRowTest {
   }
 
   @Test
+  @Tag("slow")
   void newHoldersGetTheRowsFromTheFormerOnesDuringACut() {
     GridFixture grid = new GridFixture(1, 2, 4, 400).initialize();
     grid.world.runFor(5 * SECOND);

@@ -14,6 +14,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,7 @@ final class HistoryRegisterTest {
   }
 
   @Test
+  @Tag("slow")
   void theStandbyRefusesTheVotersThatTheRecoveryLeftOut() {
     cluster.getNetwork().isolate(survivor.getName());
 
@@ -51,6 +53,7 @@ final class HistoryRegisterTest {
   }
 
   @Test
+  @Tag("slow")
   void theRegisterSurvivesARestartOfTheWholeCluster() {
     cluster.listNodes().forEach(SimulatedNode::losePower);
     cluster.listNodes().stream()
@@ -65,6 +68,7 @@ final class HistoryRegisterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aNewStandbyHasTheEntriesOfASiteThatIsDown(boolean movesBack) {
     survivor.losePower();
     grid.world.runFor(6 * SECOND);

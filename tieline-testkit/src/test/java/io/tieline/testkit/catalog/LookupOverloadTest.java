@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Look-ups in a site with an id index, whose nodes are slow or dead. Durations are virtual. */
+@Tag("slow")
 final class LookupOverloadTest {
   private static final int GATEWAY_COUNT = 60;
   private static final int BATCH_COUNT = 16;

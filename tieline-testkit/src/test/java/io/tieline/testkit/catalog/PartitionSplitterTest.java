@@ -16,10 +16,12 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class PartitionSplitterTest {
   @Test
+  @Tag("slow")
   void growsASiteFromThreeToTwelveNodesUnderTraffic() {
     GridFixture grid = new GridFixture(1, 2, 3, 400).initialize();
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
@@ -54,6 +56,7 @@ final class PartitionSplitterTest {
   }
 
   @Test
+  @Tag("slow")
   void theCatalogSplitsAPartitionThatStaysHot() {
     GridFixture grid = new GridFixture(2, 2, 3, 240).initialize();
     grid.setUtilizationPerPartition(partitionId -> partitionId == 1 ? 0.9 : 0.1);
@@ -74,6 +77,7 @@ final class PartitionSplitterTest {
   }
 
   @Test
+  @Tag("slow")
   void theCatalogDoesNotSplitUnderEvenLoad() {
     GridFixture grid = new GridFixture(2, 1, 3, 120).initialize();
     GridTraffic traffic = new GridTraffic(grid, repeatIds(grid.listMeters(HOME), 7_500));
@@ -102,6 +106,7 @@ final class PartitionSplitterTest {
   }
 
   @Test
+  @Tag("slow")
   void finishesASplitWhoseCommandAndOneNodeFailed() {
     for (int seed = 0; seed < 12; seed++) {
       GridFixture grid = new GridFixture(seed, 1, 3, 80).initialize();

@@ -15,6 +15,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,7 @@ final class ReplicaSetTest {
   }
 
   @Test
+  @Tag("slow")
   void leadershipSpreadsNearSaturationAndStaysSoAfterIt() {
     GridFixture grid = startWithOneLeader(1, 3);
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));

@@ -12,6 +12,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +37,7 @@ final class SlowRelayTest {
 
   @ParameterizedTest
   @CsvSource({"150, 0, 0", "0, 0.2, 0", "0, 0, 30000"})
+  @Tag("slow")
   void linksLeaveASlowRelayAndReturn(long delayMs, double lossProbability, long bitsPerSecond) {
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
     String relay = getPath().get(1);

@@ -50,6 +50,7 @@ import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -239,6 +240,7 @@ class TielineClientTest {
   }
 
   @Test
+  @Tag("slow")
   void countsEachEventOnceWhileEveryNodeIsKilledInTurn() throws Exception {
     AtomicLong acknowledgedCount = new AtomicLong();
     long sequence = 0;
@@ -269,6 +271,7 @@ class TielineClientTest {
   }
 
   @Test
+  @Tag("slow")
   void showsALostFeedAsStaleAndThenAsUnreachable() throws Exception {
     AtomicLong sequence = new AtomicLong();
     EventWriter writer = client.openWriter(METER.withFeed("gateway"));

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Seals, merges and, in a third of the seeds, expires under random faults. No look-up may ever take
  * an acknowledged reading for a new one. {@code -Dhistory.seeds=N} runs more seeds.
  */
+@Tag("slow")
 class RandomHistoryTest {
   private static final int FAULT_COUNT = 10;
 

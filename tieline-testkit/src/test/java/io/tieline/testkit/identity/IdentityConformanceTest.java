@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @ParameterizedClass(name = "-Dtieline.identity.firstSeed={0}")
 @MethodSource("listSeeds")
+@Tag("slow")
 final class IdentityConformanceTest {
   private static final int MIXED_TRACE_COUNT = 6;
   private static final int TEST_COUNT = 5;

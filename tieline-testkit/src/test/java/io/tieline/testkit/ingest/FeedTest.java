@@ -21,6 +21,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -184,6 +185,7 @@ class FeedTest {
   }
 
   @Test
+  @Tag("slow")
   void neverConfirmsPastAnUnansweredEvent() {
     for (int seed = 0; seed < 60; seed++) {
       runRandomFaults(seed);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.link.LinkClient;
 import io.tieline.protocol.link.ViewSubscription;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Binary links at the limit of a node's heap. */
@@ -49,6 +50,7 @@ class LinkMemoryTest {
   }
 
   @Test
+  @Tag("slow")
   void oneConnectionCarriesAsManyLinksAsTheHeapAllows() {
     List<ViewSubscription> subscriptions = subscribeAll(cluster.addActors("meter", "a0", 280_000));
     cluster.waitUntil(

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +29,7 @@ class RandomLinkFaultTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
+  @Tag("slow")
   void readsAreCorrectUnderFaultsAndConvergeAfterThem(long seed) {
     new Scenario(seed).run();
   }

@@ -17,6 +17,7 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ReadingTest {
@@ -142,6 +143,7 @@ class ReadingTest {
   }
 
   @Test
+  @Tag("slow")
   void overloadRefusesBackfillFirst() {
     List<Reading> batch =
         LongStream.range(0, 4_000)

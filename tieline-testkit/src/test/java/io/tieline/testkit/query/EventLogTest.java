@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -170,6 +171,7 @@ class EventLogTest {
   }
 
   @Test
+  @Tag("slow")
   void aSlowMeterHasItsOwnTimeoutAfterAGap() {
     QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
     fixture.reportIntervalsS.put("M10", 10);
@@ -214,6 +216,7 @@ class EventLogTest {
   }
 
   @Test
+  @Tag("slow")
   void aCursorBehindExpiredEventsGetsAGap() {
     QueryFixture fixture = QueryFixture.createVaried(1).startGateways();
     String cursor = readPage(fixture, METER_EVENTS).nextCursor();
@@ -283,6 +286,7 @@ class EventLogTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @Tag("slow")
   void startsAndEndsAlternateThroughRandomFaults(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     QueryFixture fixture = QueryFixture.createVaried(seed).startGateways();

@@ -9,6 +9,7 @@ import io.tieline.testkit.runtime.PathConditions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,6 +90,7 @@ class FiveVoterTest {
     "false, b, 300",
     "false, d, 300"
   })
+  @Tag("slow")
   void oneElectionFollowsTheLossOfTheLeader(
       boolean closesConnections, String secondName, long limitMs) {
     for (int seed = 1; seed <= 40; seed++) {

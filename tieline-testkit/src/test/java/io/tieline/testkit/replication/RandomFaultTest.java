@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class RandomFaultTest {
   private static final long FIRST_SEED = Long.getLong("replication.firstSeed", 1);
   private static final long SEED_COUNT = Long.getLong("replication.seeds", 400);

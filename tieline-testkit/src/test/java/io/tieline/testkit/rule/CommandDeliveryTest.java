@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,6 +118,7 @@ final class CommandDeliveryTest {
   }
 
   @Test
+  @Tag("slow")
   void aPartitionTakesAllItsRulesWithOneLargeCaFile() {
     String webhookCa = "A".repeat(4_000);
     List<Rule> rules =

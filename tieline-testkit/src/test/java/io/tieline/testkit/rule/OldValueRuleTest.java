@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -191,6 +192,7 @@ final class OldValueRuleTest {
     "feed, 1, 24",
     "feed, -1, 24"
   })
+  @Tag("slow")
   void aWrongClockBlocksARuleUntilItAcceptsUnprovenReadings(
       String feed, long firstAgeHours, long laterAgeHours) {
     RuleFixture.Gateway gateway =
@@ -594,6 +596,7 @@ final class OldValueRuleTest {
 
   @ParameterizedTest
   @ValueSource(longs = {60_000, 900_000})
+  @Tag("slow")
   void onlyTimelyCoarseClocksPassAHold(long tickMs) {
     fixture.clockTickMs = tickMs;
     fixture.maxClockLagMs += tickMs;

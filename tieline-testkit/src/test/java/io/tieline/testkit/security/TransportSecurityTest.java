@@ -34,6 +34,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -259,6 +260,7 @@ class TransportSecurityTest {
   }
 
   @Test
+  @Tag("slow")
   void revocationClosesAnOpenConnectionAndFreesItsShareOfTheLimit() throws Exception {
     Credentials viewer = Credentials.forClient(caFile, viewerToken);
     BlockingQueue<String> events = dialNode("", viewer, endpoint, 1);

@@ -24,6 +24,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Mutates real frames between clients and nodes, so that they reach handlers in every state. An
  * exception that would stop either ends the simulation. {@code -Dseeds=N} runs longer.
  */
+@Tag("slow")
 class FrameFuzzTest {
   private static final long STEP_NS = 20_000_000;
   private static final Graph GRAPH =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void fixedSeedsKeepEveryPromise(WorkloadKind workload) {
     List<String> failures = new ArrayList<>();
     SimulationBatch.Summary summary =
@@ -46,6 +48,7 @@ class SimulationTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void seedDeterminesEveryFrameAndLogLine(WorkloadKind workload) {
     for (long seed = 1; seed <= 4; seed++) {
       List<String> firstLog = new ArrayList<>();

@@ -17,6 +17,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +39,7 @@ final class ConflictMergeTest {
     "0c2 1c2, 8a0",
     "1c4, 1b0"
   })
+  @Tag("slow")
   void everyViewOfTheMergedTopologyCountsItsMetersOnce(String lostChange, String laterChange) {
     checkMerge(lostChange, laterChange, "b-1");
   }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +93,7 @@ final class EpochStartTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"move", "standby", "backup"})
+  @Tag("slow")
   void theChangeArchiveSurvivesANewEpoch(String origin) {
     Backup oldBackup = fixture.writeBackup(new HashMap<>());
     topology.draft.transformers[12] = 0;

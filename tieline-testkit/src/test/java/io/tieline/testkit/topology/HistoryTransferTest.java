@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +101,7 @@ final class HistoryTransferTest {
   }
 
   @Test
+  @Tag("slow")
   void aStandbyRepeatsMergesInsteadOfCopyingThem() {
 
     runForSeconds(110);
@@ -158,6 +160,7 @@ final class HistoryTransferTest {
   }
 
   @Test
+  @Tag("slow")
   void aStandbyRepairsACorruptSegment() {
     runForSeconds(100);
     Segment segment = listSegments(locateMeter(0)).getFirst();
@@ -216,6 +219,7 @@ final class HistoryTransferTest {
   /** The copy cannot show whether its lost segments had either reading. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice(boolean movesMeter) {
     topology.allowDeletedSegments();
     runForSeconds(20);
@@ -266,6 +270,7 @@ final class HistoryTransferTest {
   }
 
   @Test
+  @Tag("slow")
   void historySurvivesATakeoverAndThenTheLossOfItsHost() {
     runForSeconds(100);
     fixture.destroySite("a");
@@ -280,6 +285,7 @@ final class HistoryTransferTest {
   }
 
   @Test
+  @Tag("slow")
   void theFormerNodesOfAMovedSiteHandOverAndDeleteItsHistory() {
     runForSeconds(200);
     int partitionId = locateMeter(0);
@@ -302,6 +308,7 @@ final class HistoryTransferTest {
   }
 
   @Test
+  @Tag("slow")
   void aBackupBringsItsHistoryAndDetectsACorruptSegment() {
     runForSeconds(100);
     Map<String, byte[]> files = new HashMap<>();

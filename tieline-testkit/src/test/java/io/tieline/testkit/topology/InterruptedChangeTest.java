@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Site b loses its quorum, or is cut off from the coordinator in site a, in each phase of a
  * committed change.
  */
+@Tag("slow")
 final class InterruptedChangeTest {
   private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
   private final SimulatedCluster cluster = fixture.cluster;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,7 @@ final class MovedMeterFeedAgeTest {
   /** One node of site a reaches only clients, and its replica still has the meter. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
+  @Tag("slow")
   void aLookupAtALaggingFollowerDoesNotUnderstateTheFeedAge(int nodeIndex) {
     List<String> follower = List.of(fixture.cluster.listNodes("a").get(nodeIndex).getName());
     List<String> otherNodes =

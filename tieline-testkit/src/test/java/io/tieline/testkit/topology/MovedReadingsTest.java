@@ -14,6 +14,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,7 @@ final class MovedReadingsTest {
   /** After 60 s, the oldest readings are in segments that only the origin's standby has. */
   @ParameterizedTest
   @CsvSource({"5, DELEGATED", "5, ACTIVATED", "60, ACTIVATED"})
+  @Tag("slow")
   void everyReadingIsStoredAndCountedOnce(int durationS, Phase phase) {
     fixture.world.runFor(durationS * 1_000 * MS);
     moveMeterUntil(phase);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +60,7 @@ final class OwnerTimeTest {
 
   @ParameterizedTest
   @ValueSource(longs = {0, 5_000, -90_000})
+  @Tag("slow")
   void twoQuickElectionsAreNoOutage(long clockStepMs) {
     for (int delayMs = 0; delayMs < 8; delayMs++) {
       long offsetMs = measureOffsetMs();

@@ -19,10 +19,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random changes, while nodes crash, the network splits and the command is killed. */
+@Tag("slow")
 final class RandomChangeTest {
   private static final int CHANGE_COUNT = 5;
   private static final int CUT_COUNT = 3;

@@ -7,6 +7,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Meters move, partitions split and a site moves, while nodes fail and sites are cut off at random
  * points. Every reading is stored exactly once at the end, and every repetition was a duplicate.
  */
+@Tag("slow")
 final class RandomHistoryTransferTest {
   /** {@code -Dtieline.first_seed} and {@code -Dtieline.seed_count} select other seeds. */
   static LongStream listSeeds() {

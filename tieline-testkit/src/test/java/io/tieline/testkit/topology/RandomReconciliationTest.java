@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Site a loses a random series of moves, additions, removals and splits, once or twice. */
+@Tag("slow")
 final class RandomReconciliationTest {
   /** {@code -Dtieline.first_seed} and {@code -Dtieline.seed_count} select other seeds. */
   static LongStream listSeeds() {

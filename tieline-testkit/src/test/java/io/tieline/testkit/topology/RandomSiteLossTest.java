@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A site is destroyed around topology changes, and a node of its standby may fail during the
  * takeover.
  */
+@Tag("slow")
 final class RandomSiteLossTest {
   /** {@code -Dtieline.first_seed} and {@code -Dtieline.seed_count} select other seeds. */
   static LongStream listSeeds() {

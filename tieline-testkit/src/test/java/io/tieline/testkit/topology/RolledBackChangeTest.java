@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -193,6 +194,7 @@ final class RolledBackChangeTest {
 
   @ParameterizedTest
   @CsvSource({"a, FROZEN", "a, SEALED", "b, PREPARED", "b, FROZEN", "b, SITE_RELEASED"})
+  @Tag("slow")
   void aSiteThatReturnsToTheMiddleOfAChangeFinishesIt(String site, Phase phase) {
     startChange(GridDraft.SITES.indexOf(site), phase);
     Runnable rollback = fixture.captureDisks(site);

@@ -22,6 +22,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,6 +147,7 @@ final class SalvageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5_000, 25_000})
+  @Tag("slow")
   void theReadingsOfAnObsoleteCopyOutliveItsReconciliation(int servingMs) {
     cluster.getNetwork().isolate("b");
     topology.draft.transformers[0] = 6;
@@ -243,6 +245,7 @@ final class SalvageTest {
   /** The leader overwrites a short lost log entry by entry, and a long one with a snapshot. */
   @ParameterizedTest
   @ValueSource(ints = {600, 20_000})
+  @Tag("slow")
   void disksThatReturnAfterARollbackKeepTheirReadings(int lostMs) {
     Runnable rollback = topology.captureDisks("a");
     world.runFor(lostMs * MS);

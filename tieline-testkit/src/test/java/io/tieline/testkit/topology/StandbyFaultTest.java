@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,7 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {900, 1_500})
+  @Tag("slow")
   void theSecondHolderCopiesFromTheOwnersWhileTheFirstIsSlow(int delayMs) {
     // A past outage must not delay the second holder.
     var cut = cluster.getNetwork().isolate("b");
@@ -89,6 +91,7 @@ final class StandbyFaultTest {
   }
 
   @Test
+  @Tag("slow")
   void aShortCutKeepsTheLagWithinItsLimitInEveryPhaseOfACopy() {
     for (int cutLagMs = 8_500; cutLagMs <= 9_400; cutLagMs += 300) {
       cluster.waitUntil("a copy is new", 20_000 * MS, () -> getMetricLagMs() < 6_000);
@@ -105,6 +108,7 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  @Tag("slow")
   void aPartitionWithoutAnOwnerDoesNotStopTheCopiesOfTheOthers(int partitionIndex) {
     fixture.world.runFor(8_000 * MS);
     List<PartitionInfo> partitions = fixture.getMap().getSites().getFirst().partitions();
@@ -157,6 +161,7 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void theLastWritesBeforeALossOfQuorumAreCopiedFromAFollower(boolean editsTopology) {
     cluster.waitUntil("a copy is new", 20_000 * MS, () -> getMetricLagMs() < 3_000);
     if (editsTopology) {
@@ -182,6 +187,7 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aFollowerWithADiscardedHistoryDoesNotReplaceTheCopy(boolean isolatesHolder) {
     fixture.topology.checksCounts = false;
     List<SimulatedNode> nodes = cluster.listNodes("a");
@@ -221,6 +227,7 @@ final class StandbyFaultTest {
   }
 
   @Test
+  @Tag("slow")
   void aCopyFromBeforeARollbackOntoSlowClocksDoesNotReplaceALaterOne() {
     fixture.topology.checksCounts = false;
     fixture.topology.checksUpdates = false;
@@ -365,6 +372,7 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3_500})
+  @Tag("slow")
   void theHoldersRenewTheirCopiesAfterARollbackOfTheirDisks(int cutMs) {
     Map<SimulatedNode, Map<String, byte[]>> images = new HashMap<>();
     cluster.listNodes("b").forEach(node -> images.put(node, node.getDisk().captureImage()));

@@ -8,6 +8,7 @@ import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,7 @@ final class StandbyMergeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void anOlderCopyReplacesOnlyTheDamagedCheckpoint(boolean isOlderCopyDamaged) {
     fixture.world.runFor(3_000 * MS);
     SiteCopy older = getCopy(secondHolder);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -152,6 +153,7 @@ final class TopologyChangeTest {
 
   @ParameterizedTest
   @EnumSource(names = {"COMMITTED", "FROZEN", "SEALED", "ACTIVATED"})
+  @Tag("slow")
   void aChangeThatWaitsForACutSiteLeavesLocalViewsLive(Phase phase) {
     // M1 arrives from site b, and has its gateway in site a. A gateway that is cut off would
     // rightly make it stale.

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -406,6 +407,7 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
 
   @ParameterizedTest
   @EnumSource(names = {"APPLY_EVENT", "STACK_OVERFLOW", "ADD_INPUT", "IS_DEGRADED", "IS_PLAUSIBLE"})
+  @Tag("slow")
   void exceptionStopsOnlyItsPartition(Defect defect) {
     SensorApplication defective = new SensorApplication(1, false, defect);
     restartNodes(cluster.listNodes(), defective);

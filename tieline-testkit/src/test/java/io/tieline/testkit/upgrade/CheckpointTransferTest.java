@@ -26,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Standby copies and backups that are large, or that a node's application version cannot load. */
@@ -77,6 +78,7 @@ final class CheckpointTransferTest {
   }
 
   @Test
+  @Tag("slow")
   void standbyOfOneLargePartitionLagsUnder15Seconds() {
     List<String> sensorIds =
         new Random(1)

@@ -26,6 +26,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Starts this release on the data directories that release 0.1.0 was killed on, and compares its
  * answers with that release's own. The resource {@code create-data.py} wrote both.
  */
+@Tag("slow")
 final class ReleaseDataTest {
   private static final long UNREACHABLE_METER_POWER_W = -700;
   private static final List<String> TRANSFORMERS = List.of("T1", "T2", "T3", "T4");

@@ -10,9 +10,11 @@ import io.tieline.testkit.verification.check.Verdict;
 import io.tieline.testkit.verification.fault.FaultKind;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A short run on real processes. It asserts the promises that hold at any speed. */
+@Tag("slow")
 class ClusterVerificationTest {
   @Test
   void keepsPromisesThroughEmptyDiskAndSplit() throws IOException, InterruptedException {

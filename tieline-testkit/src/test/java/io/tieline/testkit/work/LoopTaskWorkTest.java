@@ -8,10 +8,12 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** No task of a node's event loop may do work in proportion to the size of a partition. */
+@Tag("slow")
 class LoopTaskWorkTest {
   /** The phases that still have a long task. The README lists the issue. */
   private static final Set<String> KNOWN_FAILURES = Set.of("restart", "split");
