@@ -7,3 +7,28 @@ On 32 cores the full `bench storm` leaves under three cores idle: the servers us
 
 **Do 120 two-core servers, the user's deployment, stay fresh in the steady load and in the storm, with real power loss and a split of two sites against two?**
 A smaller cluster cannot answer it, because placement spreads owners by the number of servers, and the cost of links grows with it.
+
+## Method
+
+120 servers of 2 cores with TLS, in 4 sites that are 30 to 80 ms apart, and 16 generators of 4 cores. The machines were virtual: their hosts took 10 to 50% of the CPU time from busy ones, and the
+network's tunnel cost a busy server about 0.8 cores. Each figure is one run.
+
+## Five nodes per site are too few
+
+Commit 72944921 used one replica set per site, with five owners. The other 25 servers of each site held no replica.
+
+| | One set per site | One per 100,000 meters, with e7e3ae70 |
+|---|---|---|
+| `bench steady --sequences mixed --subscribers 1000`: lag p99 | 820 to 887 ms, by shard | 414 ms |
+| Stale reads | 0.4% | None |
+| Server cores; the busiest node's; its RSS | 18.0; 0.76; 1,055 MiB | 35.8; 0.58; 406 MiB |
+| `bench storm`, with power losses | Collapsed in the warm-up. Most partitions had no owner at the end | Every view was exact at the end, and 98% of the backlog was saved in time |
+
+In the first storm the five nodes had under 15% of idle CPU before the window began. Every member of a set logs, stores and seals all of the set's readings, so counting owners had sized only a part of the work.
+The second column also has the fix of two loops that sustained an overload, so the storm's gain is not the placement's alone.
+
+**`cluster init` now uses one set per 128,000 sources.** That doubles the CPU of the whole fleet, because rounds, heartbeats and links cost the same on a node with few meters. It also makes 120 nodes too many for one 32-core machine.
+The user's servers are otherwise idle, so the fleet decided.
+
+The second storm still had 50% stale reads, a lag p99 of 5.2 s, and topology changes of 14 to 65 s. Stalls of the virtual machines for over 200 ms caused about 900 elections.
+It ran after `bench steady` on the same cluster, and its regions were stale from the first second, probably because the buffering meters still belonged to that run's feeds.

@@ -6,8 +6,8 @@ package io.tieline.engine.catalog.placement;
  * @param minSourceCount a site is split to give each possible owner a partition only down to this
  *     size
  * @param maxSourceCount the size that keeps checkpoints short; one view's sources are never split
- * @param ownerSourceCount the share that leaves an owner room for a peak and for a failed peer's
- *     partitions. Shares are larger only if the site has too few nodes
+ * @param ownerSourceCount the most sources that a node replicates, and so may come to own. It
+ *     leaves room for a peak. Shares are larger only if the site has too few nodes
  */
 public record PlacementLimits(int minSourceCount, int maxSourceCount, int ownerSourceCount) {
   public static final PlacementLimits DEFAULT = new PlacementLimits(2_000, 100_000, 128_000);

@@ -25,8 +25,8 @@ import java.util.TreeMap;
  * Plans a new cluster. The result depends on the set of nodes and not on their order.
  *
  * <p>A site's nodes form replica sets, and a partition's replicas are the set of its owner. Each
- * node therefore replicates with at most four peers, however large the site is. A site has one
- * owner for each {@link PlacementLimits#ownerSourceCount} sources, as far as it has nodes.
+ * node therefore replicates with at most four peers, however large the site is. A site uses one set
+ * for each {@link PlacementLimits#ownerSourceCount} sources, as far as it has nodes.
  */
 public final class PlacementPlanner {
 
@@ -118,10 +118,11 @@ public final class PlacementPlanner {
   /** Returns, for each owner that {@code sourceCount} needs, its replica set with it first. */
   private static List<List<String>> listReplicasByOwner(
       List<List<String>> sets, long sourceCount, PlacementLimits limits) {
-    long ownerCount = Math.ceilDiv(sourceCount, limits.ownerSourceCount());
-    int setCount = Math.clamp(Math.ceilDiv(ownerCount, sets.getFirst().size()), 1, sets.size());
+    long shareCount = Math.ceilDiv(sourceCount, limits.ownerSourceCount());
+    // Every member of a set logs, stores and seals all of the set's readings.
+    int setCount = Math.clamp(shareCount, 1, sets.size());
     // Every member of a set pays for its rounds, so all of them share the load of several owners.
-    int ownersPerSet = ownerCount > 1 ? sets.getFirst().size() : 1;
+    int ownersPerSet = shareCount > 1 ? sets.getFirst().size() : 1;
     Map<String, List<String>> replicasByOwner = new LinkedHashMap<>();
     for (List<String> set : sets.subList(0, setCount)) {
       List<String> replicas = new ArrayList<>(set);

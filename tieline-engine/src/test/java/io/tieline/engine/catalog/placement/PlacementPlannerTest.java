@@ -128,8 +128,8 @@ final class PlacementPlannerTest {
 
   /** The site has about 6,300 sources, and nodes for three sets. */
   @ParameterizedTest
-  @CsvSource({"10000, 5, 1", "4000, 5, 5", "1000, 10, 10", "100, 15, 15"})
-  void usesTheSetsThatItsOwnersNeed(int ownerSourceCount, int nodeCount, int ownerCount) {
+  @CsvSource({"10000, 5, 1", "4000, 10, 10", "2500, 15, 15", "100, 15, 15"})
+  void usesOneSetForEachShareOfSources(int ownerSourceCount, int nodeCount, int ownerCount) {
     List<PartitionInfo> groups =
         PlacementPlanner.planPlacement(
                 new Graph(createLeaves(600)),
