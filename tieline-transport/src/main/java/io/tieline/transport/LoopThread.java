@@ -6,14 +6,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Netty thread that returns to its sockets and timers after 2 ms of tasks. Netty's own limit is a
- * second, so a thread that keeps submitting tasks would make every peer appear silent.
+ * A Netty thread that returns to its sockets and timers after a {@link TimeSlice} of tasks. Netty's
+ * own limit is a second, so a thread that keeps submitting tasks would make every peer appear
+ * silent.
  */
 final class LoopThread extends SingleThreadIoEventLoop {
-  private static final long MAX_TASK_RUN_NS = 2_000_000;
-
+  private final TimeSlice slice = new TimeSlice();
   private boolean limited;
-  private long taskStartNs;
+  private long sliceEndNs;
   private int taskCount;
 
   LoopThread(IoHandlerFactory handlerFactory) {
@@ -23,17 +23,16 @@ final class LoopThread extends SingleThreadIoEventLoop {
   @Override
   protected boolean runAllTasks(long timeoutNanos) {
     limited = true;
-    taskStartNs = System.nanoTime();
+    sliceEndNs = slice.computeEndNs(System.nanoTime());
     taskCount = 0;
     boolean ranTask = super.runAllTasks(timeoutNanos);
     limited = false;
+    slice.recordEnd(System.nanoTime(), hasTasks());
     return ranTask;
   }
 
   @Override
   protected @Nullable Runnable pollTask() {
-    return limited && taskCount++ > 0 && System.nanoTime() - taskStartNs > MAX_TASK_RUN_NS
-        ? null
-        : super.pollTask();
+    return limited && taskCount++ > 0 && System.nanoTime() > sliceEndNs ? null : super.pollTask();
   }
 }

@@ -52,18 +52,6 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
 
   private static final long TIMER_RESOLUTION_NS = 500_000;
 
-  /**
-   * Bounds the timers of one cycle, so that a timer which reschedules itself cannot starve the
-   * sockets.
-   */
-  private static final long MAX_TIMER_RUN_NS = 2_000_000;
-
-  /**
-   * While timers are overdue, they get as much time as the sockets took, up to this. Reads would
-   * otherwise starve the timers that publish and acknowledge what was read.
-   */
-  private static final long MAX_OVERDUE_TIMER_RUN_NS = 25_000_000;
-
   private final HeapBudget heapBudget = new HeapBudget(getMaxHeapBytes());
   private final TransportOptions options;
   private final EventLoopGroup group;
@@ -79,10 +67,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private volatile boolean stopped;
   private final ClientConnections clientConnections = new ClientConnections(this);
   private long nowNs = readClockNs();
-
-  /** When the previous cycle left timers overdue; {@link Long#MAX_VALUE} if it left none. */
-  private long timersOverdueSinceNs = Long.MAX_VALUE;
-
+  private final TimeSlice timerSlice = new TimeSlice();
   private @Nullable TaskTimer taskTimer;
   private final FrameBufferPool frameBuffers = new FrameBufferPool();
 
@@ -367,15 +352,12 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     deferredSockets.pollSockets(readClockNs());
     long startNs = readClockNs();
     nowNs = startNs;
-    long maxRunNs =
-        Math.max(
-            MAX_TIMER_RUN_NS,
-            Math.min(MAX_OVERDUE_TIMER_RUN_NS, startNs - Math.min(startNs, timersOverdueSinceNs)));
+    long endNs = timerSlice.computeEndNs(startNs);
     Runnable task;
-    while (!stopped && nowNs - startNs < maxRunNs && (task = timers.pollDueTask(nowNs)) != null) {
+    while (!stopped && nowNs < endNs && (task = timers.pollDueTask(nowNs)) != null) {
       runCallback(task);
     }
-    timersOverdueSinceNs = timers.getFirstDeadlineNs() <= startNs ? readClockNs() : Long.MAX_VALUE;
+    timerSlice.recordEnd(readClockNs(), timers.getFirstDeadlineNs() <= startNs);
     while (!stopped && !unflushedConnections.isEmpty()) {
       unflushedConnections.remove().flush();
     }

@@ -128,6 +128,48 @@ class NettyLoopTest {
     assertThat(events.poll(10, SECONDS)).isEqualTo("close closed by peer");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBacklogOfTasksOrTimersSharesABusyLoop(boolean usesTimers) throws Exception {
+    AtomicInteger cycleCount = new AtomicInteger();
+    AtomicInteger remainingCount = new AtomicInteger(200);
+    CompletableFuture<Integer> finalCycleCount = new CompletableFuture<>();
+    Runnable shortWork =
+        () -> {
+          LockSupport.parkNanos(1_000_000);
+          if (remainingCount.decrementAndGet() == 0) {
+            finalCycleCount.complete(cycleCount.get());
+          }
+        };
+    Runnable longWork =
+        new Runnable() {
+          @Override
+          public void run() {
+            cycleCount.incrementAndGet();
+            LockSupport.parkNanos(30_000_000);
+            submitWork(this, !usesTimers);
+          }
+        };
+
+    client.execute(() -> {
+      submitWork(longWork, !usesTimers);
+      for (int count = remainingCount.get(); count > 0; count--) {
+        submitWork(shortWork, usesTimers);
+      }
+    });
+
+    // Slices of 2 ms would take 100 cycles.
+    assertThat(finalCycleCount.get(20, SECONDS)).isLessThan(60);
+  }
+
+  private void submitWork(Runnable work, boolean usesTimer) {
+    if (usesTimer) {
+      client.createTimer(work).scheduleBy(client.getNowNs());
+    } else {
+      client.execute(work);
+    }
+  }
+
   @Test
   void closesTheConnectionsOfAnotherClusterWhenItJoinsOne() throws Exception {
     runOnLoop(node, () -> node.setClusterId(0));
