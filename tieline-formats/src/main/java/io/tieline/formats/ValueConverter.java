@@ -153,7 +153,11 @@ final class ValueConverter {
           name, text, "is not a number in range with the separator " + decimalSeparator);
     } catch (NumberFormatException exception) {
       throw new InvalidValueException(
-          name, text, "is not a number; if it means no data, list it in no_data");
+          name,
+          text,
+          text.chars().anyMatch(Character::isDigit)
+              ? "is not a plain number with the decimal_separator '" + decimalSeparator + "'"
+              : "is not a number; if it means no data, list it in no_data");
     }
   }
 }

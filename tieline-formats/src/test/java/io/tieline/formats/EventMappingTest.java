@@ -192,6 +192,8 @@ class EventMappingTest {
         .containsExactly(
             "007[-, -, 1000, -2468, -]",
             "line 3: power_w '1.500' is not a number in range with the separator ,");
+    assertThat(readFile("decimal_separator: '.'\n" + fields, EventFormat.CSV, table))
+        .contains("line 2: power_w '1,234' is not a plain number with the decimal_separator '.'");
     assertThat(readFile(fields, EventFormat.CSV, table))
         .hasSize(2)
         .allMatch(error -> error.endsWith("is ambiguous; set the mapping's decimal_separator"));
