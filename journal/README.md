@@ -84,6 +84,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Slow subscribers](slow-subscribers.md) | How stalled subscribers delay the others, and a flaw in measuring it |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
 | | [Confirming a hold](rule-confirmation.md) | Frozen values in a hold, pauses, rules that move, and why the store cannot replace the inference |
+| | [A trial from outside](outside-trial.md) | The upgrade from 0.2.0, and silent errors in events, the console and inputs |
 | | [Rules at scale](rules-at-scale.md) | Wildcards, inhibits across a cut, and the cost of 10,000 holds |
 | | [Proven values](proven-values.md) | Deciding from one version of each partition |
 | | [Own restores](own-restore.md) | A shed that cannot justify its own restore |
