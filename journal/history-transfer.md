@@ -27,6 +27,9 @@ are new since the previous copy and at most 15 minutes old, so it is never worse
 (`HistoryTransferTest.aCopyCountsOnlyWithTheImportedSegmentsAndTheirMerge`). A copy now also waits for any merge that replaces a file of the holder, and makes one attempt at up to 4 MiB of other new segments.
 Waiting for every import was rejected: a split imports days of readings, and the lag would grow for as long.
 
+A first copy also counted when its download failed because the site had just been destroyed. It then outranked the whole copy of another holder. It now needs the segments of its last 12 s, and
+counts without older ones only while its sources answer.
+
 **Only an upload postpones the verdict "lost".** A backup's lease did too, and the backup waited for that verdict, so a missing segment blocked both until the backup timed out. A model that tested real processes found it.
 
 **The destination pulls a moved meter's history, by saved time.** A cursor over segment ids would not survive the origin's merges. On a second move the unfinished imports travel with the state, so no partition waits for another's import. Equal rows

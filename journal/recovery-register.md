@@ -71,6 +71,7 @@ Versions keep their clock bound, and so does the index of a forced recovery; nei
   Only an idle catalog showed it, in `SalvageTest`. The leader now sends its lineage to each member with a conflict.
 - With a register, the restart quorum of former voters seemed unnecessary. But the image of a just-recovered single voter would then elect itself if the group's growth was not yet registered. It is dropped only from three voters on.
 - At first every replica without a leader gave way to a running one. Without a standby, an earlier recovery then set a later one aside, which 0.2.0 did not. A model that reviewed the changed tests found it.
+- A registered voter whose old disk had a tombstone answered each pre-vote with that tombstone, so a site whose disks all went back across a change of voters never resumed. Seed 142 of `rolled-back-commands` showed it.
 - The first model let two learners of a recovery elect a leader, and reported two owners. That was the model's error.
 
 ## The model

@@ -2,8 +2,10 @@
 """The directories and a backup of an earlier release, killed under load, open whole, and a resend counts nothing twice.
 
 Usage: upgrade_under_load.py FORMER_LAUNCHER, the bin/tieline of a built checkout of that release. CI has none, so it omits this.
+Release 0.1.0 writes no backups.
 """
 import os
+import subprocess
 import sys
 import threading
 import time
@@ -40,7 +42,9 @@ def run_upgrade(cluster, is_control):
     load.start()
     time.sleep(15)
     backup_directory, backup_count = os.path.join(cluster.directory, "backup"), len(gateway.acknowledgements)
-    cluster.run_command("cluster", "backup", "--output", backup_directory)
+    has_backups = "  backup " in subprocess.check_output([sys.argv[1], "cluster", "--help"], text=True)
+    if has_backups:
+        cluster.run_command("cluster", "backup", "--output", backup_directory)
     time.sleep(5)
     cluster.kill_nodes(*cluster.nodes)
     stop_event.set()
@@ -52,7 +56,7 @@ def run_upgrade(cluster, is_control):
     require(cluster.wait_until_healthy(), "the upgraded cluster is not healthy")
     if (count := read_count(cluster)) < len(gateway.acknowledgements):
         return [f"the upgraded cluster counts {count} of {len(gateway.acknowledgements)} acknowledged readings"]
-    if violations := check_resend(gateway, readings):
+    if (violations := check_resend(gateway, readings)) or not has_backups:
         return violations
 
     cluster.kill_nodes(*cluster.nodes)

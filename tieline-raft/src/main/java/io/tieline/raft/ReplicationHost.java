@@ -425,7 +425,15 @@ public final class ReplicationHost {
       }
       Configuration superseding =
           group == null ? null : group.findExcludingConfiguration(peer.getName(), header);
-      if (superseding == null && metadata.isRemovedSince(header.configuration())) {
+      // A candidate that knows of the removal asks because the register names this node as a voter.
+      boolean asksRemovedNode =
+          group == null
+              && message instanceof Message.VoteRequest request
+              && request.preVote()
+              && header.configuration().equals(metadata.tombstone().position());
+      if (superseding == null
+          && !asksRemovedNode
+          && metadata.isRemovedSince(header.configuration())) {
         superseding = metadata.tombstone();
       }
       if (superseding != null) {

@@ -45,6 +45,9 @@ final class StandbyHistory {
    */
   private static final long FIRST_COPY_WAIT_NS = 10_000_000_000L;
 
+  /** Even a first copy has the segments of this span, which no other holder may have yet. */
+  private static final long FIRST_COPY_SPAN_MS = 12_000;
+
   /** The look-ups of a replay that starts a minute early read segments up to this old. */
   private static final long REPLAY_SPAN_MS = 60_000 + ReadingLookup.MAX_SKEW_MS;
 
@@ -80,7 +83,9 @@ final class StandbyHistory {
   private long nextScanNs = Long.MIN_VALUE;
   private boolean needed;
 
-  /** A first copy then waits for no segment, since the former holders keep theirs meanwhile. */
+  /**
+   * A first copy then waits for no older segment, since the former holders keep theirs meanwhile.
+   */
   private boolean preparingMove;
 
   private boolean merging;
@@ -175,22 +180,46 @@ final class StandbyHistory {
         optionalBytes += segment.byteCount();
       }
     }
-    Function<Segment, List<Endpoint>> sourceLister =
-        segment ->
-            listSources(segment, Stream.ofNullable(located.endpoints().get(segment.groupId())));
-    CompletableFuture<Boolean> download =
-        downloader
-            .downloadSegments(files, requiredSegments, sourceLister)
-            .thenCompose(ignored ->
-                downloader
-                    .downloadSegments(files, optionalSegments, sourceLister)
-                    .exceptionally(failure -> true));
-    return firstOfEpoch
-        ? download
-            .exceptionally(failure -> true)
-            .applyToEither(
-                admin.waitForDuration(preparingMove ? 0 : FIRST_COPY_WAIT_NS), done -> done)
-        : download;
+    Function<List<Segment>, CompletableFuture<Boolean>> download =
+        segments ->
+            downloader.downloadSegments(
+                files,
+                segments,
+                segment ->
+                    listSources(
+                        segment, Stream.ofNullable(located.endpoints().get(segment.groupId()))));
+    if (!firstOfEpoch) {
+      return download
+          .apply(requiredSegments)
+          .thenCompose(ignored -> download.apply(optionalSegments).exceptionally(failure -> true));
+    }
+    long newestFromMs = located.copy().completeUnixMs() - FIRST_COPY_SPAN_MS;
+    Map<Boolean, List<Segment>> segmentsByUrgency =
+        Stream.concat(requiredSegments.stream(), optionalSegments.stream())
+            .collect(Collectors.partitioningBy(segment -> segment.maxSavedMs() >= newestFromMs));
+    return download
+        .apply(Objects.requireNonNull(segmentsByUrgency.get(true)))
+        .thenCompose(ignored ->
+            download
+                .apply(Objects.requireNonNull(segmentsByUrgency.get(false)))
+                .exceptionally(failure -> false)
+                .applyToEither(
+                    admin
+                        .waitForDuration(preparingMove ? 0 : FIRST_COPY_WAIT_NS)
+                        .thenApply(_ -> false),
+                    complete -> complete))
+        .thenCompose(
+            complete -> complete ? CompletableFuture.completedFuture(true) : probeSources(located));
+  }
+
+  /**
+   * Fails unless the other segments can still follow. Otherwise a copy that lacks them would
+   * replace the whole one of another holder.
+   */
+  private CompletableFuture<Boolean> probeSources(CheckpointClient.LocatedCopy located) {
+    return AdminClient.runForEach(
+            located.endpoints().values().stream().distinct().toList(), admin::getStatus)
+        .thenApply(statuses -> true);
   }
 
   /**

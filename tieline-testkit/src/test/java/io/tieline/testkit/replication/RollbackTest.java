@@ -193,6 +193,31 @@ class RollbackTest extends ThreeVoterFixture {
   }
 
   @Test
+  void allDisksResumeAlthoughTheyHaveRemovedARegisteredVoter() {
+    cluster.connectStandby();
+    List<String> oldVoters = List.of("a", "b", "d");
+    changeVoters(oldVoters);
+    cluster.world.runFor(3 * SECOND);
+    assertThat(c.getHost().findStatus(GROUP)).isNull();
+    List<Map<String, byte[]>> oldImages =
+        cluster.nodes.stream().map(node -> node.disk.captureImage()).toList();
+    long keptIndex = history.getLastIndex();
+    changeVoters(VOTERS);
+    cluster.world.runFor(3 * SECOND);
+    cluster.nodes.forEach(TestNode::kill);
+    history.discardAfter(keptIndex);
+
+    for (TestNode node : cluster.nodes) {
+      node.disk.restoreImage(oldImages.get(cluster.nodes.indexOf(node)));
+      node.start();
+    }
+
+    cluster.commitCommands(GROUP, 1);
+    cluster.waitForReplication(GROUP, oldVoters);
+    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
+  }
+
+  @Test
   void twoRunningRecoveriesStopWhenTheyMeetUntilAnOperatorChooses() {
     voters.forEach(cluster::isolate);
     c.kill();

@@ -149,6 +149,35 @@ final class HistoryTransferTest {
     readings.checkMeter(12, false);
   }
 
+  /** Node b-1 replaces both holders, and the site is lost during its first copy. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void aFirstCopyWithoutItsNewestSegmentsDoesNotReplaceAWholeOne(int delayMs) {
+    runForSeconds(20);
+    cluster.getNode("b-2").kill();
+    cluster.getNode("b-3").kill();
+    var disk = cluster.getNode("b-1").getDisk();
+    int partitionCount = fixture.getMap().getSites().getFirst().partitions().size();
+    cluster.waitUntil(
+        "b-1 has every checkpoint",
+        20_000 * MS,
+        () ->
+            disk.getFiles().listFiles().stream()
+                    .filter(name -> name.startsWith("checkpoint-"))
+                    .count()
+                > partitionCount);
+    fixture.world.runFor(delayMs * MS);
+    fixture.destroySite("a");
+    runForSeconds(12);
+    List.of("b-2", "b-3").forEach(name -> cluster.getNode(name).start());
+    runForSeconds(5);
+
+    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    fixture.waitUntilFresh(15_000);
+    assertThat(readings.waitForPage(0).retainedFromMs()).isZero();
+    fixture.checkExactAfterReplay(completeUnixMs);
+  }
+
   @Test
   void aBackupEndsAlthoughASegmentIsMissingEverywhere() {
     runForSeconds(20);
