@@ -7,7 +7,7 @@ The testers, all models, saw these once or read them in the code. None has a scr
 | peers | One run | In a readdressed cluster with one empty disk, `add-node` timed out through that disk's site, and succeeded through another |
 | audit | One run | A takeover lost 19 s after a forced recovery of the standby site, on saturated cores |
 | audit | One run | `data_lost` was reported after two takeovers during a move, although the final counts were exact |
-| recheck | One run | Emptying a force-recovered node, as the status advises with a warning, leaves no loss report |
+| recheck | One run | Without a standby, emptying a force-recovered node leaves no loss report. The status advises to keep its directory for a salvage |
 | brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |
 | ledger | One run | A valid quoted line break in an extra CSV column is rejected in some column orders, and counts as two readings, so each later `index` in `errors` is one too high |
 | ledger | One run | The error for ids that look alike names no line. The TCP connection of a WebSocket that never reads was still open 10 s after its Close frame |

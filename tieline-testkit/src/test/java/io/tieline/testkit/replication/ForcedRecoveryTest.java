@@ -510,6 +510,25 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @Test
+  void emptyingTheNodeOfARegisteredRecoveryIsReportedAsALoss() {
+    cluster.connectStandby();
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    long keptIndex = history.getLastIndex();
+    List.of(b, c, d, e).forEach(TestNode::kill);
+    recoverGroup();
+    cluster.waitForRegistration(GROUP);
+    a.kill();
+    a.disk.erase();
+    history.discardAfter(keptIndex);
+
+    cluster.nodes.forEach(TestNode::start);
+
+    cluster.commitCommands(GROUP, 1);
+    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isOne();
+  }
+
+  @Test
   void recoveryWhoseSnapshotIsLostInACrashChangesNothing() {
     cluster.isolate(c);
     cluster.commitCommands(GROUP, 3);
