@@ -274,10 +274,17 @@ public final class IngestStream {
     if (locator.findOldestNs(siteIndex) <= barrierNs) {
       return true;
     }
-    return verifier.getOutdatedRoutes().hasRoutes()
-        && lanes.stream()
-            .filter(lane -> lane.queue != queue)
-            .anyMatch(lane -> lane.hasOutdatedRoute(siteIndex, barrierNs));
+    if (!verifier.getOutdatedRoutes().hasRoutes()) {
+      return false;
+    }
+    for (Lane lane : lanes) {
+      if (lane.queue != queue && lane.hasOutdatedRoute(siteIndex, barrierNs)) {
+        lane.queue.holdsBackOtherSite |=
+            PartitionInfo.getSiteIndex(lane.queue.partitionId) != siteIndex;
+        return true;
+      }
+    }
+    return false;
   }
 
   List<Lane> getLanes() {

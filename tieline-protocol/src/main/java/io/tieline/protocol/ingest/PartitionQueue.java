@@ -72,6 +72,12 @@ final class PartitionQueue {
   private final Set<String> unsentClosures = new LinkedHashSet<>();
   private final Set<String> unsentQueries = new LinkedHashSet<>();
   private final Map<String, Set<TokenListener>> tokenListeners = new HashMap<>();
+
+  /**
+   * Whether an unconfirmed route to this partition keeps a feed from confirming to another site.
+   */
+  boolean holdsBackOtherSite;
+
   private int bufferedCount;
   private int bufferedBackfillCount;
   private long nextBatchNumber;
@@ -162,13 +168,15 @@ final class PartitionQueue {
 
   /**
    * While the owner is silent or unknown, looks for waiting events whose source has moved. An owner
-   * that is only slow reports those itself, and the look-ups would sustain its overload.
+   * that is only slow reports those itself, and the look-ups would sustain its overload. They start
+   * anyway once it has stalled a feed's confirmation in another site.
    */
   void verifyRoutes(boolean routesChanged) {
+    holdsBackOtherSite &= route.isStalled();
+    boolean needsLookups = holdsBackOtherSite || !route.hasResponsiveOwner();
     if (bufferedCount > 0
         && route.isSearching()
-        && (routesChanged
-            || (!route.hasResponsiveOwner() && route.tryStartVerification(bufferedCount)))) {
+        && (routesChanged || (needsLookups && route.tryStartVerification(bufferedCount)))) {
       Set<Lane> lanes = new LinkedHashSet<>();
       sentBatches.values().forEach(batch -> lanes.add(batch.lane()));
       waitingBatches.forEach(batch -> lanes.add(batch.lane()));

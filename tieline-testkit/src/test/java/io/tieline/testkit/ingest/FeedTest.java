@@ -119,6 +119,18 @@ class FeedTest {
   }
 
   @Test
+  void anOwnerThatAnswersButCommitsNothingDoesNotHoldBackAnotherSite() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(1000, "a1", "b1");
+    remote.commitDelayNs = 5_000 * MS;
+    cluster.updateSite("b", site -> site.withTopology(site.topologyVersion() + 1, true));
+    for (int step = 0; step < 300; step++) {
+      gateway.writeFor(10, "a1", "b1");
+      assertThat(local.getFeedAgeMs()).isLessThan(1000);
+    }
+  }
+
+  @Test
   void replacesALookupAtASilentSiteAfterATopologyChange() {
     cluster.crossSiteConditions = PathConditions.BLOCKED;
     ScriptedGateway gateway = startGateway();
