@@ -186,7 +186,7 @@ public record Scenario(
   /** Returns two or three sites of three nodes, whose only operation is a topology change. */
   Scenario adaptToTriggeredFaults(RandomGenerator random) {
     return new Scenario(
-        Collections.nCopies(random.nextInt(2, 4), 3),
+        Collections.nCopies(random.nextInt(2, 4), inSiteDelayUs % 8 == 0 ? 5 : 3),
         1,
         regionsLinkSubstations,
         maxPartitionSourceCount,

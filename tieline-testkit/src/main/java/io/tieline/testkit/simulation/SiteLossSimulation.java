@@ -173,7 +173,7 @@ final class SiteLossSimulation implements SeedRun {
   }
 
   /** Returns whether {@code node} still runs. */
-  private boolean checkFormerNode(SimulatedNode node) {
+  boolean checkFormerNode(SimulatedNode node) {
     PartitionHost host = node.getNode().getPartitionHost();
     if (node.isRunning()
         && host.listPartitionIds().stream().anyMatch(id -> host.findOwner(id) != null)) {
@@ -221,7 +221,7 @@ final class SiteLossSimulation implements SeedRun {
             .storage());
   }
 
-  private void destroySites(List<String> sites) {
+  void destroySites(List<String> sites) {
     beginRecovery(sites);
     world.writeLog("fault", "destroying " + sites);
     sites.forEach(name -> cluster.listNodes(name).forEach(SimulatedNode::disconnectPower));

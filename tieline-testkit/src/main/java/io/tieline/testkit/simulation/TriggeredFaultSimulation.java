@@ -1,5 +1,7 @@
 package io.tieline.testkit.simulation;
 
+import io.tieline.admin.recovery.RecoveryPlan;
+import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.recovery.SiteConfirmation;
@@ -11,6 +13,7 @@ import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.store.Segment;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
@@ -20,6 +23,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.fault.FaultInjector;
 import io.tieline.testkit.simulation.fault.FaultKind;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +32,7 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /**
- * The history workload with one of four schedules, whose faults follow a state of the protocol.
+ * The history workload with one of five schedules, whose faults follow a state of the protocol.
  * Independent random times rarely coincide with such a state, which lasts about 100 ms.
  */
 final class TriggeredFaultSimulation implements SeedRun {
@@ -53,6 +57,10 @@ final class TriggeredFaultSimulation implements SeedRun {
   public long runFaults() {
     // The standbys make their first copies.
     world.runFor(3 * SECOND_NS);
+    if (cluster.listNodes(siteLoss.site).size() == 5) {
+      restartVotersThatARecoveryLeftOut();
+      return siteLoss.checkRecovery();
+    }
     switch (random.nextInt(4)) {
       case 0 -> destroySiteDuringChange();
       case 1 -> restoreCopyFromDuringChange();
@@ -120,6 +128,35 @@ final class TriggeredFaultSimulation implements SeedRun {
     isolateNodes(formerNodes, random.nextLong(SECOND_NS / 4, SECOND_NS));
     world.schedule(SECOND_NS / 8, () -> readers.forEach(client -> client.getLoop().resume()));
     siteLoss.restartFormerNodes(formerNodes);
+  }
+
+  /**
+   * The four voters are a quorum, so only the standby's register keeps them from electing an owner.
+   */
+  private void restartVotersThatARecoveryLeftOut() {
+    List<SimulatedNode> leftOutNodes = new ArrayList<>(cluster.listNodes(siteLoss.site));
+    SimulatedNode survivor = leftOutNodes.remove(random.nextInt(leftOutNodes.size()));
+    long completeUnixMs = SimulatedWorld.convertToWallClockMs(world.getTimeNs() - SECOND_NS);
+    siteLoss.destroySites(List.of(siteLoss.site));
+    survivor.restorePower();
+    world.runFor(random.nextLong(3 * SECOND_NS, 5 * SECOND_NS));
+    SiteMap site = Objects.requireNonNull(siteLoss.getMap().findSite(siteLoss.site));
+    RecoveryPlanner planner = new RecoveryPlanner(siteLoss.createAdminClient());
+    for (RecoveryPlan plan :
+        cluster.waitForResult(
+            planner.createPlans(site.nodes(), site.listGroups(), site.epoch().number()))) {
+      world.writeLog("fault", "force-recover " + plan);
+      cluster.waitForResult(planner.forceRecovery(Objects.requireNonNull(plan.source())));
+    }
+    cluster.waitUntil("the recovered node is ready", TRIGGER_TIMEOUT_NS, survivor::isReady);
+    world.runFor(random.nextLong(SECOND_NS));
+
+    long isolationNs = random.nextLong(2 * SECOND_NS, 5 * SECOND_NS);
+    separateNodes(List.of(survivor), leftOutNodes, isolationNs);
+    leftOutNodes.forEach(SimulatedNode::restorePower);
+    world.runUntil(
+        () -> leftOutNodes.stream().filter(siteLoss::checkFormerNode).count() == 0, isolationNs);
+    siteLoss.repairLoss(completeUnixMs);
   }
 
   /** Forces another election as the first leaders of a restarted and confirmed site start. */
@@ -213,12 +250,16 @@ final class TriggeredFaultSimulation implements SeedRun {
 
   /** Cuts {@code nodes} from all other nodes. Clients still reach both sides. */
   private void isolateNodes(List<SimulatedNode> nodes, long durationNs) {
+    separateNodes(
+        nodes,
+        cluster.listNodes().stream().filter(node -> !nodes.contains(node)).toList(),
+        durationNs);
+  }
+
+  private void separateNodes(
+      List<SimulatedNode> nodes, List<SimulatedNode> others, long durationNs) {
     List<String> names = nodes.stream().map(SimulatedNode::getName).toList();
-    List<String> otherNames =
-        cluster.listNodes().stream()
-            .map(SimulatedNode::getName)
-            .filter(name -> !names.contains(name))
-            .toList();
+    List<String> otherNames = others.stream().map(SimulatedNode::getName).toList();
     world.writeLog("fault", "isolating " + names + " for " + durationNs / 1_000_000 + " ms");
     SimulatedNetwork.Rule rule =
         cluster

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class DelayClassifier {
   private static final long SECOND_NS = 1_000_000_000L;
 
-  /** A reading whose delay has risen by more than 6 s is not current. This adds a tolerance. */
-  private static final long MAX_DELAY_RISE_NS = 7 * SECOND_NS;
-
   /** An earlier probation can take 12 s to end, the next takes 30 s, and a reading follows each. */
   private static final long SETTLING_NS = 47 * SECOND_NS;
 
@@ -33,6 +30,12 @@ final class DelayClassifier {
   private static final long MAX_OWNER_TIME_ERROR_NS = SECOND_NS / 4;
 
   private final boolean hasRunningClock;
+
+  /**
+   * A reading whose delay has risen by more than 6 s or its own timeout is not current. This adds a
+   * tolerance.
+   */
+  private final long maxDelayRiseNs;
 
   /** A restart of the site counts as a gap. */
   private final LongPredicate mayHaveRestartedSince;
@@ -64,6 +67,7 @@ final class DelayClassifier {
       boolean hasRunningClock, long silentAfterNs, LongPredicate mayHaveRestartedSince) {
     this.mayHaveRestartedSince = mayHaveRestartedSince;
     this.hasRunningClock = hasRunningClock;
+    maxDelayRiseNs = Math.max(6 * SECOND_NS, silentAfterNs) + SECOND_NS;
     toleranceNs = silentAfterNs - TIMELY_NS;
     toleranceAfterGapNs = silentAfterNs / 2 - MAX_OWNER_TIME_ERROR_NS;
   }
@@ -86,9 +90,8 @@ final class DelayClassifier {
         !hasRunningClock
             || usualDelayNs < 0
             || (previous != null && hasSimilarDelay(previous, reading));
-    long limitNs = hidesDelay ? NEVER : reading.measuredNs + usualDelayNs + MAX_DELAY_RISE_NS;
-    long currentUntilNs =
-        reading.hasMeasuredTime() ? reading.measuredNs + MAX_DELAY_RISE_NS : limitNs;
+    long limitNs = hidesDelay ? NEVER : reading.measuredNs + usualDelayNs + maxDelayRiseNs;
+    long currentUntilNs = reading.hasMeasuredTime() ? reading.measuredNs + maxDelayRiseNs : limitNs;
     reading.currentUntilNs = reading.sentNs <= currentUntilNs ? currentUntilNs : -1;
     if (!reading.isWithheld || previous == null) {
       if (reading.isDurableBefore(limitNs)) {
@@ -132,8 +135,8 @@ final class DelayClassifier {
   /** Returns whether a delay beyond the tolerance can cancel the lead of a fast clock. */
   private boolean maySeemCorrected(Measurement reading, long maxDelayNs) {
     return reading.getClockErrorNs() > 0
-        && maxDelayNs > Math.max(toleranceNs, reading.getClockErrorNs() - MAX_DELAY_RISE_NS)
-        && reading.sentNs - reading.measuredNs < reading.getClockErrorNs() + MAX_DELAY_RISE_NS;
+        && maxDelayNs > Math.max(toleranceNs, reading.getClockErrorNs() - maxDelayRiseNs)
+        && reading.sentNs - reading.measuredNs < reading.getClockErrorNs() + maxDelayRiseNs;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tieline.testkit.simulation.groundtruth;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.Input;
+import io.tieline.api.ReportIntervals;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -29,12 +30,15 @@ import io.tieline.testkit.simulation.workload.StreamWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -46,6 +50,9 @@ public final class GroundTruthWorkload {
   private static final long MEAN_READ_INTERVAL_NS = 120 * NS_PER_MS;
   private static final long RATING_VA = 250_000;
   private static final long[] HOLDS_MS = {0, 500, 2_000, 4_000, 11_000};
+
+  /** Within every run's silence timeout, and three of it exceed that. */
+  private static final int REPORT_INTERVAL_S = 3;
 
   /** Longer than any run, so no command expires. */
   private static final long EXPIRY_MS = 300_000;
@@ -63,6 +70,7 @@ public final class GroundTruthWorkload {
   private final Map<ActorAddress, ViewTruth> views = new LinkedHashMap<>();
   private final Map<String, RuleTruth> rules = new LinkedHashMap<>();
   private final Map<String, Long> clockErrorsNs = new HashMap<>();
+  private final Set<String> idsWithInterval = new HashSet<>();
   private final List<Link> links = new ArrayList<>();
   private List<Optional<SimulatedNode>> owners = List.of();
   private long readCount;
@@ -79,6 +87,12 @@ public final class GroundTruthWorkload {
             .flatMap(site -> site.partitions().stream())
             .map(partition -> partition.id())
             .toList();
+    for (ViewDefinition view : graph.views()) {
+      ReportIntervals intervals = ReportIntervals.fromParameters(view.parameters());
+      view.sourceIds().stream()
+          .filter(id -> intervals.findIntervalS(id) > 0)
+          .forEach(idsWithInterval::add);
+    }
     for (String site : cluster.listSites()) {
       addDevices(
           site,
@@ -109,6 +123,7 @@ public final class GroundTruthWorkload {
       RandomGenerator random, List<String> sites, Map<String, String> settings) {
     List<Transformer> transformers = new ArrayList<>();
     int minMeterCount = random.nextInt(20, 36);
+    boolean declaresIntervals = minMeterCount % 5 == 0;
     for (int meterCount = 0; meterCount < minMeterCount || transformers.size() < sites.size(); ) {
       List<String> ids =
           IntStream.rangeClosed(
@@ -123,9 +138,17 @@ public final class GroundTruthWorkload {
               "R1",
               sites.get(transformers.size() % sites.size()),
               RATING_VA,
-              ids));
+              ids,
+              false,
+              declaresIntervals ? selectReportIntervals(ids) : Map.of()));
     }
     return GridGraph.build(new Topology(transformers), settings);
+  }
+
+  private static Map<String, Integer> selectReportIntervals(List<String> ids) {
+    return ids.stream()
+        .filter(id -> id.hashCode() % 2 == 0)
+        .collect(Collectors.toMap(id -> id, id -> REPORT_INTERVAL_S));
   }
 
   /** Returns the number of reads and commands that were checked. */
@@ -222,8 +245,13 @@ public final class GroundTruthWorkload {
       boolean sendsSequences = random.nextBoolean();
       world.writeLog("workload", gateway + " in " + site + " has " + gatewayIds);
       for (String id : gatewayIds) {
+        long timeoutNs =
+            idsWithInterval.contains(id)
+                ? 3 * REPORT_INTERVAL_S * 1_000 * NS_PER_MS
+                : silentAfterNs;
         MeterDevice device =
-            new MeterDevice(world, id, gateway, sendsSequences, silentAfterNs, disruptions);
+            new MeterDevice(
+                world, id, gateway, sendsSequences, silentAfterNs, timeoutNs, disruptions);
         devices.put(id, device);
         ActorAddress address = new ActorAddress(GridTypes.METER, id);
         views.put(address, new ViewTruth(address, site, List.of(device.getTruth()), disruptions));

@@ -43,6 +43,11 @@ final class MeterBounds {
 
   boolean mustSeemDelayed = true;
 
+  /** A report interval may keep the meter live with a reading that is too old for any rule. */
+  boolean mayBeOutdated;
+
+  boolean mustBeOutdated = true;
+
   /** The meter shows a last gasp, and its feed is confirmed. */
   boolean isKnownZero;
 
@@ -69,7 +74,7 @@ final class MeterBounds {
   /** Returns the highest value of {@code sign * power_w} that a rule may count. */
   long getMaxContribution(int sign, boolean limitsClockLag) {
     long heldW = Math.min(0, sign > 0 ? maxPowerW : -minPowerW);
-    return mayBeLive && !(limitsClockLag && mustSeemDelayed)
+    return mayBeLive && !mustBeOutdated && !(limitsClockLag && mustSeemDelayed)
         ? Math.max(heldW, sign > 0 ? maxLivePowerW : -minLivePowerW)
         : heldW;
   }
@@ -77,6 +82,8 @@ final class MeterBounds {
   /** Returns the lowest value of {@code sign * power_w} that a rule may count. */
   long getMinContribution(int sign, boolean limitsClockLag) {
     long valueW = sign > 0 ? minPowerW : -maxPowerW;
-    return mayBeHeld || (limitsClockLag && mayBeDelayed) ? Math.min(0, valueW) : valueW;
+    return mayBeHeld || mayBeOutdated || (limitsClockLag && mayBeDelayed)
+        ? Math.min(0, valueW)
+        : valueW;
   }
 }

@@ -60,6 +60,7 @@ final class MeterDevice {
       Gateway gateway,
       boolean hasCounter,
       long silentAfterNs,
+      long timeoutNs,
       Disruptions disruptions) {
     this.world = world;
     this.gateway = gateway;
@@ -87,7 +88,8 @@ final class MeterDevice {
     lowPowerW = random.nextInt(5) == 0 ? random.nextLong(-4_000, 0) : random.nextLong(100, 1_000);
     highPowerW = lowPowerW + random.nextLong(1_000, 3_000);
     truth =
-        new MeterTruth(id, gateway.getSite(), clockResolutionMs == 1, silentAfterNs, disruptions);
+        new MeterTruth(
+            id, gateway.getSite(), clockResolutionMs == 1, silentAfterNs, timeoutNs, disruptions);
   }
 
   void startReporting() {

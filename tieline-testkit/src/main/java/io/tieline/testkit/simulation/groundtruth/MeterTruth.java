@@ -34,6 +34,10 @@ final class MeterTruth implements ReadingHistory {
   private final String site;
   private final boolean hasRunningClock;
   private final long silentAfterNs;
+
+  /** The meter's own silence timeout, which a report interval extends. */
+  private final long timeoutNs;
+
   private final Disruptions disruptions;
   private final List<Measurement> measurements = new ArrayList<>();
   private final InstanceTruth instances;
@@ -45,11 +49,13 @@ final class MeterTruth implements ReadingHistory {
       String site,
       boolean hasRunningClock,
       long silentAfterNs,
+      long timeoutNs,
       Disruptions disruptions) {
     this.id = id;
     this.site = site;
     this.hasRunningClock = hasRunningClock;
     this.silentAfterNs = silentAfterNs;
+    this.timeoutNs = timeoutNs;
     this.disruptions = disruptions;
     instances = new InstanceTruth(site, silentAfterNs, disruptions);
   }
@@ -197,6 +203,10 @@ final class MeterTruth implements ReadingHistory {
             && !bounds.mustBeUnreachable;
     bounds.mayBeDelayed |= mayBeUnproven(reading, toNs);
     bounds.mustSeemDelayed &= mustBeUnproven(reading, toNs);
+    bounds.mayBeOutdated |=
+        timeoutNs > silentAfterNs
+            && reading.measuredNs < toNs - silentAfterNs + SILENCE_TOLERANCE_NS;
+    bounds.mustBeOutdated &= !mayBeCurrentSince(reading, fromNs - silentAfterNs);
     boolean mustBeCurrent = mustBeCurrent(reading, toNs);
     bounds.mayBeHeld |= !mustBeCurrent || reading.isLastGasp;
     bounds.isKnownZero &=
@@ -283,7 +293,7 @@ final class MeterTruth implements ReadingHistory {
         bounds.mustBeSilent &= !mayPreventSilence(reading, fromNs) && !reading.isLastGasp;
         if (reading.mustCountAt(fromNs) && mustBeCurrent(reading, toNs)) {
           bounds.mayBeSilent =
-              reading.measuredNs < toNs - silentAfterNs + SILENCE_TOLERANCE_NS
+              reading.measuredNs < toNs - timeoutNs + SILENCE_TOLERANCE_NS
                   || reading.gateway.mayBeRetiredSince(reading.sentNs)
                   || disruptions.mayHaveLostOwnerTime(site, reading.sentNs);
           return;
@@ -293,13 +303,16 @@ final class MeterTruth implements ReadingHistory {
   }
 
   private boolean mayPreventSilence(Measurement reading, long timeNs) {
+    return mayBeCurrentSince(reading, timeNs - timeoutNs);
+  }
+
+  private boolean mayBeCurrentSince(Measurement reading, long timeNs) {
     long appliedNs =
         Math.max(
             reading.mayBeLost ? NEVER : reading.acknowledgedNs,
             disruptions.getOwnerTimeDelayEndNs(site));
     return reading.currentUntilNs >= 0
-        && Math.min(appliedNs, reading.currentUntilNs)
-            >= timeNs - silentAfterNs - SILENCE_TOLERANCE_NS;
+        && Math.min(appliedNs, reading.currentUntilNs) >= timeNs - SILENCE_TOLERANCE_NS;
   }
 
   static boolean mustBeCurrent(Measurement reading, long nowNs) {
@@ -357,7 +370,7 @@ final class MeterTruth implements ReadingHistory {
       measurements.forEach(
           new DelayClassifier(
                   hasRunningClock,
-                  silentAfterNs,
+                  timeoutNs,
                   timeNs -> disruptions.mayHaveLostOwnerTime(site, timeNs))
               ::classifyReading);
       ReadingOrder.orderReadings(measurements);

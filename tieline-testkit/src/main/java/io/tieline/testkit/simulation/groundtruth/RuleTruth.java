@@ -93,7 +93,7 @@ final class RuleTruth {
                 bounds,
                 rule.maxHeldPercent(),
                 meter ->
-                    (meter.mayBeHeld && !meter.isKnownZero)
+                    ((meter.mayBeHeld || meter.mayBeOutdated) && !meter.isKnownZero)
                         || (limitsClockLag && meter.mayBeDelayed))));
     mayHaveMissedCommand |= disruptions.isSiteExempt(view.getSite(), nowNs);
     if (expectedAction == Action.NONE) {
@@ -134,7 +134,7 @@ final class RuleTruth {
       long sum = 0;
       for (int index = 0; index < contributions.length; index++) {
         MeterBounds meter = sample.bounds().get(index);
-        if (!allowsNewlyHeld && meter.mayBeHeld && meter.mayBeLive) {
+        if (!allowsNewlyHeld && (meter.mayBeHeld || meter.mayBeOutdated) && meter.mayBeLive) {
           return false;
         }
         contributions[index] =
