@@ -14,6 +14,9 @@ faults that it could not decide. Exact identity needed checks that share no code
 Before it met the engine, the reference agreed with the design's Python model on 532 traces with 124,569 attempts. It then took two
 changes from the engine's design: an unset clock's first reading needs no probation, and its steps of up to 8 count as a stopped clock.
 
+Before 0.3.0 the two were compared again, on 4,080 new traces with 937,593 attempts and without retention. The unchanged model differed in 603 verdicts, all for a `measured_ms` in the future,
+in 609 shown readings and in 4,539 statuses. With that amendment and the [listed changes](exact-identity.md#changes-to-the-reference-model), including the tolerance of seed 9208858, nothing differed.
+
 Owner time and cluster time are rounded separately, so a comparison within 1 ms of a limit is open. Skipping such meters would
 hide errors. The reference instead keeps every state that a bias of 3 ms allows, and each observation must match one.
 

@@ -37,3 +37,8 @@ in the gap would have been logged. `EventLogTest.aSlowMeterHasItsOwnTimeoutAfter
 
 A JSON reading with `energy_wh` and a misspelt power key was saved as an energy reading. An energy reading with any unknown key now needs an explicit null, as CSV needs the column.
 A last gasp is exempt: rejecting it would hide an outage, and the misspelling already rejects the meter's other readings. A mapping's pointer that matches nothing is not detected.
+
+## In the simulator
+
+A quarter of the ground-truth runs declare 3 s for half of their meters. An engine that ignores the interval fails 3 of 100 seeds.
+A rule that counts a reading for the whole extended timeout passed 400 seeds: the oracle's tolerances leave only 2 to 4 s in which it could show. That bug is therefore not planted.

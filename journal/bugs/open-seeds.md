@@ -13,7 +13,7 @@
 | `ground-truth` 631952 | `COMMAND_ON_HELD_VALUE` | A scan was compared with a row of another version | [Fixed](../proven-values.md) |
 | `ground-truth` 620693 | `UNFLAGGED_FEED_LOSS` | The oracle dated a change of feed from a delayed reading | Oracle corrected; no test of its own |
 | `site-loss` 602617 | A meter's newest reading is shown, and it counts as silent | Its timestamps count readings, and one overtakes a backlog of 11 s. That step looks like a delay | Ambiguous: now held for 30 s, and not dark. No test of its own |
-| `ground-truth` 602698 | A view behind a healthy feed is degraded | A rebuild of the partition makes every feed confirm again, and the owner changes 0.1 s later | Open |
+| `ground-truth` 602698 | A view behind a healthy feed is degraded | A rebuild of the partition makes every feed confirm again, and the owner changes 0.1 s later | Open, and [documented](../../docs/feeds.md#how-it-works). Exempting the feeds below unchanged views would let a reader keep a feed time that a new remote input does not satisfy |
 | `rolled-back-commands` 505929 | The same | A reconciliation starts after a heal, and a reading waits meanwhile | Open after `confirm-site`; otherwise fenced |
 | `site-loss` 500895 | Readings miss their deadline after a takeover | The seed reduces batches to two events and a few pending ones, so the backlog drains too slowly | Open |
 
@@ -56,9 +56,34 @@ On 3b3de2b8, which lacks the router's fix, 5 of the 20,000 seeds from 9200000 fa
 
 | Commit, workload and seed | How it shows | Cause |
 |---|---|---|
-| A draft of e5a11801, `triggered-faults` 7410044 | A meter is stale 0.6 s after a reconciliation | Open; not traced |
+| e5a11801, `triggered-faults` 7410044 | A meter is stale 0.6 s after a reconciliation | The destination finished first. A gateway asked the origin once just before it finished too, took it for a rolled-back partition, and confirmed nothing to the destination for 3 s. The router now asks again for 1 s; `FeedTest`. Ignoring an origin without the feed was rejected, because a first reading could then pass unnoticed |
 | 37811b1f, `history` 73111, 73444 | A look-up takes an expired reading for new | The checker probed the series that the meter had before it moved away and back. Retention drops the ranges of that series, which no reading can name. The checker now probes the present series, as a resend does, and both seeds pass on that commit |
 | 815a9e65, `history` 88244 | A view is stale behind a feed without any fault | The simulated HTTP gateway sent its second request before its first reply, against the documented rule, and so left a meter with an instance that never confirmed. It now waits for that reply |
-| Near 5094333c, `ground-truth` 9400523 | A meter whose clock is 32 h slow is still held 47 s after a backlog has drained | Its probation started at a reading with a delay of 2.03 s, and restarted 27 s later at one with 0.015 s. Open: 1 of 6,500 seeds. Restarting at half the tolerance in the first seconds would lengthen the probation of every gateway that posts every 2 s, and moving the reference would accept a backlog that drains twice as fast |
-| Near 5094333c, `ground-truth` 7800109 | A meter whose clock is 8 s fast is held after delayed readings and backfill | Not traced. It resembles 9208858, with a delay of over 6 s in the usual offset |
-| Near 619c9a62, `closed-loop` 94532 | After the faults, a shed is executed but stays `unknown` | Ownership returned to the preferred node while the receiver was answering late, so neither owner got an answer in time, and the shed load no longer met the condition. The state is right; the check does not allow for it. Open: 1 of 1,000 seeds |
+| Near 5094333c, `ground-truth` 9400523 | A meter whose clock is 32 h slow is still held 47 s after a backlog has drained | Its probation started at a reading with a delay of 2.03 s, and restarted 27 s later at one with 0.015 s. That is the reference model's rule, so the oracle now allows 65 s after a delay that is within 2 s of the final one; `AmbiguousReadingTest`. The seed no longer replays, so this correction is by its description. Restarting at half the tolerance in the first seconds would lengthen the probation of every gateway that posts every 2 s, and moving the reference would accept a backlog that drains twice as fast |
+| 5094333c, `ground-truth` 7800109 | A meter whose clock is 8 s fast is held after delayed readings and backfill | A delay of 8.9 s made the clock look corrected. After the backfill its punctual readings looked like a clock that was set forward behind a backlog, which the model holds too. Oracle and contract completed; `AmbiguousReadingTest` |
+| Near 619c9a62, `closed-loop` 94532 | After the faults, a shed is executed but stays `unknown` | Ownership returned to the preferred node while the receiver was answering late, so neither owner got an answer in time, and the shed load no longer met the condition. The state is right. The check now accepts it if answers are late and two processes attempted the command |
+| a255d6dd, `closed-loop` 88219 | `repairSomeExtremes` throws, and a replica stops | A follower applied a batch after its partition's last view had left. Fixed by 1efc83b1; `DefinitionTest` |
+| 619c9a62, `closed-loop` 7600112 | A shed is never restored | One partition refused a renaming, and another spread its wildcard. Fixed by 4e1cc8be; `DispatcherTest` |
+| 5094333c, `site-loss` 9100180 | As 88244 | The same; it passes on that commit with the corrected gateway |
+
+## Sweeps before 0.3.0
+
+Five shared cores run about 1.3 seeds of all six workloads per second, so 20,000 take over four hours. No function has over 4% of the profile, and the simulator's own queue has 6%, so it was not optimized.
+
+| Commit | First seed | Seeds of each workload | Failures |
+|---|---|---|---|
+| 44e52e10 | 11000000 | 2,627 | 12 |
+| A draft of 83a2dd06 | 12000000 | 460 | 0 |
+| 84229400 | 13000000 | 550 | 1 |
+
+| Workload and seeds | How it shows | Cause | State |
+|---|---|---|---|
+| `triggered-faults` 11001846 | `reading_count` is too low after two moves and a takeover | The second move had more meters, and so a shorter period of included readings. It left an empty range to the site in between, which counted as lost with that site. Backfill was then stored but not counted | Fixed by 83a2dd06; `MovedReadingsTest` |
+| `closed-loop` 11001436, 11001677 | A wildcard rule disappears after `rules apply` | An earlier, refused apply was still retrying at a disconnected site, and then removed the wildcards with a newer revision. The command line exits first, so only a longer-lived caller could see it | Fixed by 90cc8d69; `DispatcherTest` |
+| `rolled-back-commands` 11000508, 11000572 | A site's view is degraded during a move in another site | Each edit discarded the proofs of all remote inputs until the next commit | Fixed by 7ab83a5c; `LiveMoveTest` |
+| `history` 13000393 | A site's view is stale while a disk stalls in another site | Since e7e3ae70 a router verified no route to an owner that answers, even if it commits nothing. Verifying after every stall brought back the look-ups of an overload | Fixed by 1c9f2336; `FeedTest` |
+| `rolled-back-commands` 142 | A site never resumes after a rollback | A registered voter's tombstone | [Fixed](../recovery-register.md); `RollbackTest` |
+| `closed-loop` 11000019, 11001368, 11002502 | As 94532 | | Oracle corrected |
+| `closed-loop` 11002061, 11002551 | The rules are not listed | The simulated operator kept its first map after all replicas had been replaced | Workload corrected |
+| `rolled-back-commands` 11001274 | One id names two commands | They differed only in the owner time, which a move converts and no receiver gets | Oracle corrected |
+| `site-loss` 11002422 | A salvage refuses a directory | A flipped bit in `cluster-map` | The operator now copies that file, as the error says |
