@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -126,11 +125,11 @@ final class KafkaLagMonitor {
    * timeout and this process.
    */
   long findFirstCurrentOffset(TopicPartition partition, long nowMark) {
-    return recentSamples.tailMap(nowMark - silentAfterNs).values().stream()
-        .map(sample -> sample.endOffsets().get(partition))
-        .filter(Objects::nonNull)
-        .min(Long::compare)
-        .orElse(Long.MAX_VALUE);
+    long firstOffset = Long.MAX_VALUE;
+    for (KafkaProbe.Sample sample : recentSamples.tailMap(nowMark - silentAfterNs).values()) {
+      firstOffset = Math.min(firstOffset, sample.endOffsets().getOrDefault(partition, firstOffset));
+    }
+    return firstOffset;
   }
 
   /** Returns this feed's part of the metadata of {@code offset}, below which all has a result. */

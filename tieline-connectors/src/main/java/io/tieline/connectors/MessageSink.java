@@ -13,6 +13,7 @@ import io.tieline.formats.EventFormat;
 import io.tieline.formats.EventLayout;
 import io.tieline.formats.EventReader;
 import io.tieline.formats.MalformedInputException;
+import io.tieline.formats.MessageParser;
 import io.tieline.formats.TagTable;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterSettings;
@@ -68,8 +69,7 @@ public final class MessageSink implements AutoCloseable {
   private final String feed;
   private final String typeName;
   private final EventSchema schema;
-  private final EventLayout layout;
-  private final EventFormat format;
+  private final MessageParser parser;
   private final ClusterSettings settings;
   private final TielineClient client;
   private final EventWriter writer;
@@ -122,7 +122,7 @@ public final class MessageSink implements AutoCloseable {
   public MessageSink(
       TielineClient client, String type, EventFormat format, EventLayout layout, String feed)
       throws InterruptedException {
-    layout.checkFormat(format);
+    parser = new MessageParser(format, layout);
     this.client = client;
     this.feed = feed;
     settings = client.getMap().getSettings();
@@ -136,8 +136,6 @@ public final class MessageSink implements AutoCloseable {
                 TopologyQueries.forClient(client)::sendReport,
                 CompletableFuture.delayedExecutor(REPORT_DELAY_MS, TimeUnit.MILLISECONDS)));
     batchCodec = new DeferredBatchCodec(typeName, schema.fields().size());
-    this.layout = layout;
-    this.format = format;
     knownZeros = new KnownZeroDetector(settings, sourceType);
     initialLosses = listLosses();
     WriterOptions options =
@@ -325,10 +323,13 @@ public final class MessageSink implements AutoCloseable {
       Supplier<String> origin,
       Predicate<String> idFilter)
       throws IOException, InterruptedException {
-    delivery.proof = prover.requestProof();
+    ReceiptProof proof = prover.requestProof();
+    if (!proof.equals(delivery.proof)) {
+      delivery.proof = proof;
+    }
     long lineNumber = 1;
     try {
-      EventReader reader = format.openMessageReader(payload, key, layout);
+      EventReader reader = parser.openMessage(payload, key);
       while (reader.readEvent()) {
         lineNumber = reader.getLineNumber();
         String error = reader.getError();
@@ -344,7 +345,9 @@ public final class MessageSink implements AutoCloseable {
           addValidEvent(reader, id, age, delivery, origin);
         }
       }
-      reader.getIgnoredNames().forEach(statistics::reportIgnoredName);
+      if (!reader.getIgnoredNames().isEmpty()) {
+        reader.getIgnoredNames().forEach(statistics::reportIgnoredName);
+      }
     } catch (MalformedInputException exception) {
       for (long count = Math.max(1, countRowsAfter(payload, lineNumber)); count > 0; count--) {
         rejectInvalidEvent(delivery, origin, String.valueOf(exception.getMessage()));

@@ -1,11 +1,12 @@
 package io.tieline.connectors;
 
+import io.tieline.runtime.wire.IdHash;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +19,23 @@ final class SkippedZeros {
 
   private final Map<String, PendingEvent> zeros = new HashMap<>();
 
-  /** The sources that have had an event after the backlog. */
-  private final Set<String> reportingIds = new HashSet<>();
+  /**
+   * The hashes of the sources that have had an event after the backlog. A collision only leaves a
+   * zero held.
+   */
+  private final LongHashSet reportingIds = new LongHashSet();
 
   SkippedZeros(Delivery delivery) {
     this.delivery = delivery;
   }
 
   void recordLaterEvent(String id) {
-    reportingIds.add(id);
+    reportingIds.add(computeHash(id));
+  }
+
+  private static long computeHash(String id) {
+    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    return IdHash.computeHash(0, bytes, 0, bytes.length);
   }
 
   /** Returns the zero that {@code zero} replaces, which is then ordinary backfill. */
@@ -42,7 +51,8 @@ final class SkippedZeros {
   /** Returns the remaining zeros. Those of sources that have not reported since are current. */
   List<PendingEvent> listZeros() {
     List<PendingEvent> events = new ArrayList<>();
-    zeros.forEach((id, zero) -> events.add(reportingIds.contains(id) ? zero : zero.toCurrent()));
+    zeros.forEach(
+        (id, zero) -> events.add(reportingIds.contains(computeHash(id)) ? zero : zero.toCurrent()));
     return events;
   }
 }

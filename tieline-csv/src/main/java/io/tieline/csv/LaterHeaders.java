@@ -28,11 +28,11 @@ final class LaterHeaders {
 
   /** Returns the header in {@code text[start, end)}, which may lack columns; null for a row. */
   @Nullable Header findHeader(char[] text, int start, int end) {
-    boolean hasDigit = collectLetters(text, start, end);
+    boolean hasDigit = hasDigit(text, start, end);
     int nameCount = (followsDigit || !followsRow) && !hasDigit ? 1 : minNameCount;
     followsDigit |= hasDigit;
     followsRow = true;
-    if (nameCount == minNameCount && !mayContainNames()) {
+    if (nameCount == minNameCount && !mayContainNames(text, start, end)) {
       return null;
     }
     Header header =
@@ -45,27 +45,41 @@ final class LaterHeaders {
     return letters.toString();
   }
 
-  /** Fills {@link #letters}, and returns whether the text has a digit. */
-  private boolean collectLetters(char[] text, int start, int end) {
-    boolean hasDigit = false;
+  private void collectLetters(char[] text, int start, int end) {
     letters.setLength(0);
     for (int index = start; index < end; index++) {
-      char lowerCase = (char) (text[index] | ' ');
-      if (lowerCase >= 'a' && lowerCase <= 'z') {
-        letters.append(lowerCase);
+      if (isLetter(text[index])) {
+        letters.append((char) (text[index] | ' '));
       }
-      hasDigit |= text[index] >= '0' && text[index] <= '9';
     }
-    return hasDigit;
+  }
+
+  private static boolean hasDigit(char[] text, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (text[index] >= '0' && text[index] <= '9') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isLetter(char character) {
+    return (char) ((character | ' ') - 'a') <= 'z' - 'a';
   }
 
   /** Excludes an ordinary row without allocating. */
-  private boolean mayContainNames() {
+  private boolean mayContainNames(char[] text, int start, int end) {
+    int letterCount = 0;
+    for (int index = start; index < end; index++) {
+      letterCount += isLetter(text[index]) ? 1 : 0;
+    }
+    if (letterCount < minLetterCount) {
+      return false;
+    }
+    collectLetters(text, start, end);
     int nameCount = 0;
-    for (int index = 0;
-        letters.length() >= minLetterCount && index < letterSequences.size();
-        index++) {
-      nameCount += letters.indexOf(letterSequences.get(index)) >= 0 ? 1 : 0;
+    for (String sequence : letterSequences) {
+      nameCount += letters.indexOf(sequence) >= 0 ? 1 : 0;
     }
     return nameCount >= minNameCount;
   }

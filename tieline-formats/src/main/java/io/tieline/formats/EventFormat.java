@@ -1,6 +1,5 @@
 package io.tieline.formats;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
@@ -47,26 +46,5 @@ public enum EventFormat {
               ? new CsvEventReader(input, layout)
               : new MappedCsvReader(input, layout, layout.mapping);
     };
-  }
-
-  /**
-   * Starts reading a broker's message, which cannot be refused as a whole: a JSON syntax error
-   * invalidates only its element. Trailing zero bytes, as of a C string, are ignored.
-   *
-   * @param key the Kafka record's key or the MQTT message's topic, for a mapping
-   * @throws MalformedInputException if a CSV message has no valid header
-   */
-  public EventReader openMessageReader(byte[] message, byte[] key, EventLayout layout)
-      throws IOException {
-    int length = message.length;
-    while (length > 0 && message[length - 1] == 0) {
-      length--;
-    }
-    EventReader reader =
-        this == CSV
-            ? openReader(new ByteArrayInputStream(message, 0, length), layout)
-            : new JsonMessageReader(message, length, this == JSON, layout);
-    reader.messageKey = key;
-    return reader;
   }
 }

@@ -38,6 +38,19 @@ abstract class JsonEventReader extends EventReader {
     document = layout.mapping == null ? null : new MappedDocument(layout.mapping, scanner, this);
   }
 
+  /** Forgets the previous input, apart from the order of its keys. */
+  final void resetInput() {
+    if (!otherKeyIndexes.isEmpty()) {
+      otherKeyIndexes.clear();
+    }
+    if (!getIgnoredNames().isEmpty()) {
+      getIgnoredNames().clear();
+    }
+    if (document != null) {
+      document.clearRecords();
+    }
+  }
+
   /** Consumes the next element or line, with {@link #parseObject}. Returns false at the end. */
   abstract boolean parseElement() throws IOException;
 

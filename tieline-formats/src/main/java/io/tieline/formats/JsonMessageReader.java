@@ -11,9 +11,18 @@ final class JsonMessageReader extends JsonEventReader {
   private int skippedObjectCount;
 
   /** Unless {@code spansLines}, a line break ends every element and array. */
-  JsonMessageReader(byte[] message, int length, boolean spansLines, EventLayout layout) {
-    super(new JsonScanner(message, length, spansLines), layout);
+  JsonMessageReader(boolean spansLines, EventLayout layout) {
+    super(new JsonScanner(spansLines), layout);
     this.spansLines = spansLines;
+  }
+
+  /** Abandons the previous message, and starts on the first {@code length} bytes of this one. */
+  JsonMessageReader startMessage(byte[] message, int length) {
+    scanner.startMessage(message, length);
+    resetInput();
+    inArray = false;
+    skippedObjectCount = 0;
+    return this;
   }
 
   @Override

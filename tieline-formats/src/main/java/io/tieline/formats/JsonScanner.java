@@ -73,15 +73,26 @@ final class JsonScanner {
     skipByteOrderMark();
   }
 
-  /** Takes the first {@code length} bytes of {@code message} as one window. */
-  JsonScanner(byte[] message, int length, boolean spansLines) {
+  /** Creates a scanner for {@link #startMessage}. */
+  JsonScanner(boolean spansLines) {
     input = InputStream.nullInputStream();
-    maxElementBytes = length;
+    maxElementBytes = MAX_ELEMENT_BYTES;
     this.spansLines = spansLines;
-    text = Arrays.copyOf(message, length + Words.SLACK_BYTES);
+    ended = true;
+  }
+
+  /** Takes the first {@code length} bytes of {@code message} as the only window. */
+  void startMessage(byte[] message, int length) {
+    // The array of a long message is not kept.
+    if (length + Words.SLACK_BYTES > text.length || text.length > BULK_BUFFER_BYTES) {
+      text = new byte[length + Words.SLACK_BYTES];
+    }
+    System.arraycopy(message, 0, text, 0, length);
     text[length] = 0;
     limit = length;
-    ended = true;
+    position = 0;
+    lineNumber = 1;
+    lineStart = 0;
   }
 
   /** Starts an element, to which {@link #tryRestart} returns. */

@@ -55,8 +55,8 @@ class EventMappingTest {
   private List<String> readMessage(
       String mapping, EventMapping.Input input, String key, String text) throws IOException {
     return EventReaderTest.listEvents(
-        EventFormat.JSON.openMessageReader(
-            text.getBytes(UTF_8), key.getBytes(UTF_8), loadLayout(mapping, input)));
+        new MessageParser(EventFormat.JSON, loadLayout(mapping, input))
+            .openMessage(text.getBytes(UTF_8), key.getBytes(UTF_8)));
   }
 
   private String readTimestamp(String options, String value) throws IOException {

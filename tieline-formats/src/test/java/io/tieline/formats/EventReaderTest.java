@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,8 +37,8 @@ class EventReaderTest {
 
   private static List<String> readMessage(EventFormat format, String text) throws IOException {
     return listEvents(
-        format.openMessageReader(
-            text.getBytes(UTF_8), EventReader.NO_KEY, new EventLayout(SCHEMA)));
+        new MessageParser(format, new EventLayout(SCHEMA))
+            .openMessage(text.getBytes(UTF_8), EventReader.NO_KEY));
   }
 
   static List<String> listEvents(EventReader reader) throws IOException {
@@ -201,6 +202,29 @@ class EventReaderTest {
           .as("%s", text)
           .hasSizeGreaterThanOrEqualTo(6)
           .startsWith(VALID_EVENT);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JSON", "JSON_LINES"})
+  void aMessageDoesNotDependOnEarlierOnes(EventFormat format) throws IOException {
+    String longText = "[" + (VALID + ",\n").repeat(500) + "{\"other\":{},\"id\":\"b\"}]";
+    MessageParser parser = new MessageParser(format, new EventLayout(SCHEMA));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int count = 0; count < 2_000; count++) {
+      int start = count % 50 == 0 ? 0 : longText.length() - 1 - random.nextInt(200);
+      String text = longText.substring(start, random.nextInt(start, longText.length() + 1));
+      byte[] message = text.getBytes(UTF_8);
+      EventReader expected =
+          new MessageParser(format, new EventLayout(SCHEMA))
+              .openMessage(message, EventReader.NO_KEY);
+      EventReader actual = parser.openMessage(message, EventReader.NO_KEY);
+      if (random.nextInt(4) == 0) {
+        assertThat(actual.readEvent()).as(text).isEqualTo(expected.readEvent());
+      } else {
+        assertThat(listEvents(actual)).as(text).isEqualTo(listEvents(expected));
+      }
+      assertThat(actual.getIgnoredNames()).as(text).isEqualTo(expected.getIgnoredNames());
     }
   }
 
