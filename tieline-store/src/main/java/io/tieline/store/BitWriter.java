@@ -56,13 +56,33 @@ final class BitWriter {
   /** Writes each value of a range minus {@code minimum}. */
   void writeValues(long[] values, int start, int end, long minimum, int width) {
     int index = start;
-    for (; width > 0 && 4 * width <= MAX_STEP_WIDTH && index + 3 < end; index += 4) {
-      long low = values[index] - minimum | (values[index + 1] - minimum) << width;
-      long high = values[index + 2] - minimum | (values[index + 3] - minimum) << width;
-      writeStep(low | high << 2 * width, 4 * width);
+    if (width > 0 && 2 * width <= MAX_STEP_WIDTH) {
+      index = writePairs(values, start, end, minimum, width);
     }
     for (; width > 0 && index < end; index++) {
       writeBits(values[index] - minimum, width);
     }
+  }
+
+  /** Keeps its state in registers, and returns the index of the first value that is left. */
+  private int writePairs(long[] values, int start, int end, long minimum, int width) {
+    byte[] output = bytes;
+    int position = offset;
+    long bits = pendingBits;
+    int count = pendingCount;
+    long pairMinimum = minimum + (minimum << width);
+    int index = start;
+    for (; index < end - 1; index += 2) {
+      bits |= (values[index] + (values[index + 1] << width) - pairMinimum) << count;
+      count += 2 * width;
+      LONG.set(output, position, bits);
+      position += count >>> 3;
+      bits >>>= count & ~7;
+      count &= 7;
+    }
+    offset = position;
+    pendingBits = bits;
+    pendingCount = count;
+    return index;
   }
 }

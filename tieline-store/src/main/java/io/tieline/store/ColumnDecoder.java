@@ -2,6 +2,7 @@ package io.tieline.store;
 
 import io.tieline.runtime.wire.WireReader;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the blocks of one column of a page. It reads the column's header at its first use. */
@@ -12,6 +13,7 @@ final class ColumnDecoder {
   private final WireReader input;
   private final int column;
   private final int[] blockStarts;
+  private final Supplier<int[]> valueIndexes;
   private final int flags;
 
   /** The value itself in a constant column. */
@@ -28,8 +30,17 @@ final class ColumnDecoder {
   private int valueCount;
   private int rowPresenceCount;
 
-  /** {@code blockStarts} has the first row of each block, and then the row count. */
-  ColumnDecoder(ByteBuffer bytes, WireReader input, int column, int[] blockStarts) {
+  /**
+   * @param blockStarts the first row of each block, and then the row count
+   * @param valueIndexes by row, its index in the differences followed by the first values
+   */
+  ColumnDecoder(
+      ByteBuffer bytes,
+      WireReader input,
+      int column,
+      int[] blockStarts,
+      Supplier<int[]> valueIndexes) {
+    this.valueIndexes = valueIndexes;
     this.bytes = bytes;
     this.input = input;
     this.column = column;
@@ -73,6 +84,10 @@ final class ColumnDecoder {
     }
     groups = groups == null ? readHeader() : groups;
     skipBlocks(startBlock);
+    if (presences == null && endBlock - startBlock == blockStarts.length - 1) {
+      decodePage(groups, output, firstRow, buffer);
+      return;
+    }
     int index =
         decodeGroups(
             groups, valueCount - (firstValues == null ? 0 : firstValueCount), rowCount, buffer);
@@ -96,6 +111,37 @@ final class ColumnDecoder {
       }
       offset += length * stride;
       countBlock(count);
+    }
+  }
+
+  /** Decodes a column without absent values. Short blocks would mispredict a branch per block. */
+  private void decodePage(PackedArray[] arrays, Rows output, int firstRow, long[] buffer) {
+    int rowCount = blockStarts[blockStarts.length - 1];
+    decodeGroups(arrays, 0, rowCount, buffer);
+    long[] table = output.values;
+    int stride = output.stride;
+    int offset = firstRow * stride + 1 + column;
+    long factor = scale;
+    if (firstValues == null) {
+      for (int row = 0; row < rowCount; row++, offset += stride) {
+        table[offset] = buffer[row] * factor;
+      }
+    } else {
+      int firstsOffset = groupedCount;
+      firstValues.decodeValues(buffer, firstsOffset);
+      int[] indexes = valueIndexes.get();
+      long value = 0;
+      for (int row = 0; row < rowCount; row++, offset += stride) {
+        int index = indexes[row];
+        value = (value & (index - firstsOffset) >> (Integer.SIZE - 1)) + buffer[index];
+        table[offset] = value * factor;
+      }
+    }
+    offset = firstRow * stride + 1;
+    for (int row = 0;
+        (flags & PageFormat.RELATIVE) != 0 && row < rowCount;
+        row++, offset += stride) {
+      table[offset + column] += table[offset + Rows.TIMESTAMP];
     }
   }
 

@@ -1,6 +1,8 @@
 package io.tieline.store;
 
 import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one column of a page. A seal has only a few rows of each series, so the usual path does
@@ -30,12 +32,17 @@ final class ColumnEncoder {
   }
 
   /** Returns false, and writes nothing, if every value is absent. */
-  boolean encodeColumn(Rows rows, int column, int blockCount, WireWriter output) {
+  boolean encodeColumn(PageColumns rows, int column, int blockCount, WireWriter output) {
+    long[] source = rows.getColumn(column);
+    int rowCount = rows.getCount();
     bytes.reset();
-    if (!isConstant(rows, column)) {
-      encodeValues(rows, column, blockCount);
-    } else if (rows.getCount() > 0 && rows.get(0, column) != Rows.ABSENT) {
-      bytes.writeByte(PageFormat.CONSTANT).writeSignedVarLong(rows.get(0, column));
+    if (!Arrays.equals(source, 0, rowCount - 1, source, 1, rowCount)) {
+      long[] timestamps = rows.getColumn(Rows.TIMESTAMP);
+      boolean relative = column != Rows.TIMESTAMP && followsTimestamp(source, timestamps, rowCount);
+      copyValues(source, relative ? timestamps : null, rowCount);
+      encodeValues(source, rowCount, blockCount, relative);
+    } else if (source[0] != Rows.ABSENT) {
+      bytes.writeByte(PageFormat.CONSTANT).writeSignedVarLong(source[0]);
     } else {
       return false;
     }
@@ -43,23 +50,10 @@ final class ColumnEncoder {
     return true;
   }
 
-  private static boolean isConstant(Rows rows, int column) {
-    long[] table = rows.values;
-    for (int offset = rows.stride + 1 + column, end = rows.getCount() * rows.stride;
-        offset < end;
-        offset += rows.stride) {
-      if (table[offset] != table[1 + column]) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private void encodeValues(Rows rows, int column, int blockCount) {
-    boolean relative = column != Rows.TIMESTAMP && followsTimestamp(rows, column);
-    boolean hasAbsent = gatherValues(rows, column, relative);
+  private void encodeValues(long[] source, int rowCount, int blockCount, boolean relative) {
+    boolean hasAbsent = hasAbsentValue(source, rowCount);
     bytes.writeByte(0);
-    int count = hasAbsent ? removeAbsentValues(rows, column, blockCount) : rows.getCount();
+    int count = hasAbsent ? removeAbsentValues(source, blockCount) : rowCount;
     int[] flags = hasAbsent ? presentFlags : blockFlags;
     bytes.writeVarLong(divideByCommonFactor(count));
     boolean usesDifferences = hasSmallDifferences(flags, count);
@@ -79,12 +73,12 @@ final class ColumnEncoder {
   }
 
   /** Returns whether a sample of the column is smoother after the timestamp is subtracted. */
-  private static boolean followsTimestamp(Rows rows, int column) {
+  private static boolean followsTimestamp(long[] source, long[] timestamps, int rowCount) {
     int savedBitCount = 0;
-    for (int row = 2; row < rows.getCount(); row += SAMPLE_STEP) {
-      if (rows.get(row, column) != Rows.ABSENT) {
-        long difference = computeSecondDifference(rows, row, column);
-        long relativeDifference = difference - computeSecondDifference(rows, row, Rows.TIMESTAMP);
+    for (int row = 2; row < rowCount; row += SAMPLE_STEP) {
+      if (source[row] != Rows.ABSENT) {
+        long difference = computeSecondDifference(source, row);
+        long relativeDifference = difference - computeSecondDifference(timestamps, row);
         savedBitCount +=
             BitWriter.computeWidth(Math.abs(difference))
                 - BitWriter.computeWidth(Math.abs(relativeDifference));
@@ -93,33 +87,38 @@ final class ColumnEncoder {
     return savedBitCount > 0;
   }
 
-  private static long computeSecondDifference(Rows rows, int row, int column) {
-    return rows.get(row, column) - 2 * rows.get(row - 1, column) + rows.get(row - 2, column);
+  private static long computeSecondDifference(long[] source, int row) {
+    return source[row] - 2 * source[row - 1] + source[row - 2];
   }
 
-  /** Fills {@link #values}, and returns whether any is absent. */
-  private boolean gatherValues(Rows rows, int column, boolean relative) {
-    long[] table = rows.values;
-    int stride = rows.stride;
-    long timestampMask = relative ? -1 : 0;
+  /** Fills {@link #values}, after subtracting any {@code timestamps}. */
+  private void copyValues(long[] source, long @Nullable [] timestamps, int rowCount) {
+    if (timestamps == null) {
+      System.arraycopy(source, 0, values, 0, rowCount);
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = source[row] - timestamps[row];
+    }
+  }
+
+  private static boolean hasAbsentValue(long[] source, int rowCount) {
     long absentBits = 0;
-    for (int row = 0, count = rows.getCount(); row < count; row++) {
-      long value = table[row * stride + 1 + column];
+    for (int row = 0; row < rowCount; row++) {
       // Only the absent value and its negation are both negative.
-      absentBits |= value & -value;
-      values[row] = value - (table[row * stride + 1 + Rows.TIMESTAMP] & timestampMask);
+      absentBits |= source[row] & -source[row];
     }
     return absentBits < 0;
   }
 
   /** Writes which rows have a value, and returns their number. */
-  private int removeAbsentValues(Rows rows, int column, int blockCount) {
+  private int removeAbsentValues(long[] source, int blockCount) {
     int count = 0;
     int rowPresenceCount = 0;
     for (int block = 0; block < blockCount; block++) {
       int startCount = count;
       for (int row = blockStarts[block]; row < blockStarts[block + 1]; row++) {
-        long value = rows.get(row, column);
+        long value = source[row];
         int presence = (int) (~(value & -value) >>> (Long.SIZE - 1));
         values[count] = values[row];
         presentFlags[count] = count == startCount ? 1 : 0;

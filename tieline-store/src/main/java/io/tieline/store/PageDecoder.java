@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes any range of the blocks of a page whose checksum has been verified. */
 final class PageDecoder {
@@ -19,6 +20,7 @@ final class PageDecoder {
   private final int[] blockStarts;
 
   private long[] buffer;
+  private int @Nullable [] valueIndexes;
 
   /** The timestamp, to which the others may be relative, and any sequence. */
   private final List<ColumnDecoder> keyColumns = new ArrayList<>();
@@ -44,9 +46,24 @@ final class PageDecoder {
       if (columnLength > 0) {
         WireReader column = new WireReader(page, input.skipBytes(columnLength), columnLength);
         (columnCount == Rows.TIMESTAMP || columnCount == Rows.SEQUENCE ? keyColumns : otherColumns)
-            .add(new ColumnDecoder(bytes, column, columnCount, blockStarts));
+            .add(new ColumnDecoder(bytes, column, columnCount, blockStarts, this::getValueIndexes));
       }
     }
+  }
+
+  private int[] getValueIndexes() {
+    if (valueIndexes == null) {
+      int rowCount = blockStarts[blockCount];
+      int[] indexes = new int[rowCount];
+      for (int block = 0; block < blockCount; block++) {
+        indexes[blockStarts[block]] = rowCount - blockCount + block;
+        for (int row = blockStarts[block] + 1; row < blockStarts[block + 1]; row++) {
+          indexes[row] = row - block - 1;
+        }
+      }
+      valueIndexes = indexes;
+    }
+    return valueIndexes;
   }
 
   void decodeAllRows(Rows output) {

@@ -15,10 +15,10 @@ final class PageEncoder {
   private final ArrayPacker packer = new ArrayPacker();
   private final ColumnEncoder columnEncoder = new ColumnEncoder(blockFlags, blockStarts);
 
-  void encodePage(Rows rows, WireWriter output) {
+  void encodePage(PageColumns rows, WireWriter output) {
     int blockCount = findBlocks(rows);
     for (int block = 0; block < blockCount; block++) {
-      long series = rows.getSeries(blockStarts[block]);
+      long series = rows.series[blockStarts[block]];
       // Consecutive high words then take no bits.
       seriesHighWords[block] = (series >> Integer.SIZE) - block;
       seriesLowWords[block] = Integer.toUnsignedLong((int) series);
@@ -41,12 +41,12 @@ final class PageEncoder {
   }
 
   /** Has no branch, which would be mispredicted at the end of each short block. */
-  private int findBlocks(Rows rows) {
+  private int findBlocks(PageColumns rows) {
     int blockCount = 0;
-    long previous = rows.getCount() == 0 ? 0 : ~rows.getSeries(0);
+    long previous = rows.getCount() == 0 ? 0 : ~rows.series[0];
     for (int row = 0; row < rows.getCount(); row++) {
-      long difference = rows.getSeries(row) ^ previous;
-      previous = rows.getSeries(row);
+      long difference = rows.series[row] ^ previous;
+      previous = rows.series[row];
       blockFlags[row] = (int) ((difference | -difference) >>> (Long.SIZE - 1));
       blockStarts[blockCount] = row;
       blockCount += blockFlags[row];

@@ -50,11 +50,12 @@ public final class RowMerger implements RowSource {
     int startCount = output.getCount();
     while (!cursors.isEmpty() && output.getCount() - startCount < PageFormat.MAX_ROW_COUNT) {
       Cursor cursor = cursors.removeFirst();
-      int start = cursor.row++;
-      while (cursor.row < cursor.rows.getCount()
-          && (cursors.isEmpty() || cursor.precedes(cursors.getFirst()))) {
-        cursor.row++;
-      }
+      int start = cursor.row;
+      cursor.row =
+          cursors.isEmpty()
+              ? cursor.rows.getCount()
+              : cursor.rows.skipRowsBefore(
+                  start + 1, cursors.getFirst().rows, cursors.getFirst().row);
       output.addRows(cursor.rows, start, cursor.row);
       if (cursor.row < cursor.rows.getCount() || cursor.readChunk()) {
         insertCursor(cursor);

@@ -7,14 +7,15 @@ import java.util.Arrays;
 /** Encodes sorted rows as a sequence of pages without an index, for a message or a log entry. */
 public final class RowPacker {
   private final PageEncoder encoder = new PageEncoder();
-  private final Rows pageRows = new Rows();
+  private final PageColumns pageRows = new PageColumns();
   private final WireWriter page = new WireWriter();
 
   /** Encodes the rows from {@code start} up to {@code end}. */
   public byte[] packRows(Rows rows, int start, int end) {
     WireWriter output = new WireWriter();
     for (int row = start; row < end; row += PageFormat.MAX_ROW_COUNT) {
-      pageRows.clear().addRows(rows, row, Math.min(end, row + PageFormat.MAX_ROW_COUNT));
+      pageRows.clear();
+      pageRows.addRows(rows, row, Math.min(end, row + PageFormat.MAX_ROW_COUNT));
       encoder.encodePage(pageRows, page.reset());
       output.writeBytes(page.toByteArray());
     }

@@ -147,6 +147,24 @@ public final class Rows {
     return end;
   }
 
+  /** Returns the first row from {@code start} on that does not precede {@code otherRow}. */
+  int skipRowsBefore(int start, Rows other, int otherRow) {
+    long otherSeries = other.getSeries(otherRow);
+    long otherSavedMs = other.values[otherRow * other.stride + 1 + SAVED];
+    int row = start;
+    for (int offset = start * stride;
+        row < count && values[offset] <= otherSeries;
+        offset += stride) {
+      if (values[offset] == otherSeries
+          && values[offset + 1 + SAVED] >= otherSavedMs
+          && compareRow(row, other, otherRow) >= 0) {
+        break;
+      }
+      row++;
+    }
+    return row;
+  }
+
   /** Compares in the order of a segment: by series, and then column by column. */
   public int compareRow(int row, Rows other, int otherRow) {
     for (int index = 0; index < Math.min(stride, other.stride); index++) {

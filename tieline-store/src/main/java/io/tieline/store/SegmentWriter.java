@@ -17,7 +17,8 @@ public final class SegmentWriter {
   }
 
   private final Sink sink;
-  private final Rows pageRows = new Rows();
+  private final PageColumns pageRows = new PageColumns();
+  private final Rows lastRow = new Rows();
   private final PageEncoder encoder = new PageEncoder();
   private final WireWriter page = new WireWriter();
   private final WireWriter index = new WireWriter();
@@ -44,8 +45,7 @@ public final class SegmentWriter {
 
   private void addRows(Rows rows) {
     for (int start = 0; start < rows.getCount(); ) {
-      int order =
-          pageRows.getCount() == 0 ? -1 : pageRows.compareRow(pageRows.getCount() - 1, rows, start);
+      int order = lastRow.getCount() == 0 ? -1 : lastRow.compareRow(0, rows, start);
       if (order > 0) {
         throw new IllegalArgumentException(
             "a row of series " + rows.getSeries(start) + " is out of order");
@@ -59,6 +59,7 @@ public final class SegmentWriter {
             Math.min(rows.getCount(), start + PageFormat.MAX_ROW_COUNT - pageRows.getCount());
         end = rows.findUnorderedRow(end, limit);
         pageRows.addRows(rows, start, end);
+        lastRow.clear().addRows(rows, end - 1, end);
       }
       start = end;
     }
@@ -70,7 +71,7 @@ public final class SegmentWriter {
     unflushed.writeRaw(page.toBuffer());
     PageIndex.writeEntry(
         index,
-        pageRows.getSeries(pageRows.getCount() - 1),
+        pageRows.series[pageRows.getCount() - 1],
         Math.addExact(flushedBytes, unflushed.getLength()),
         page);
     rowCount += pageRows.getCount();
@@ -81,19 +82,33 @@ public final class SegmentWriter {
   }
 
   private void addTimes() {
-    long minMs = Long.MAX_VALUE;
-    long maxMs = Long.MIN_VALUE;
-    for (int row = 0; row < pageRows.getCount(); row++) {
-      minSavedMs = Math.min(minSavedMs, pageRows.get(row, Rows.SAVED));
-      maxSavedMs = Math.max(maxSavedMs, pageRows.get(row, Rows.SAVED));
-      minMs = Math.min(minMs, pageRows.get(row, Rows.TIMESTAMP));
-      maxMs = Math.max(maxMs, pageRows.get(row, Rows.TIMESTAMP));
-    }
-    if (!timestamps.containsRange(minMs, maxMs)) {
-      for (int row = 0; row < pageRows.getCount(); row++) {
-        timestamps = timestamps.withTime(pageRows.get(row, Rows.TIMESTAMP));
+    long[] savedTimesMs = pageRows.getColumn(Rows.SAVED);
+    long[] timestampsMs = pageRows.getColumn(Rows.TIMESTAMP);
+    int count = pageRows.getCount();
+    minSavedMs = Math.min(minSavedMs, findMinimum(savedTimesMs, count));
+    maxSavedMs = Math.max(maxSavedMs, findMaximum(savedTimesMs, count));
+    if (!timestamps.containsRange(
+        findMinimum(timestampsMs, count), findMaximum(timestampsMs, count))) {
+      for (int row = 0; row < count; row++) {
+        timestamps = timestamps.withTime(timestampsMs[row]);
       }
     }
+  }
+
+  private static long findMinimum(long[] values, int count) {
+    long minimum = Long.MAX_VALUE;
+    for (int index = 0; index < count; index++) {
+      minimum = Math.min(minimum, values[index]);
+    }
+    return minimum;
+  }
+
+  private static long findMaximum(long[] values, int count) {
+    long maximum = Long.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      maximum = Math.max(maximum, values[index]);
+    }
+    return maximum;
   }
 
   private void flushBytes() {
