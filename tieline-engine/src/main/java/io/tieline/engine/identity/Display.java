@@ -220,7 +220,7 @@ public final class Display {
             && stepMs >= 0;
     if (impliesMarks) {
       setShownKey(generation, sequence);
-    } else {
+    } else if (newest || !isWithinImpliedMarks(generation, sequence)) {
       identities.raiseMarks(handle, generation, sequence, timestampMs);
       if (newest) {
         setShownKey(generation, sequence);
@@ -228,6 +228,14 @@ public final class Display {
       identities.compactMarks(handle);
     }
     return effect;
+  }
+
+  /** Such a late event needs no record, whose page would stay allocated. */
+  private boolean isWithinImpliedMarks(long generation, long sequence) {
+    return !hasFlag(HAS_MARKS)
+        && generation == rows[offset + GENERATION]
+        && sequence <= rows[offset + SEQUENCE]
+        && timestampMs <= rows[offset + TIMESTAMP_MS];
   }
 
   /** Returns whether the last event of {@link #applyEvent} precedes only partial events. */

@@ -3,6 +3,7 @@ package io.tieline.testkit.identity;
 import static io.tieline.api.ActorSchema.NULL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.history.KeyBounds;
 import io.tieline.engine.identity.Display;
 import io.tieline.engine.identity.Effect;
 import io.tieline.engine.identity.SourceIdentities;
@@ -27,6 +28,20 @@ final class OrderedEventTest {
       orderedCount += runSeed(seed);
     }
     assertThat(orderedCount).isGreaterThan(SEED_COUNT * EVENT_COUNT / 4);
+  }
+
+  @Test
+  void aLateEventAllocatesNoRecord() {
+    SourceIdentities identities = createIdentities();
+    Display display = new Display(identities, 6_000);
+    display.startBatch(1, START_MS, false, true);
+    display.applyEvent(0, 0, 5, START_MS, NULL, Verdict.NEW);
+    long heapBytes = identities.countMinHeapBytes();
+
+    assertThat(display.applyEvent(0, 0, 4, START_MS - 2_000, NULL, Verdict.NEW))
+        .isEqualTo(Effect.LATE);
+    assertThat(identities.countMinHeapBytes()).isEqualTo(heapBytes);
+    assertThat(identities.getKeyBounds(0)).isEqualTo(new KeyBounds(0, 5, START_MS));
   }
 
   /** Returns how many events took the short path. */
