@@ -1,116 +1,105 @@
 package io.tieline.store;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Brings rows into the order of a segment. It sorts only their series and indexes, and then copies
- * each row once, into a chunk of whole series.
+ * Brings rows into the order of a segment. It first appends each row to the chunk for its range of
+ * series, and sorts a chunk when that is read. Both steps stay within the cache, unlike a copy of
+ * each row to its final position.
  */
 public final class RowSorter implements RowSource {
   private static final int MIN_DIGIT_BITS = 4;
   private static final int MAX_DIGIT_BITS = 18;
 
-  private Rows[] chunks = {};
+  /** Chunks have about one to two times this many rows, if the series are evenly spread. */
+  private static final int MIN_CHUNK_ROW_COUNT = 2 * PageFormat.MAX_ROW_COUNT;
+
+  private static final int STEP_ROW_COUNT = 256;
+
+  private final Rows[] chunks;
+  private final int[] rowCounts;
+  private final long minSeries;
+
+  /** A chunk's range has 2 to the power of this many series. */
+  private final int chunkShift;
+
   private int nextChunk;
 
-  /** Keeps the compiler from removing the loads of {@link #copyRows}. */
-  @SuppressWarnings("UnusedVariable")
-  private long loadedSum;
-
   public RowSorter(Rows rows) {
-    copyRows(
-        rows,
-        assignDestinations(
-            IntStream.range(0, rows.getCount()).mapToLong(rows::getSeries).toArray(),
-            rows.getCount(),
-            rows.getColumnCount()),
-        0);
+    this(List.of(listSeries(rows)));
+    distributeRows(rows);
   }
 
-  private RowSorter(List<? extends RowBatch> batches) {
-    long[] series = new long[batches.stream().mapToInt(RowBatch::getPositionCount).sum()];
-    int rowCount = 0;
-    for (RowBatch batch : batches) {
-      for (long value : batch.listSeries()) {
-        series[rowCount] = value;
-        rowCount += value == RowBatch.NO_SERIES ? 0 : 1;
+  /** Creates empty chunks for rows with these series. */
+  private RowSorter(List<long[]> seriesLists) {
+    long low = Long.MAX_VALUE;
+    long high = 0;
+    int positionCount = 0;
+    for (long[] seriesList : seriesLists) {
+      positionCount += seriesList.length;
+      for (long series : seriesList) {
+        // The mask keeps NO_SERIES from being the lowest.
+        low = Math.min(low, series & Long.MAX_VALUE);
+        high = Math.max(high, series);
       }
     }
-    Rows rows = new Rows();
-    long[] destinations = null;
-    int rowNumber = 0;
-    for (RowBatch batch : batches) {
-      for (int start = 0; start < batch.getPositionCount(); start += PageFormat.MAX_ROW_COUNT) {
-        batch.readRows(
-            start,
-            Math.min(batch.getPositionCount(), start + PageFormat.MAX_ROW_COUNT),
-            rows.clear());
-        // The first rows show how wide the chunks will probably be.
-        destinations =
-            destinations == null
-                ? assignDestinations(series, rowCount, rows.getColumnCount())
-                : destinations;
-        copyRows(rows, destinations, rowNumber);
-        rowNumber += rows.getCount();
+    minSeries = Math.min(low, high);
+    chunkShift =
+        BitWriter.computeWidth((high - minSeries) / (1 + positionCount / MIN_CHUNK_ROW_COUNT));
+    rowCounts = new int[getChunkIndex(high) + 1];
+    for (long[] seriesList : seriesLists) {
+      for (long series : seriesList) {
+        if (series != RowBatch.NO_SERIES) {
+          rowCounts[getChunkIndex(series)]++;
+        }
       }
     }
+    chunks = Stream.generate(Rows::new).limit(rowCounts.length).toArray(Rows[]::new);
   }
 
   /** Returns all rows of {@code batches}. */
   public static RowSource sortBatches(List<? extends RowBatch> batches) {
-    return new RowSorter(batches);
+    RowSorter sorter = new RowSorter(batches.stream().map(RowBatch::listSeries).toList());
+    Rows rows = new Rows();
+    for (RowBatch batch : batches) {
+      for (int start = 0; start < batch.getPositionCount(); start += STEP_ROW_COUNT) {
+        batch.readRows(
+            start, Math.min(batch.getPositionCount(), start + STEP_ROW_COUNT), rows.clear());
+        sorter.distributeRows(rows);
+      }
+    }
+    return sorter;
   }
 
-  /**
-   * Creates the chunks. Replaces each row's series by its chunk's index above its index there, and
-   * returns that array.
-   */
-  private long[] assignDestinations(long[] series, int rowCount, int columnCount) {
-    List<Rows> newChunks = new ArrayList<>();
-    int[] order = sortBySeries(series, rowCount);
-    for (int start = 0; start < rowCount; ) {
-      int end = Math.min(rowCount, start + PageFormat.MAX_ROW_COUNT);
-      while (end < rowCount && series[order[end]] == series[order[end - 1]]) {
-        end++;
-      }
-      for (int index = start; index < end; index++) {
-        series[order[index]] = (long) newChunks.size() << Integer.SIZE | (index - start);
-      }
-      newChunks.add(new Rows().ensureColumnCount(columnCount));
-      newChunks.getLast().addUnsetRows(end - start);
-      start = end;
+  private static long[] listSeries(Rows rows) {
+    long[] series = new long[rows.getCount()];
+    for (int row = 0; row < series.length; row++) {
+      series[row] = rows.getSeries(row);
     }
-    chunks = newChunks.toArray(Rows[]::new);
     return series;
   }
 
-  private void copyRows(Rows rows, long[] destinations, int firstRowNumber) {
-    // Loading the destinations first overlaps their cache misses.
-    long sum = 0;
+  private int getChunkIndex(long series) {
+    return (int) ((series - minSeries) >>> chunkShift);
+  }
+
+  private void distributeRows(Rows rows) {
     for (int row = 0; row < rows.getCount(); row++) {
-      long destination = destinations[firstRowNumber + row];
-      Rows chunk = chunks[(int) (destination >>> Integer.SIZE)];
-      int offset = (int) destination * chunk.stride;
-      sum += chunk.values[offset] + chunk.values[offset + chunk.stride - 1];
-    }
-    loadedSum = sum;
-    for (int row = 0; row < rows.getCount(); row++) {
-      long destination = destinations[firstRowNumber + row];
-      chunks[(int) (destination >>> Integer.SIZE)].setRow((int) destination, rows, row);
+      int chunkIndex = getChunkIndex(rows.getSeries(row));
+      Rows chunk = chunks[chunkIndex];
+      if (chunk.getCount() == 0) {
+        chunk.ensureColumnCount(rows.getColumnCount()).ensureCapacity(rowCounts[chunkIndex]);
+      }
+      chunk.addRows(rows, row, row + 1);
     }
   }
 
   /** Returns the indexes of {@code rows} by ascending series, and otherwise in their order. */
   public static int[] sortBySeries(Rows rows) {
-    long[] series = new long[rows.getCount()];
-    Arrays.setAll(series, rows::getSeries);
-    return sortBySeries(series, series.length);
-  }
-
-  private static int[] sortBySeries(long[] series, int rowCount) {
+    long[] series = listSeries(rows);
+    int rowCount = series.length;
     int[] order = new int[rowCount];
     long differingBits = 0;
     for (int index = 0; index < rowCount; index++) {
@@ -146,37 +135,39 @@ public final class RowSorter implements RowSource {
   /** Appends whole series. */
   @Override
   public boolean readRows(Rows output) {
-    if (nextChunk == chunks.length) {
-      return false;
-    }
-    Rows chunk = chunks[nextChunk];
-    chunks[nextChunk++] = new Rows();
-    int start = 0;
-    while (start < chunk.getCount()) {
-      int unordered = chunk.findUnorderedRow(start + 1, chunk.getCount());
-      int seriesStart = unordered;
-      int end = unordered;
-      while (end < chunk.getCount() && chunk.getSeries(end) == chunk.getSeries(unordered)) {
-        end++;
+    while (nextChunk < chunks.length) {
+      Rows chunk = chunks[nextChunk];
+      chunks[nextChunk++] = new Rows();
+      if (chunk.getCount() > 0) {
+        addSortedRows(chunk, output);
+        return true;
       }
-      while (unordered < end
-          && seriesStart > start
-          && chunk.getSeries(seriesStart - 1) == chunk.getSeries(unordered)) {
-        seriesStart--;
-      }
-      output.addRows(chunk, start, seriesStart);
-      addSortedRows(chunk, seriesStart, end, output);
-      start = end;
     }
-    return true;
+    return false;
   }
 
-  private static void addSortedRows(Rows rows, int start, int end, Rows output) {
-    Integer[] order = new Integer[end - start];
-    Arrays.setAll(order, index -> start + index);
-    Arrays.sort(order, (first, second) -> rows.compareRow(first, rows, second));
-    for (int row : order) {
-      output.addRows(rows, row, row + 1);
+  private static void addSortedRows(Rows chunk, Rows output) {
+    int[] order = sortBySeries(chunk);
+    int firstRow = output.ensureColumnCount(chunk.getColumnCount()).addUnsetRows(order.length);
+    for (int index = 0; index < order.length; index++) {
+      output.setRow(firstRow + index, chunk, order[index]);
+    }
+    int endRow = output.getCount();
+    for (int row = firstRow + 1; (row = output.findUnorderedRow(row, endRow)) < endRow; ) {
+      long series = output.getSeries(row);
+      int start = row;
+      while (start > firstRow && output.getSeries(start - 1) == series) {
+        start--;
+      }
+      while (row < endRow && output.getSeries(row) == series) {
+        row++;
+      }
+      Integer[] seriesOrder =
+          Arrays.stream(order, start - firstRow, row - firstRow).boxed().toArray(Integer[]::new);
+      Arrays.sort(seriesOrder, (first, second) -> chunk.compareRow(first, chunk, second));
+      for (int index = 0; index < seriesOrder.length; index++) {
+        output.setRow(start + index, chunk, seriesOrder[index]);
+      }
     }
   }
 }
