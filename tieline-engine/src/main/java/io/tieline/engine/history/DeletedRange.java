@@ -30,15 +30,33 @@ record DeletedRange(
 
   /** Reads a row of a segment of the kind {@link Segment.Kind#DELETED_RANGES}. */
   static DeletedRange decodeRow(Rows rows, int row) {
-    long[] columns = rows.copyColumns(row);
     return new DeletedRange(
-        columns[2],
-        columns[3],
-        columns[4],
-        columns[5],
-        columns[6],
-        columns[Rows.TIMESTAMP],
-        columns[7]);
+        rows.get(row, 2),
+        rows.get(row, 3),
+        rows.get(row, 4),
+        rows.get(row, 5),
+        rows.get(row, 6),
+        rows.get(row, Rows.TIMESTAMP),
+        rows.get(row, 7));
+  }
+
+  /** Orders by the kind of key, and then by the first generation, timestamp and sequence. */
+  int compareByStart(DeletedRange other) {
+    int order = Boolean.compare(hasSequences(), other.hasSequences());
+    order = order != 0 ? order : Long.compare(minGeneration, other.minGeneration);
+    order = order != 0 ? order : Long.compare(minTimestampMs, other.minTimestampMs);
+    return order != 0 ? order : Long.compare(minSequence, other.minSequence);
+  }
+
+  /** Orders as a segment orders the rows of {@link #encodeRow}. */
+  int compareAsRow(DeletedRange other) {
+    if (maxTimestampMs != other.maxTimestampMs) {
+      return Long.compare(maxTimestampMs, other.maxTimestampMs);
+    }
+    Rows rows = new Rows();
+    encodeRow(0, rows);
+    other.encodeRow(0, rows);
+    return rows.compareRow(0, rows, 1);
   }
 
   void encodeRow(long series, Rows output) {

@@ -1,15 +1,11 @@
 package io.tieline.engine.history;
 
-import io.tieline.store.RowSorter;
 import io.tieline.store.RowSource;
 import io.tieline.store.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Folds expiring readings into their sources' deleted ranges. A range ends at every missing
@@ -25,11 +21,8 @@ final class DeletedRangeBuilder implements RowSource {
   /** With fewer steps between readings, a missing reading could be taken for the usual step. */
   private static final int MIN_STEP_COUNT = 8;
 
-  private static final Comparator<DeletedRange> ORDER =
-      Comparator.comparing(DeletedRange::hasSequences)
-          .thenComparingLong(DeletedRange::minGeneration)
-          .thenComparingLong(DeletedRange::minTimestampMs)
-          .thenComparingLong(DeletedRange::minSequence);
+  /** One call of {@link #readRows} ends after the series that reaches this many rows. */
+  private static final int MIN_OUTPUT_ROW_COUNT = 256;
 
   private static final class Cursor {
     static final long END = Long.MAX_VALUE;
@@ -56,7 +49,6 @@ final class DeletedRangeBuilder implements RowSource {
   private final Cursor formerRanges;
   private final Cursor readings;
   private final LongPredicate endedSeriesCheck;
-  private final Rows seriesRows = new Rows();
   private List<DeletedRange> ranges = new ArrayList<>();
 
   /** The ranges of a series that {@code endedSeriesCheck} accepts are dropped. */
@@ -68,18 +60,19 @@ final class DeletedRangeBuilder implements RowSource {
 
   @Override
   public boolean readRows(Rows output) {
-    while (true) {
+    int startCount = output.getCount();
+    while (output.getCount() - startCount < MIN_OUTPUT_ROW_COUNT) {
       long series = Math.min(formerRanges.peekSeries(), readings.peekSeries());
       if (series == Cursor.END) {
-        return false;
+        break;
       }
       buildRanges(series);
       if (!endedSeriesCheck.test(series)) {
-        seriesRows.clear();
-        ranges.forEach(range -> range.encodeRow(series, seriesRows));
-        return new RowSorter(seriesRows).readRows(output);
+        ranges.sort(DeletedRange::compareAsRow);
+        ranges.forEach(range -> range.encodeRow(series, output));
       }
     }
+    return output.getCount() > startCount;
   }
 
   private void buildRanges(long series) {
@@ -113,29 +106,35 @@ final class DeletedRangeBuilder implements RowSource {
 
   private void compactRanges() {
     List<DeletedRange> sorted = ranges;
-    sorted.sort(ORDER);
+    sorted.sort(DeletedRange::compareByStart);
     long stepMs = estimateStepMs(sorted);
-    ranges = new ArrayList<>();
-    sorted.forEach(range -> appendRange(range, stepMs));
+    ranges = new ArrayList<>(sorted.size());
+    for (DeletedRange range : sorted) {
+      appendRange(range, stepMs);
+    }
     if (ranges.size() > MAX_RANGE_COUNT) {
       closeShortestGaps(ranges);
     }
   }
 
   private void closeShortestGaps(List<DeletedRange> sorted) {
-    BitSet keptGaps = new BitSet();
-    IntStream.range(1, sorted.size())
-        .boxed()
-        .sorted(
-            Comparator.comparingDouble(
-                index -> sorted.get(index - 1).computeGapMs(sorted.get(index))))
-        .skip(sorted.size() - MAX_RANGE_COUNT)
-        .forEach(keptGaps::set);
-    ranges = new ArrayList<>(sorted.subList(0, 1));
-    for (int index = 1; index < sorted.size(); index++) {
-      DeletedRange range = sorted.get(index);
-      ranges.add(
-          keptGaps.get(index) ? range : ranges.removeLast().mergeWith(range, range.stepMs()));
+    double[] gapsMs = new double[sorted.size() - 1];
+    Arrays.setAll(gapsMs, index -> sorted.get(index).computeGapMs(sorted.get(index + 1)));
+    double[] sortedGapsMs = gapsMs.clone();
+    Arrays.sort(sortedGapsMs);
+    int closedCount = sorted.size() - MAX_RANGE_COUNT;
+    double limitMs = sortedGapsMs[closedCount - 1];
+    // Of the gaps that equal the limit, the first ones are closed.
+    int equalCount = 1;
+    while (equalCount < closedCount && sortedGapsMs[closedCount - 1 - equalCount] == limitMs) {
+      equalCount++;
+    }
+    ranges = new ArrayList<>(MAX_RANGE_COUNT);
+    ranges.add(sorted.getFirst());
+    for (int index = 0; index < gapsMs.length; index++) {
+      DeletedRange range = sorted.get(index + 1);
+      boolean closes = gapsMs[index] < limitMs || (gapsMs[index] == limitMs && equalCount-- > 0);
+      ranges.add(closes ? ranges.removeLast().mergeWith(range, range.stepMs()) : range);
     }
   }
 
