@@ -15,11 +15,11 @@ final class AcknowledgingSites {
   private final Map<Integer, AtomicLongArray> idHashes = new ConcurrentHashMap<>();
 
   /** Takes no lock and writes only for a new source, so that successive cache misses overlap. */
-  void recordAcknowledgement(String id, int siteIndex) {
+  void recordAcknowledgement(int idHash, int siteIndex) {
     AtomicLongArray hashes =
         idHashes.computeIfAbsent(
             siteIndex, key -> new AtomicLongArray(Math.ceilDiv(BIT_COUNT, Long.SIZE)));
-    int bitIndex = getBitIndex(id);
+    int bitIndex = getBitIndex(idHash);
     if (!hasBit(hashes, bitIndex)) {
       hashes.accumulateAndGet(bitIndex / Long.SIZE, 1L << bitIndex, (word, bit) -> word | bit);
     }
@@ -29,7 +29,7 @@ final class AcknowledgingSites {
   boolean mayHaveAcknowledged(String id, List<Integer> siteIndexes) {
     for (int siteIndex : siteIndexes) {
       AtomicLongArray hashes = idHashes.get(siteIndex);
-      if (hashes != null && hasBit(hashes, getBitIndex(id))) {
+      if (hashes != null && hasBit(hashes, getBitIndex(id.hashCode()))) {
         return true;
       }
     }
@@ -40,7 +40,7 @@ final class AcknowledgingSites {
     return (hashes.get(bitIndex / Long.SIZE) >>> bitIndex & 1) != 0;
   }
 
-  private static int getBitIndex(String id) {
-    return Math.floorMod(id.hashCode(), BIT_COUNT);
+  private static int getBitIndex(int idHash) {
+    return Math.floorMod(idHash, BIT_COUNT);
   }
 }

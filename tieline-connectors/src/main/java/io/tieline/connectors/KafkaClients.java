@@ -81,6 +81,14 @@ public final class KafkaClients {
     return properties;
   }
 
+  /** Returns the limit on one poll of a consumer, which has validated {@code options}. */
+  static int getMaxPollRecordCount(KafkaSource.Options options) {
+    return Integer.parseInt(
+        String.valueOf(
+                createConsumerProperties(options).get(ConsumerConfig.MAX_POLL_RECORDS_CONFIG))
+            .trim());
+  }
+
   /** Returns the offsets of another group; none if the brokers deny access to it. */
   static Map<TopicPartition, OffsetAndMetadata> readGroupOffsets(
       KafkaSource.Options options, String group, Set<TopicPartition> partitions, Duration timeout) {

@@ -89,6 +89,9 @@ public final class KafkaSource implements Source {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
   private static final Duration REPLAY_POLL_TIMEOUT = Duration.ofMillis(1);
 
+  /** Current records go first, but a replay that they have delayed for this long continues. */
+  private static final long MAX_REPLAY_PAUSE_NS = 200_000_000;
+
   /** A shorter backlog is read in order, in less time than a second consumer needs to start. */
   static final long MIN_SKIPPED_RECORD_COUNT = 10_000;
 
@@ -284,6 +287,8 @@ public final class KafkaSource implements Source {
             connections.getBootstrapBrokers(),
             options.topic(),
             EventWriter.createFeedMark());
+    int maxPollRecordCount = KafkaClients.getMaxPollRecordCount(options);
+    long replayedNs = System.nanoTime();
     while (!stopped) {
       if (stepDetector.pollStep()) {
         // Their timeouts, backoffs and metadata refreshes would wait for the clock's former value.
@@ -308,7 +313,7 @@ public final class KafkaSource implements Source {
         Thread.sleep(POLL_TIMEOUT);
         continue;
       }
-      pollRecords(consumer, described);
+      boolean hasMoreRecords = pollRecords(consumer, described) >= maxPollRecordCount;
       if (described.equals(topic)) {
         groupOffsets.pollOffsets(described).ifPresent(monitor::setGroupOffsets);
         if (sample != null) {
@@ -316,13 +321,17 @@ public final class KafkaSource implements Source {
         }
         if (accepting) {
           monitor.pollFeedMark(positions).ifPresent(sink::advanceFeed);
-          replayer.replayRecords(positions);
+          if (!hasMoreRecords || System.nanoTime() - replayedNs >= MAX_REPLAY_PAUSE_NS) {
+            replayer.replayRecords(positions);
+            replayedNs = System.nanoTime();
+          }
         }
       }
     }
   }
 
-  private void pollRecords(KafkaConsumer<byte[], byte[]> consumer, KafkaTopic described)
+  /** Returns the number of records that were written. */
+  private int pollRecords(KafkaConsumer<byte[], byte[]> consumer, KafkaTopic described)
       throws IOException, InterruptedException {
     try {
       if (!described.equals(topic)) {
@@ -356,6 +365,7 @@ public final class KafkaSource implements Source {
             });
       }
       commitOffsets(consumer);
+      return records.count();
     } catch (TimeoutException exception) {
       LOGGER.debug("the brokers have not answered yet", exception);
     } catch (WakeupException exception) {
@@ -370,6 +380,7 @@ public final class KafkaSource implements Source {
       KafkaClients.resetPositions(consumer, exception)
           .forEach((partition, offset) -> replayer.getReplay(partition).rewindTo(offset));
     }
+    return 0;
   }
 
   private void recordTopologyVersions(KafkaConsumer<byte[], byte[]> consumer) {

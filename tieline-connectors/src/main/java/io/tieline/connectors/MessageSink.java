@@ -563,14 +563,15 @@ public final class MessageSink implements AutoCloseable {
 
   private void recordFinalResult(PendingEvent event, EventResult result, int partitionId) {
     if (result == EventResult.UNKNOWN_SOURCE) {
-      acknowledgingSites.recordAcknowledgement(event.id(), NO_SITE);
+      acknowledgingSites.recordAcknowledgement(event.idHash(), NO_SITE);
       IdFilter unknownIds = event.delivery().unknownIds;
       if (unknownIds != null) {
         unknownIds.addId(event.id());
       }
     }
     if (result.isAcknowledged()) {
-      acknowledgingSites.recordAcknowledgement(event.id(), PartitionInfo.getSiteIndex(partitionId));
+      acknowledgingSites.recordAcknowledgement(
+          event.idHash(), PartitionInfo.getSiteIndex(partitionId));
       statistics.recordAcknowledgement(result);
     } else if (!event.isInvalid()) {
       statistics.recordRejection(

@@ -2,7 +2,11 @@ package io.tieline.connectors;
 
 import java.util.function.Supplier;
 
-/** An event without a final result. A later event has a higher {@code number}. */
+/**
+ * An event without a final result. A later event has a higher {@code number}.
+ *
+ * @param idHash spares the thread that handles the result two cache misses
+ */
 record PendingEvent(
     long number,
     String id,
@@ -13,9 +17,35 @@ record PendingEvent(
     long[] fields,
     boolean current,
     Delivery delivery,
-    Supplier<String> origin) {
+    Supplier<String> origin,
+    int idHash) {
   /** Makes the owner reject an event that the source has already counted as invalid. */
   static final long INVALID_GENERATION = -1;
+
+  PendingEvent(
+      long number,
+      String id,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long measuredMs,
+      long[] fields,
+      boolean current,
+      Delivery delivery,
+      Supplier<String> origin) {
+    this(
+        number,
+        id,
+        generation,
+        sequence,
+        timestampMs,
+        measuredMs,
+        fields,
+        current,
+        delivery,
+        origin,
+        id.hashCode());
+  }
 
   boolean isInvalid() {
     return generation == INVALID_GENERATION;
