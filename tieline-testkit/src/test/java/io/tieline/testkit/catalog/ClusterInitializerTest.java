@@ -17,6 +17,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,7 @@ final class ClusterInitializerTest {
   }
 
   @Test
+  @Tag("slow")
   void finishesARunThatWasInterruptedAtAnyTime() {
     for (int seed = 0; seed < 24; seed++) {
       GridFixture grid = new GridFixture(seed, 2, 3, 48);

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four sites, each with a reader of every view. Durations are virtual. */
+@Tag("slow")
 final class DetourTest {
   private static final String REMOTE = "site-d";
 
@@ -61,7 +62,6 @@ final class DetourTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("slow")
   void viewsAreFreshAcrossACutPairAndDuringTheReturn(boolean bothDirections) {
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
     blockDirection(HOME, REMOTE);
@@ -80,7 +80,6 @@ final class DetourTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 35, 70, 105, 140})
-  @Tag("slow")
   void linksResumeSoonAfterAPairIsCut(int phaseMs) {
     grid.world.runFor(phaseMs * MS);
     blockDirection(HOME, REMOTE);
@@ -141,7 +140,6 @@ final class DetourTest {
   }
 
   @Test
-  @Tag("slow")
   void detourSurvivesTheLossOfItsTransitNode() {
     blockDirection(HOME, REMOTE);
     grid.world.runFor(3 * SECOND);
@@ -151,7 +149,6 @@ final class DetourTest {
   }
 
   @Test
-  @Tag("slow")
   void flappingPathCausesOneDetour() {
     blockDirection(HOME, REMOTE);
     grid.world.runFor(2 * SECOND);
@@ -176,7 +173,6 @@ final class DetourTest {
   }
 
   @Test
-  @Tag("slow")
   void nodeFailuresAndAnIsolatedSiteCauseNoDetour() {
     grid.cluster.listNodes(REMOTE).subList(0, 2).forEach(SimulatedNode::losePower);
     assertThat(grid.world.runUntil(() -> countDetours() > 0, 3 * SECOND)).isFalse();

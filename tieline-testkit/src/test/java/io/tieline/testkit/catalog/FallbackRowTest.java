@@ -101,6 +101,7 @@ final class FallbackRowTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void everyReaderOfTheSiteGetsAMeterThatOneNodeHolds(boolean restartsOtherNodes) {
     postReadings(1);
     List<ActorAddress> meters =

@@ -11,10 +11,12 @@ import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class MapDistributionTest {
   @Test
+  @Tag("slow")
   void reachesEveryNodeAndClientAndCatchesUpAfterACut() {
     GridFixture grid = new GridFixture(1, 3, 9, 200).initialize();
     Directory client = grid.cluster.addClient("site-c").getDirectory();

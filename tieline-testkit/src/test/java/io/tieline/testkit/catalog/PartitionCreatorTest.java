@@ -18,6 +18,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class PartitionCreatorTest {
@@ -47,6 +48,7 @@ final class PartitionCreatorTest {
   }
 
   @Test
+  @Tag("slow")
   void neverGivesOneIdToTwoGroupsAfterAnInterruption() {
     for (int seed = 0; seed < 16; seed++) {
       GridFixture grid = new GridFixture(seed, 1, 6, 48).initialize();

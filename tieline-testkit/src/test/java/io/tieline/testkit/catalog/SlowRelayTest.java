@@ -53,6 +53,7 @@ final class SlowRelayTest {
   }
 
   @Test
+  @Tag("slow")
   void delayedRelayIsNotTriedAgain() {
     String relay = getPath().get(1);
     slowDownHost(relay, 150, 0, 0);

@@ -21,6 +21,7 @@ import io.tieline.protocol.link.ViewSubscription;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +91,7 @@ class FeedStatusTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  @Tag("slow")
   void unnamedFeedIsRetiredIfItClosesBeforeItsFirstBatchCommits(int closeDelayMs) {
     smallFeeds.getFirst().close();
     IngestStream stream = fixture.startFeed(FeedToken.UNNAMED_FEED, 12, 13);

@@ -12,6 +12,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -284,6 +285,7 @@ class LinkFlowControlTest {
   }
 
   @Test
+  @Tag("slow")
   void regionOverTwoLossyCrossingsIsRarelyStale() {
     LinkTestCluster grid = new LinkTestCluster(3, 4, 3);
     ModelActor region = grid.getRegion("a0");

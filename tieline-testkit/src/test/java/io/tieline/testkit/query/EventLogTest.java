@@ -49,6 +49,7 @@ class EventLogTest {
   }
 
   @Test
+  @Tag("slow")
   void aStoppedSiteIsUnknownTimeAndNoOutage() {
     QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
     fixture.deenergizedMeters.set(10);

@@ -18,9 +18,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Changes to the grid of {@link GridDraft} that start while site c is cut off from a and b. */
+@Tag("slow")
 final class CutChangeTest {
   private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
   private final GridDraft draft = fixture.draft;

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a move or a takeover needs before its commit, and what it carries into the new epoch. */
+@Tag("slow")
 final class EpochStartTest {
   private final SiteLossFixture fixture = new SiteLossFixture(1);
   private final TopologyFixture topology = fixture.topology;
@@ -93,7 +94,6 @@ final class EpochStartTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"move", "standby", "backup"})
-  @Tag("slow")
   void theChangeArchiveSurvivesANewEpoch(String origin) {
     Backup oldBackup = fixture.writeBackup(new HashMap<>());
     topology.draft.transformers[12] = 0;

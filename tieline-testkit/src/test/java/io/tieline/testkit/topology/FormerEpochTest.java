@@ -19,12 +19,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replicas and nodes that a move or a takeover has left behind. */
+@Tag("slow")
 final class FormerEpochTest {
   private final SiteLossFixture fixture = new SiteLossFixture(1);
   private final TopologyFixture topology = fixture.topology;

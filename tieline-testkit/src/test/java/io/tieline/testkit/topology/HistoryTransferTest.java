@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stored readings follow their meters through moves, standbys, takeovers and backups. */
+@Tag("slow")
 final class HistoryTransferTest {
   private final SiteLossFixture fixture = new SiteLossFixture(1);
   private final TopologyFixture topology = fixture.topology;
@@ -101,7 +102,6 @@ final class HistoryTransferTest {
   }
 
   @Test
-  @Tag("slow")
   void aStandbyRepeatsMergesInsteadOfCopyingThem() {
 
     runForSeconds(110);
@@ -189,7 +189,6 @@ final class HistoryTransferTest {
   }
 
   @Test
-  @Tag("slow")
   void aStandbyRepairsACorruptSegment() {
     runForSeconds(100);
     Segment segment = listSegments(locateMeter(0)).getFirst();
@@ -248,7 +247,6 @@ final class HistoryTransferTest {
   /** The copy cannot show whether its lost segments had either reading. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("slow")
   void aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice(boolean movesMeter) {
     topology.allowDeletedSegments();
     runForSeconds(20);
@@ -299,7 +297,6 @@ final class HistoryTransferTest {
   }
 
   @Test
-  @Tag("slow")
   void historySurvivesATakeoverAndThenTheLossOfItsHost() {
     runForSeconds(100);
     fixture.destroySite("a");
@@ -314,7 +311,6 @@ final class HistoryTransferTest {
   }
 
   @Test
-  @Tag("slow")
   void theFormerNodesOfAMovedSiteHandOverAndDeleteItsHistory() {
     runForSeconds(200);
     int partitionId = locateMeter(0);
@@ -337,7 +333,6 @@ final class HistoryTransferTest {
   }
 
   @Test
-  @Tag("slow")
   void aBackupBringsItsHistoryAndDetectsACorruptSegment() {
     runForSeconds(100);
     Map<String, byte[]> files = new HashMap<>();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.engine.partition.change.PartitionEdit;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The versions of a meter that moves between two sites in quick succession. */
@@ -16,6 +17,7 @@ final class MoveVersionTest {
       new TopologyFixture(1, Map.of(), false, new GridDraft(), true);
 
   @Test
+  @Tag("slow")
   void aRollbackOfAllSitesExceedsTheVersionsOfTwentyLostMoves() {
     fixture.stopRepeatedReadings();
     List<Runnable> rollbacks = GridDraft.SITES.stream().map(fixture::captureDisks).toList();

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** M0 moves from site a to site b, while its gateway in site a sends a reading every 200 ms. */
+@Tag("slow")
 final class MovedMeterFeedAgeTest {
   private static final String METER = "meter/M0";
 
@@ -31,7 +32,6 @@ final class MovedMeterFeedAgeTest {
   /** One node of site a reaches only clients, and its replica still has the meter. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  @Tag("slow")
   void aLookupAtALaggingFollowerDoesNotUnderstateTheFeedAge(int nodeIndex) {
     List<String> follower = List.of(fixture.cluster.listNodes("a").get(nodeIndex).getName());
     List<String> otherNodes =

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sites are destroyed during or after the move of meter M0 out of site a. */
+@Tag("slow")
 final class MovedReadingsTest {
   private final SiteLossFixture fixture = new SiteLossFixture(1);
   private final TopologyFixture topology = fixture.topology;
@@ -27,7 +28,6 @@ final class MovedReadingsTest {
   /** After 60 s, the oldest readings are in segments that only the origin's standby has. */
   @ParameterizedTest
   @CsvSource({"5, DELEGATED", "5, ACTIVATED", "60, ACTIVATED"})
-  @Tag("slow")
   void everyReadingIsStoredAndCountedOnce(int durationS, Phase phase) {
     fixture.world.runFor(durationS * 1_000 * MS);
     moveMeterUntil(phase);

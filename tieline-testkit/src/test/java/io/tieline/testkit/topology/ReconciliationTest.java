@@ -30,11 +30,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site a is set back to before topology changes, with a further fault or a gap in the archives. */
+@Tag("slow")
 final class ReconciliationTest {
   private final SiteLossFixture fixture = new SiteLossFixture(1);
   private final TopologyFixture topology = fixture.topology;

@@ -18,9 +18,11 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Standbys and backups have the events and samples, sealed or not. */
+@Tag("slow")
 final class RecordedSiteLossTest {
   private static final long MS = 1_000_000;
   private static final EventQuery QUERY = EventQuery.ALL.withLimit(10_000);

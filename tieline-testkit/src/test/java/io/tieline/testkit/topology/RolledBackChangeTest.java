@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** All disks of one site return to a time before or during a change that the other sites keep. */
+@Tag("slow")
 final class RolledBackChangeTest {
   private final TopologyFixture fixture =
       new TopologyFixture(1, Map.of(), true, new GridDraft(), true);
@@ -194,7 +195,6 @@ final class RolledBackChangeTest {
 
   @ParameterizedTest
   @CsvSource({"a, FROZEN", "a, SEALED", "b, PREPARED", "b, FROZEN", "b, SITE_RELEASED"})
-  @Tag("slow")
   void aSiteThatReturnsToTheMiddleOfAChangeFinishesIt(String site, Phase phase) {
     startChange(GridDraft.SITES.indexOf(site), phase);
     Runnable rollback = fixture.captureDisks(site);

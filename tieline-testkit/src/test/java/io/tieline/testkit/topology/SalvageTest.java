@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Forks the history of site a under load. No gateway sends an acknowledged reading again, so only
  * the salvage can make the counts exact.
  */
+@Tag("slow")
 final class SalvageTest {
   private final SiteLossFixture fixture = new SiteLossFixture(1);
   private final TopologyFixture topology = fixture.topology;
@@ -147,7 +148,6 @@ final class SalvageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5_000, 25_000})
-  @Tag("slow")
   void theReadingsOfAnObsoleteCopyOutliveItsReconciliation(int servingMs) {
     cluster.getNetwork().isolate("b");
     topology.draft.transformers[0] = 6;
@@ -245,7 +245,6 @@ final class SalvageTest {
   /** The leader overwrites a short lost log entry by entry, and a long one with a snapshot. */
   @ParameterizedTest
   @ValueSource(ints = {600, 20_000})
-  @Tag("slow")
   void disksThatReturnAfterARollbackKeepTheirReadings(int lostMs) {
     Runnable rollback = topology.captureDisks("a");
     world.runFor(lostMs * MS);

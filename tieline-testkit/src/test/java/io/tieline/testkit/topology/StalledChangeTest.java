@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -90,6 +91,7 @@ final class StalledChangeTest {
   }
 
   @Test
+  @Tag("slow")
   void aMapThatExceedsAFrameIsReducedUntilCommandsCanFetchIt() {
     AdminClient admin = cluster.createAdminClient("a");
     for (SiteMap known : cluster.getNewestMap("a").getSites()) {

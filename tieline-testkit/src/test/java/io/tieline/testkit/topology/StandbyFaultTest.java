@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Faulty disks, slow paths and wrong clocks at the nodes and commands that copy site a. Node b-2 is
  * its first holder.
  */
+@Tag("slow")
 final class StandbyFaultTest {
   private final SiteLossFixture fixture = new SiteLossFixture(1);
   private final SimulatedCluster cluster = fixture.cluster;
@@ -75,7 +76,6 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {900, 1_500})
-  @Tag("slow")
   void theSecondHolderCopiesFromTheOwnersWhileTheFirstIsSlow(int delayMs) {
     // A past outage must not delay the second holder.
     var cut = cluster.getNetwork().isolate("b");
@@ -91,7 +91,6 @@ final class StandbyFaultTest {
   }
 
   @Test
-  @Tag("slow")
   void aShortCutKeepsTheLagWithinItsLimitInEveryPhaseOfACopy() {
     for (int cutLagMs = 8_500; cutLagMs <= 9_400; cutLagMs += 300) {
       cluster.waitUntil("a copy is new", 20_000 * MS, () -> getMetricLagMs() < 6_000);
@@ -108,7 +107,6 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  @Tag("slow")
   void aPartitionWithoutAnOwnerDoesNotStopTheCopiesOfTheOthers(int partitionIndex) {
     fixture.world.runFor(8_000 * MS);
     List<PartitionInfo> partitions = fixture.getMap().getSites().getFirst().partitions();
@@ -161,7 +159,6 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("slow")
   void theLastWritesBeforeALossOfQuorumAreCopiedFromAFollower(boolean editsTopology) {
     cluster.waitUntil("a copy is new", 20_000 * MS, () -> getMetricLagMs() < 3_000);
     if (editsTopology) {
@@ -187,7 +184,6 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("slow")
   void aFollowerWithADiscardedHistoryDoesNotReplaceTheCopy(boolean isolatesHolder) {
     fixture.topology.checksCounts = false;
     List<SimulatedNode> nodes = cluster.listNodes("a");
@@ -227,7 +223,6 @@ final class StandbyFaultTest {
   }
 
   @Test
-  @Tag("slow")
   void aCopyFromBeforeARollbackOntoSlowClocksDoesNotReplaceALaterOne() {
     fixture.topology.checksCounts = false;
     fixture.topology.checksUpdates = false;
@@ -372,7 +367,6 @@ final class StandbyFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3_500})
-  @Tag("slow")
   void theHoldersRenewTheirCopiesAfterARollbackOfTheirDisks(int cutMs) {
     Map<SimulatedNode, Map<String, byte[]>> images = new HashMap<>();
     cluster.listNodes("b").forEach(node -> images.put(node, node.getDisk().captureImage()));

@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives a real cluster readings that differ from the model, and expects the check to say so. */
+@Tag("slow")
 class StormCheckTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final StormPlan PLAN =

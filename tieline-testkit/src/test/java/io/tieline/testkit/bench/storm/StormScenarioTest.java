@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.node.ObjectNode;
@@ -107,6 +108,7 @@ class StormScenarioTest {
   }
 
   @Test
+  @Tag("slow")
   void aSmallStormEndsWithExactViews(@TempDir Path directory) throws Exception {
     BenchOptions options =
         new BenchOptions(
