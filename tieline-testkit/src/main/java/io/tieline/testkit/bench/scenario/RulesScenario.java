@@ -16,6 +16,11 @@ import io.tieline.testkit.bench.Measurement;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Window;
 import io.vertx.core.Vertx;
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.LongAccumulator;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +38,7 @@ record RulesScenario() implements Scenario {
   /** A transformer is overloaded once about four fifths of its meters draw the surge's power. */
   private static final long RATING_VA_PER_METER = 20_000;
 
+  private static final int RECEIVER_THREAD_COUNT = 8;
   private static final int SURGE_POWER_W = 30_000;
   private static final Duration APPLY_TIME = Duration.ofSeconds(6);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -49,15 +55,10 @@ record RulesScenario() implements Scenario {
     }
     Topology topology = createTopology(options);
     Map<String, Long> shedTimesMs = new ConcurrentHashMap<>();
+    LongAccumulator lastDecisionMs = new LongAccumulator(Math::max, 0);
     Vertx vertx = Vertx.vertx();
     try (Harness harness = Harness.start(options, topology, false)) {
-      int port =
-          vertx
-              .createHttpServer()
-              .requestHandler(request -> receiveCommand(request, shedTimesMs))
-              .listen(0, "127.0.0.1")
-              .await()
-              .actualPort();
+      int port = startReceiver(vertx, shedTimesMs, lastDecisionMs);
       Duration duration = options.duration();
       long surgeMs =
           System.currentTimeMillis() + duration.multipliedBy(4).plus(APPLY_TIME).toMillis();
@@ -93,6 +94,7 @@ record RulesScenario() implements Scenario {
             List.of("a shed arrived %d ms after the surge's start".formatted(delaysMs[0])));
       }
       return report
+          .putNumber("decision_max_ms", lastDecisionMs.get() - surgeMs)
           .putNumber("command_min_ms", delaysMs[0])
           .putNumber("command_p50_ms", delaysMs[expectedCount / 2])
           .putNumber("command_p99_ms", delaysMs[expectedCount * 99 / 100])
@@ -139,13 +141,29 @@ record RulesScenario() implements Scenario {
     }
   }
 
-  private static void receiveCommand(HttpServerRequest request, Map<String, Long> shedTimesMs) {
+  /** Returns the port. One thread would limit the commands to about 24,000 per second. */
+  private static int startReceiver(Vertx vertx, Map<String, Long> shedTimesMs, LongAccumulator lastDecisionMs) {
+    AtomicInteger port = new AtomicInteger();
+    // The servers of one negative port share a random one.
+    Supplier<Deployable> servers =
+        () -> _ ->
+            vertx
+                .createHttpServer()
+                .requestHandler(request -> receiveCommand(request, shedTimesMs, lastDecisionMs))
+                .listen(-1, "127.0.0.1")
+                .onSuccess(listening -> port.set(listening.actualPort()));
+    vertx.deployVerticle(servers, new DeploymentOptions().setInstances(RECEIVER_THREAD_COUNT)).await();
+    return port.get();
+  }
+
+  private static void receiveCommand(HttpServerRequest request, Map<String, Long> shedTimesMs, LongAccumulator lastDecisionMs) {
     request.bodyHandler(body -> {
       JsonNode command = JsonFiles.MAPPER.readTree(body.getBytes());
       long nowMs = System.currentTimeMillis();
       boolean valid = nowMs <= command.path("expires_unix_ms").asLong();
       if (valid && command.path("action").asString().equals("shed")) {
         shedTimesMs.putIfAbsent(command.path("view").asString(), nowMs);
+ lastDecisionMs.accumulate(command.path("decided_unix_ms").asLong());
       }
       request.response().setStatusCode(valid ? 200 : 410).end();
     });
