@@ -51,9 +51,6 @@ final class HoldTracker {
    */
   private long confirmedNs = NEVER;
 
-  /** Whether all sources were proven at the hold's start, so that its first scan may be queued. */
-  private boolean provenAtStart;
-
   /** {@code predecessor} tracked the hold in this process until a topology edit. */
   HoldTracker(
       RuleContext context, RuleState state, WatchedView view, @Nullable HoldTracker predecessor) {
@@ -116,7 +113,7 @@ final class HoldTracker {
   }
 
   /** Starts or continues the hold with the view's row, which meets {@code condition}. */
-  void continueHold(Action action, Condition condition, long nowMs, boolean hasManyHolds) {
+  void continueHold(Action action, Condition condition, long nowMs) {
     long[] row = view.row;
     long newHeldValue = condition.getValue(row) - condition.getLiveValue(row);
     long newWeightMargin = condition.computeWeightMargin(condition.getLiveValue(row));
@@ -134,12 +131,6 @@ final class HoldTracker {
       confirmedNs = NEVER;
       lastScan = null;
       subtractor.startHold();
-      provenAtStart =
-          hasManyHolds
-              && action == Action.SHED
-              && condition.kind() == Condition.Kind.HELD_SUMS
-              && row[RowLayout.HELD_COUNT] == 0
-              && ScanPrecheck.areSourcesProven(context.owner().getGraph(), rule);
     } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
       heldChange =
           new HeldChange(
@@ -228,11 +219,7 @@ final class HoldTracker {
 
   /** Restarts {@code current} if it has rested on frozen or old values, or else may confirm it. */
   void applyScan(Hold current, ScanResult scan, @Nullable HeldChange change) {
-    boolean provenBefore =
-        provenAtStart
-            && !scan.reply().proven().hasOldValues
-            && scan.startMs() - current.getStartMs() <= RuleScanner.PERIOD_MS;
-    if (current.subtractedSources == null && !provenBefore) {
+    if (current.subtractedSources == null) {
       // No scan shows which values were proven before this one.
       current.restartAt(scan.startMs());
     }

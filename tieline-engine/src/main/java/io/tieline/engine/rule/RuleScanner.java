@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the scans of one rule, one at a time, at a rate that falls with the size of its view. */
 final class RuleScanner {
   /** The time between the scans of a hold, or of a rule that has shed, unless one is urgent. */
-  static final long PERIOD_MS = 1_000;
+  private static final long PERIOD_MS = 1_000;
 
   /** Limits the rate of urgent scans, down to one per {@link #PERIOD_MS}. */
   private static final int URGENT_SOURCES_PER_MS = 1_000;

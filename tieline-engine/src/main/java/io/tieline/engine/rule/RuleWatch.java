@@ -238,7 +238,7 @@ final class RuleWatch {
     }
     if (action != Action.NONE && getBlockReason() == Reason.NONE) {
       blockRecorded = false;
-      tracker.continueHold(action, getCondition(action), nowMs, scheduler.hasManyHolds());
+      tracker.continueHold(action, getCondition(action), nowMs);
     } else if (rowReason != Reason.VIEW_STALE) {
       tracker.hold = null;
     }

@@ -9,15 +9,10 @@ import org.agrona.collections.IntArrayList;
  * new. It applies to a view that links only sources, which its rule's own partition has.
  */
 final class ScanPrecheck {
-  /** Sources differ in weight, so only this part of the margin is expected to be usable. */
-  private static final double USABLE_MARGIN_FACTOR = 0.75;
+  /** Sources differ in weight, so at most this share of them is expected to be unneeded. */
+  private static final double MAX_UNNEEDED_SHARE = 0.1;
 
   private ScanPrecheck() {}
-
-  /** Returns true only if no source is unproven. */
-  static boolean areSourcesProven(ActorGraph graph, Rule rule) {
-    return isScanRedundant(graph, rule, 1, Long.MAX_VALUE, 0);
-  }
 
   /**
    * Returns true only if no source is unproven, and too few have reported to confirm the hold.
@@ -42,6 +37,6 @@ final class ScanPrecheck {
       }
       reportedCount += sources.getActivityMs(handle) >= endMs ? 1 : 0;
     }
-    return liveCount - reportedCount > USABLE_MARGIN_FACTOR * marginShare * liveCount;
+    return liveCount - reportedCount > Math.min(MAX_UNNEEDED_SHARE, marginShare) * liveCount;
   }
 }
