@@ -42,6 +42,8 @@ its first interval, and records it as stale. That blanks a minute of each transf
 | Silence is an outage | After a restart or a restored feed every meter is silent. A start now waits for one silence timeout, and the time before it is unknown |
 | An event's site is that of the node that reads it | It changed after a takeover. It is now the partition's home site |
 | Rows can be built when a transition is applied | Every replica then hashes and packs each event on its loop. With the checks of dark transformers that had not changed, recording took 7.6% of the loops' CPU in a storm. A batch is now a plain copy, whose rows are built by the seal or a read, and only changed views are verified: 1.9% of the servers' CPU. The two figures are from different storms, and the changes were not measured apart |
+| A gap belongs to its partition | A meter that moved just after a gap, or whose split was lost with its site, took its silence to a partition without that gap, which logged an outage. The tester saw 600 of them. The gap's end now moves with a silent source |
+| A page may scan 262,144 events | With the search for a region's views and a second request for owners that lacked them, a first page took 483 to 614 ms. A new scope is now sent at once, and the scan gets what remains of 120 ms: at most 270 ms in one run. The two were not measured apart, and a sparse filter still reads every event, over more pages |
 | A substation's outage can be a condition of its own | It cannot tell a restart from an outage, because it has no sources. The console groups transformers' events instead |
 
 ## Figures

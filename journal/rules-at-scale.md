@@ -47,6 +47,26 @@ In the local run the compilers used as much CPU as the loops, because none of th
 
 Without a recorder, a frozen spike can restart a hold that did not need it. The simulator runs half of its seeds with the limit of 64 lowered to 0 or 1.
 
+## All 40,000 at once
+
+`bench rules` replaced the outside driver. Local figures are from one site of three nodes on three cores of a shared machine, and are noisy.
+
+| Change | Measured |
+|---|---|
+| None; 2,000 views, beside other work on those cores | The last command after 8.4 s. The webhook client's thread took 0.29 ms per command, nearly half of it in the interpreter |
+| A node with 500 armed states posts 2,000 samples to a temporary loopback server | 0.11 ms per command |
+| The precheck waits for as many sources as the hold's first margin needs. A rising load starts its hold without any margin, so the scan at 90% failed, and its retry waited for its turn | 7.0 s with both changes and without the other work. Their shares were not measured apart |
+| Both, with 40,000 views on 32 cores | No stale read in three runs; the last command after 8.1 to 8.2 s. Earlier placement and checkpoint changes share the credit |
+| A hold whose sources the precheck found proven keeps its start while its first scan is queued; 3,000 views | 7.02 and 7.19 s, against 7.19 and 7.35 s. That is within the spread, so it was not worth an exception in the proof, and the next commit reverted it |
+
+In those three runs the last 400 commands of all 12 partitions arrived within 20 ms, at 24,000 per second: the benchmark's receiver had one thread. It now has eight.
+While the rules fire, each costs about 0.45 ms of CPU in all, and the compilers take as much as the event loops.
+
+## Below a region
+
+A region links transformers, so `substation/*` with `below: region/R1` was accepted and covered nothing. The region's events also omitted each substation that spans sites, which no local view links.
+Both now start at the local views, and add the parents that the inputs' partitions know from their links between sites. A list of substations in the region's attributes would have changed every stored topology.
+
 ## Repeated decisions
 
 A rule whose receiver is down decides again after each expiry. 1,000 such rules replaced the whole audit log in 25 s, by arithmetic. It now keeps the first and the last two of a series, and the event log has all.

@@ -15,12 +15,9 @@ import io.tieline.testkit.bench.Harness;
 import io.tieline.testkit.bench.Measurement;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Window;
-import io.vertx.core.Vertx;
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.LongAccumulator;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
-import java.util.concurrent.atomic.AtomicInteger;
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +26,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /** An armed rule on every transformer. The rules are idle, and then all fire at once. */
@@ -142,28 +142,33 @@ record RulesScenario() implements Scenario {
   }
 
   /** Returns the port. One thread would limit the commands to about 24,000 per second. */
-  private static int startReceiver(Vertx vertx, Map<String, Long> shedTimesMs, LongAccumulator lastDecisionMs) {
+  private static int startReceiver(
+      Vertx vertx, Map<String, Long> shedTimesMs, LongAccumulator lastDecisionMs) {
     AtomicInteger port = new AtomicInteger();
     // The servers of one negative port share a random one.
     Supplier<Deployable> servers =
-        () -> _ ->
-            vertx
-                .createHttpServer()
-                .requestHandler(request -> receiveCommand(request, shedTimesMs, lastDecisionMs))
-                .listen(-1, "127.0.0.1")
-                .onSuccess(listening -> port.set(listening.actualPort()));
-    vertx.deployVerticle(servers, new DeploymentOptions().setInstances(RECEIVER_THREAD_COUNT)).await();
+        () ->
+            _ ->
+                vertx
+                    .createHttpServer()
+                    .requestHandler(request -> receiveCommand(request, shedTimesMs, lastDecisionMs))
+                    .listen(-1, "127.0.0.1")
+                    .onSuccess(listening -> port.set(listening.actualPort()));
+    vertx
+        .deployVerticle(servers, new DeploymentOptions().setInstances(RECEIVER_THREAD_COUNT))
+        .await();
     return port.get();
   }
 
-  private static void receiveCommand(HttpServerRequest request, Map<String, Long> shedTimesMs, LongAccumulator lastDecisionMs) {
+  private static void receiveCommand(
+      HttpServerRequest request, Map<String, Long> shedTimesMs, LongAccumulator lastDecisionMs) {
     request.bodyHandler(body -> {
       JsonNode command = JsonFiles.MAPPER.readTree(body.getBytes());
       long nowMs = System.currentTimeMillis();
       boolean valid = nowMs <= command.path("expires_unix_ms").asLong();
       if (valid && command.path("action").asString().equals("shed")) {
         shedTimesMs.putIfAbsent(command.path("view").asString(), nowMs);
- lastDecisionMs.accumulate(command.path("decided_unix_ms").asLong());
+        lastDecisionMs.accumulate(command.path("decided_unix_ms").asLong());
       }
       request.response().setStatusCode(valid ? 200 : 410).end();
     });
