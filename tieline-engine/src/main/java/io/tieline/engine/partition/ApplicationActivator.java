@@ -188,7 +188,7 @@ final class ApplicationActivator {
         && checkpoint == null
         && replica.getPendingBytes() == 0
         && versioned.prepareSnapshot()) {
-      if (!versioned.hasOriginalState()) {
+      if (versioned.hasReinterpretedEvents()) {
         loop.getLog()
             .logWarning(
                 ("partition %d: the state that application version '%s' computed is unavailable;"

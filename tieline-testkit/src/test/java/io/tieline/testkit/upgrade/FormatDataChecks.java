@@ -154,7 +154,10 @@ abstract class FormatDataChecks {
 
   @Test
   void restoresTheBackup() {
+    List<String> logLines = new ArrayList<>();
+    world.setLogSink(logLines::add);
     restoreBackup(archive, "a", "b", "c");
+    assertThat(logLines).noneMatch(line -> line.contains("may get the effect"));
     checkRows("backup_rows");
     assertThat(
             cluster

@@ -50,6 +50,8 @@ public final class VersionedState {
   /** Whether another version than the active one has applied an event to this state. */
   private boolean eventsReplayed;
 
+  private boolean replayAccepted;
+
   /** Whether the active version threw at an entry, so that no later event has had an effect. */
   private boolean activeVersionFailed;
 
@@ -123,8 +125,15 @@ public final class VersionedState {
         && !application.appliesEventsLike(activeVersion);
   }
 
+  /** Returns whether a checkpoint may have another version's effect of an event, or lack one. */
+  public boolean hasReinterpretedEvents() {
+    return !hasOriginalState()
+        && (eventsReplayed || replayAccepted || activeVersionFailed || hasFailed());
+  }
+
   /** Records an operator's consent to the effects that this version has given the events so far. */
   public void acceptReplay() {
+    replayAccepted |= eventsReplayed;
     eventsReplayed = false;
   }
 
@@ -324,6 +333,7 @@ public final class VersionedState {
       divergent = false;
       recoveryIndex = -1;
       eventsReplayed = false;
+      replayAccepted = false;
       activeVersionFailed = false;
       state.fallbackSettings =
           nodeVersion.equals(activeVersion)
