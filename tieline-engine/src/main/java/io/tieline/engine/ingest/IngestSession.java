@@ -90,7 +90,8 @@ final class IngestSession implements ConnectionListener {
     if (!connection.getPeer().role().includes(Role.INGEST)) {
       throw new MalformedDataException("writing events requires the role ingest");
     }
-    if (frames.tryAdmitFrame()) {
+    // Other nodes send the events of HTTP requests, which are resent if they miss their deadline.
+    if (connection.getPeer().role() == Role.NODE || frames.tryAdmitFrame()) {
       readMessages(frame);
     } else {
       queuedFrameCount++;
