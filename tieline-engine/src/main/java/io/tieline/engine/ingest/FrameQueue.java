@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
  * They would take it for dead and resend everything, which sustains the overload.
  */
 final class FrameQueue {
-  private static final int MAX_CYCLE_NS = 10_000_000;
+  private static final int MAX_CYCLE_NS = 50_000_000;
 
   /** Timers get only a small part of a busy cycle, so arriving frames drain the queue too. */
   private static final int DRAINED_FRAMES_PER_ARRIVAL = 4;

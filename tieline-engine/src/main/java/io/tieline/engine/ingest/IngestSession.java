@@ -90,8 +90,7 @@ final class IngestSession implements ConnectionListener {
     if (!connection.getPeer().role().includes(Role.INGEST)) {
       throw new MalformedDataException("writing events requires the role ingest");
     }
-    // Other nodes send the events of HTTP requests, which are resent if they miss their deadline.
-    if (connection.getPeer().role() == Role.NODE || frames.tryAdmitFrame()) {
+    if (frames.tryAdmitFrame()) {
       readMessages(frame);
     } else {
       queuedFrameCount++;
