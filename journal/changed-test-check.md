@@ -54,16 +54,36 @@ No run lost a reading, counted one twice or showed a wrong value as live.
 
 Not tried on real processes: a takeover whose standby lacks segments, and an owner that answers `overloaded` to a single event.
 
-## Changes that await a check
+## The second check: from 18609d1c to the release
 
-| Test | Change |
+Another model that wrote none of the changes read each test, oracle and benchmark check that lost lines, and each listed change of a set-up. None hides a lost reading or a wrong answer.
+
+### Looser than before
+
+| Change | Finding |
 |---|---|
-| `ReadChecker` | Exempts meters with wrong clocks once two node clocks of a site are over 1 s slow |
-| `StoreChecker` | Probes a meter's present series; checks batch numbers only for readings |
-| `HeldSourceTest`, `ReferenceDisplay`, `ReferenceHistory`, `RequestWriter` | Earlier-dated readings end an outage only after 6 s; the writer waits for its first reply |
-| `LiveMoveTest.aSiteMoves` | Disables slow background tasks, with which the move is stale |
-| `RecordedStormTest`, `EventLogTest` | A bound from the delivery delay replaces a tolerance of 6%; waits 5 s for expiry |
-| `SingleSiteForkTest`, `HistoryTransferTest.aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice` | New tests of outcomes that replace known issues |
-| `ConflictMergeTest`, `RolledBackChangeTest`, `CheckpointTest`, `SalvageTest`, `LinkFaultTest`, `LinkMemoryTest`, `test_closed_loop.py` | Changed set-up, with the same assertions |
-| The closed-loop workload | Its hanging webhook times out, and its operator arms after a refused rename. |
-| `SnapshotCodecTest.nullsAddOneBitToAColumn` | The same bound, after the array's new header of 11 bytes |
+| `ReadChecker` lets a meter with a wrong clock be silent once two node clocks of its site are over 1 s slow | It allows only a cautious status, and the docs require a correct median. It is wider than needed: it also applies to five voters, where two are no median, and it outlasts a step that corrects a clock |
+| `DelayClassifier` allows 65 s for a restarted probation, and a hold after a delay that cancelled a clock's lead | Both are documented, and `AmbiguousReadingTest` has a case for each. Few runs last 65 s, but 2 of 120 seeds still catch `probation_never_ends`, and 112 catch `stopped_clock_is_held` |
+| Five expected failures became tests of the wait (c7caffcd) | The behaviour is unchanged, and [guarantees](../docs/guarantees.md) lists each wait. They are limits now, and no fixes. Each new test asserts the wait or its remedy, and the scripts assert exact counts |
+| `ClosedLoopWorkload` accepts an unconfirmed shed | Only with late answers and two senders, and the breaker must be open |
+| `verify cluster` exempts inhibits from its check during rollbacks and takeovers | [Dispatching](../docs/dispatching.md#inhibits) promises them there while another site answers. Only [the independent record](independent-record.md) checked that on real processes |
+| `LiveMoveTest.aSiteMoves` disables background tasks of up to 300 ms | The test is new, and shows only that a move without such a task is live. Both seeds pass with them too on 059a2544 |
+
+### As strict or stricter
+
+| Change | Reason |
+|---|---|
+| `MeterHistory`, `ReadBackChecker`, `TopologyFixture`, the reconciliation tests | Stricter: a move no longer excuses a missing or `expired` reading |
+| `StormCheck`, `StormRun` | Stricter: final sums, fresh meters and sheds are checked too. `--without check` counts as an error |
+| `HistoryTransferTest`, `MeterGateway`, `MovedReadingsTest` | Extracted helpers with the same assertions, and more cases |
+| `ReplicaSetTest`, `PlacementPlannerTest` | They follow the removal of consolidation. The division after a crash is now exact, and passes with the former timing and bounds too |
+| `ConflictMergeTest` pins the map of `b-1` | With that of the isolated site, five cases get the documented refusal of an addition, and so test no merge |
+| `RolledBackChangeTest` waits for every partition | It passes with the former wait too |
+| `Breaker`, `RuleOperator`, `RuleFixture`, `RequestWriter`, `SimulatedSalvage`, `SalvageChecker` | Set-up only. A hanging webhook now times out, as a real one does |
+| `StoreChecker`, `RuleTruth`, `SnapshotCodecTest`, `WebSocketSubscriber` | The same conditions on a changed representation |
+| `HeldSourceTest`, `NaiveGrid`, `ReferenceDisplay`, `ReferenceHistory` | They follow documented changes of the product, and still require one exact result |
+| `OldValueRuleTest`, `LoopTaskWorkTest`, `DetourTest`, `.ci/check-planted-bugs` | Stricter: no expectation from the product's state, six fewer known failures, 100 ms less, more bugs |
+| `CheckpointTest`, `LinkFaultTest`, `LinkMemoryTest`, `test_closed_loop.py`, `EventLogTest` | Set-up only, with the same assertions |
+| `ApplyBenchmark` | It keeps its check of the sum, but measures cycles 9 to 16 instead of 21 to 30. Figures of the two methods are not comparable |
+
+`adopted_value_stays_live` is still not caught by 240 seeds, but `FeedAdoptionTest.anAdoptedLastGaspIsHeld` now fails with it. `RecordedStormTest` and `SingleSiteForkTest` are new, so they have no earlier form to compare with.
