@@ -108,6 +108,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Code review](code-review.md) | The speed changes read independently, and simulated with small limits |
 | | [Sinks](sinks.md) | Kafka, OPC UA and Prometheus outputs that cannot look current when they stop |
 | | [Report intervals](report-intervals.md) | 15-minute meters, and readings without power |
+| | [Slow tests](test-selection.md) | What plain `mvn verify` omits, and type checks of the scripts |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
 | | [The storm benchmark](storm.md) | Outages, backlog, moves and failovers at once |
 | | [Gains](gains.md) | Each speed commit against its parent, and those that gained nothing |
