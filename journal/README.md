@@ -72,6 +72,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Large batches](large-batches.md) | Batches that grow under load, sorting, call-free loops, and why followers still apply |
 | | [Status sweep](status-sweep.md) | Slices in the log instead of sums per view and feed |
 | | [Apply path](apply-path.md) | Ordered events, late publishing at followers, lost inlining, and why the targets are missed |
+| | [Speed of release 0.3.0](release-speed.md) | The profile at capacity beside the roofline, and the gains in the store and the Kafka source |
+| | [Figures of earlier builds](earlier-figures.md) | Releases 0.1.0 and 0.2.0: faults, every interface, Flink, and up to 1,000 machines |
 | | [Apply loop](apply-loop.md) | The profile at capacity, the fused loop, and why twice Flink's rate is out of reach |
 | | [Owner loops](owner-loops.md) | An order instead of a rewrite, loops per type, early publication, and the memory floor |
 | | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |

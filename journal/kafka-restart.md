@@ -15,5 +15,5 @@ A last gasp in the backlog is written at the end, because the feed confirms mean
 | Target | 5 s | 1,000,000 | 1,500,000 |
 
 The backlog became slower, and both speed targets are missed. In a profile of the restart, the second consumer had only 11% of the samples, and the set of reporting ids 13%.
-Its limit of twelve unanswered polls, which may be small ones, is an untested suspect. In the steady state, `AcknowledgingSites` has 13%, the id look-up 11%,
-`findFirstCurrentOffset` 7% and the JIT compiler 14%. None of those has been changed.
+Its limit of twelve unanswered polls was suspected; [Speed of release 0.3.0](release-speed.md) has what followed. In the steady state, `AcknowledgingSites` has 13%, the id look-up 11%,
+`findFirstCurrentOffset` 7% and the JIT compiler 14%.

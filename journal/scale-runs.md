@@ -1,6 +1,6 @@
 # Runs on 12, 120 and 1,000 machines
 
-The figures are in [performance](../docs/performance.md#separate-machines). Every number here is one run on shared virtual
+The figures are in [Figures of earlier builds](earlier-figures.md#separate-machines). Every number here is one run on shared virtual
 machines, and none is from alternating runs on an idle one.
 
 ## Where the lag of 120 one-core machines went
