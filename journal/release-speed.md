@@ -22,12 +22,12 @@ The shares are scaled to its 1,250 ns.
 
 The store takes 675 ns, so the loops alone, at 435 ns, are over twice the target. Flink keeps no readings and does not sync.
 
-Expiry was unexpected. A local cluster has 1 GiB per node, which the run fills within a minute. Each expiry then rewrites all of a partition's ranges for a few readings per meter, and the
+Expiry was unexpected. A local cluster has 1 GiB per node, which the run fills in about a minute. Each expiry then rewrites all of a partition's ranges for a few readings per meter, and the
 generator's skipped readings keep each meter at the limit of 16 ranges. A production node has larger segments, so it should pay less per reading; that was not measured.
 
 ## Changes
 
-The times of the store are thread CPU time on a busy machine, with both versions running at once. Its output is unchanged: the segments' checksums, and the ranges of 29M random readings, were equal.
+The times of the store are thread CPU time on a busy machine, with both versions running at once. Its output is unchanged: the segments' checksums, and the ranges of 27M random readings, were equal.
 
 | Change | Its own effect |
 |---|---|
