@@ -12,7 +12,7 @@
 | `ground-truth` 628549 | `FALSE_DEGRADED` | A second step back of a clock lengthened the wait for a steady offset | [Fixed](../exact-identity.md) |
 | `ground-truth` 631952 | `COMMAND_ON_HELD_VALUE` | A scan was compared with a row of another version | [Fixed](../proven-values.md) |
 | `ground-truth` 620693 | `UNFLAGGED_FEED_LOSS` | The oracle dated a change of feed from a delayed reading | Oracle corrected; no test of its own |
-| `site-loss` 602617 | A meter's newest reading is shown, and it counts as silent | Its timestamps count readings, and one overtakes a backlog of 11 s. That step looks like a delay | Ambiguous: now held for 30 s, and not dark. No test of its own |
+| `site-loss` 602617 | A meter's newest reading is shown, and it counts as silent | Its timestamps count readings, and one overtakes a backlog of 11 s. That step looks like a delay | Ambiguous: now held for 30 s, and not dark; `AmbiguousReadingTest` |
 | `ground-truth` 602698 | A view behind a healthy feed is degraded | A rebuild of the partition makes every feed confirm again, and the owner changes 0.1 s later | Open, and [documented](../../docs/feeds.md#how-it-works). Exempting the feeds below unchanged views would let a reader keep a feed time that a new remote input does not satisfy |
 | `rolled-back-commands` 505929 | The same | A reconciliation starts after a heal, and a reading waits meanwhile | Open after `confirm-site`; otherwise fenced |
 | `site-loss` 500895 | Readings miss their deadline after a takeover | The seed reduces batches to two events and a few pending ones, so the backlog drains too slowly | Open |
