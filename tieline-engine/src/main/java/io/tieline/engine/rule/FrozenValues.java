@@ -61,6 +61,12 @@ final class FrozenValues {
   /** The time since the newest of the scanned owners started. */
   long ownerAgeMs = Long.MAX_VALUE / 2;
 
+  /** The weight of the live values that have recently become too old without a new event. */
+  long outdatedWeight;
+
+  /** The time since the last of them did. */
+  long outdatedAgeMs = Long.MAX_VALUE / 2;
+
   /** The silence timeout of the partition that scanned first. */
   long silentAfterMs;
 
@@ -89,6 +95,11 @@ final class FrozenValues {
     return interval;
   }
 
+  void addOutdatedSources(long ageMs, long weight) {
+    outdatedAgeMs = Math.min(outdatedAgeMs, ageMs);
+    outdatedWeight = addWeights(outdatedWeight, weight);
+  }
+
   Collection<Interval> getIntervals() {
     return intervals.values();
   }
@@ -113,6 +124,8 @@ final class FrozenValues {
         .writeSignedVarLong(replacedAgeMs)
         .writeVarLong(outageAgeMs)
         .writeVarLong(ownerAgeMs)
+        .writeVarLong(outdatedAgeMs)
+        .writeVarLong(outdatedWeight)
         .writeVarLong(silentAfterMs)
         .writeList(histories, (writer, history) -> history.write(writer))
         .writeList(
@@ -134,6 +147,7 @@ final class FrozenValues {
     replacedAgeMs = Math.max(replacedAgeMs, (int) input.readSignedVarLong());
     outageAgeMs = Math.min(outageAgeMs, input.readVarLong());
     ownerAgeMs = Math.min(ownerAgeMs, input.readVarLong());
+    addOutdatedSources(input.readVarLong(), input.readVarLong());
     if (input.readVarLong() != silentAfterMs) {
       // One partition is about to change its timeout, and with it the times of its held sources.
       outageAgeMs = 0;

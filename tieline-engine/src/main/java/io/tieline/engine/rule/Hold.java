@@ -380,11 +380,19 @@ final class Hold {
       }
     }
     for (Sample sample : samples) {
+      // The scan's old values are in weight. They stand in for the sample's, unless they were still
+      // proven then.
+      long sharedOldWeight =
+          Math.max(
+              0,
+              scan.reply().proven().oldWeight
+                  - (sample.startMs < scan.endMs() - values.outdatedAgeMs
+                      ? values.outdatedWeight
+                      : 0));
       if ((sample.endMs > fromMs || sample.startMs == fromMs)
           && sample.startMs <= endMs
           && sample.needsSources(
-              FrozenValues.addWeights(
-                  weight, Math.max(0, sample.oldWeight - scan.reply().proven().oldWeight)),
+              FrozenValues.addWeights(weight, Math.max(0, sample.oldWeight - sharedOldWeight)),
               sourceCount)) {
         return false;
       }

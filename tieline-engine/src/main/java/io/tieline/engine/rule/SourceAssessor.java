@@ -36,6 +36,9 @@ final class SourceAssessor {
    */
   boolean unproven;
 
+  /** The time since a report interval has kept the source live but unproven; otherwise negative. */
+  long outdatedAgeMs;
+
   /** Whether only its own events confirm the source. A feed alone confirms any other. */
   boolean periodic;
 
@@ -72,6 +75,7 @@ final class SourceAssessor {
             && type.isKnownZero(fields);
     periodic = type.isHeldWhileSilent() && !knownZero;
     boolean outdated = false;
+    outdatedAgeMs = -1;
     long intervalMs = graph.getExtendedTimeoutMs(handle) / ReportIntervals.TIMEOUT_INTERVAL_COUNT;
     if (periodic && !held && intervalMs > 0) {
       // The source stays live for longer than a rule waits for its next event. If that is not even
@@ -80,6 +84,7 @@ final class SourceAssessor {
       long maxAgeMs =
           periodic ? graph.getSettings().silentAfterMs() : request.condition().maxClockLagMs();
       outdated = Math.max(intervalMs, nowMs - sources.getActivityMs(handle)) > maxAgeMs;
+      outdatedAgeMs = intervalMs > maxAgeMs ? -1 : nowMs - sources.getActivityMs(handle) - maxAgeMs;
     }
     unproven =
         !held

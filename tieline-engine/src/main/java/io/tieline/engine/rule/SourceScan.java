@@ -165,6 +165,11 @@ final class SourceScan implements GraphWalk.Visitor {
           new UnconfirmedSource(
               sources.getActivityMs(handle), sources.getVersion(handle), assessor.weight));
     }
+    if (assessor.weight > 0
+        && assessor.outdatedAgeMs >= 0
+        && assessor.outdatedAgeMs < retentionMs) {
+      frozen.addOutdatedSources(assessor.outdatedAgeMs, assessor.weight);
+    }
     boolean confirms = assessor.status == Status.PROVEN || weigher.isBoundedByView();
     addInterval(confirms ? eventAgeMs : 2 * retentionMs, FrozenValues.LIVE);
   }

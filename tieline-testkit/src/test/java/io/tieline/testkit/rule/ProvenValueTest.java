@@ -101,6 +101,34 @@ final class ProvenValueTest {
     assertThat(fixture.waitForCommand()).isBetween(holdMs, holdMs + 1_500);
   }
 
+  /**
+   * The proven load is 925 W. M0 freezes at a spike, M1 has an unproven one, and then M2 freezes
+   * too.
+   */
+  @Test
+  void anOutdatedValueDoesNotStandInForAnEarlierUnprovenOne() {
+    fixture.reportIntervalsS = Map.of("M0", 5);
+    CompletableFuture<Boolean> change = fixture.startTopologyChange();
+    fixture.cluster.waitUntil("the change", 30_000 * RuleFixture.MS, change::isDone);
+    fixture.startGateway(3, 40, 25, "");
+    Gateway slow = fixture.startGateway(0, 1, 1, "");
+    Gateway delayed = fixture.startGateway(1, 2, 1, "", true, DELAY_MS);
+    Gateway last = fixture.startGateway(2, 3, 1, "");
+    fixture.applyPowerRule(REGION, 2_000);
+    fixture.runFor(2_000);
+
+    slow.stopAfterReading(500);
+    fixture.runFor(2_000);
+    delayed.stopAfterReading(500);
+    fixture.runFor(3_500);
+    last.stopAfterReading(500);
+    fixture.runFor(200);
+    delayed.stopAfterReading(1);
+    fixture.runFor(20_000);
+
+    assertThat(fixture.commands).isEmpty();
+  }
+
   /** Returns the gateway of M0. The other meters draw 975 W. */
   private Gateway startSlowMeter(int intervalS) {
     fixture.reportIntervalsS = Map.of("M0", intervalS);
