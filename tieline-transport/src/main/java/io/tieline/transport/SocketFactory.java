@@ -38,6 +38,7 @@ final class SocketFactory {
             .group(group)
             .channel(NettyTransport.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator())
             .childHandler(createInitializer(this::acceptSocket))
             .bind(address.host(), address.port())
             .awaitUninterruptibly();

@@ -162,6 +162,35 @@ class NettyLoopTest {
     assertThat(finalCycleCount.get(20, SECONDS)).isLessThan(60);
   }
 
+  @Test
+  void acceptsAQueueOfAbandonedConnectionsInAFewCycles() throws Exception {
+    AtomicInteger cycleCount = new AtomicInteger();
+    CompletableFuture<Boolean> queueFilled = new CompletableFuture<>();
+    node.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            queueFilled.join();
+            cycleCount.incrementAndGet();
+            LockSupport.parkNanos(100_000_000);
+            node.execute(this);
+          }
+        });
+    for (int count = 0; count < 120; count++) {
+      new Socket(endpoint.host(), endpoint.port()).close();
+    }
+
+    try (Socket last = new Socket(endpoint.host(), endpoint.port())) {
+      last.setSoTimeout(20_000);
+      last.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      queueFilled.complete(true);
+      // The node answers or closes once it has accepted the connection.
+      last.getInputStream().readNBytes(1);
+    }
+
+    assertThat(cycleCount.get()).isLessThan(30);
+  }
+
   private void submitWork(Runnable work, boolean usesTimer) {
     if (usesTimer) {
       client.createTimer(work).scheduleBy(client.getNowNs());
