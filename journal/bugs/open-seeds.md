@@ -75,9 +75,13 @@ Five shared cores run about 1.3 seeds of all six workloads per second, so 20,000
 | 44e52e10 | 11000000 | 2,627 | 12 |
 | A draft of 83a2dd06 | 12000000 | 460 | 0 |
 | 84229400 | 13000000 | 550 | 1 |
+| 2c5db35b | 14000000 | 739 | 0 |
+| 84b785ad | 15000000 and 16000000 | 745 and 246 | 2 |
 
 | Workload and seeds | How it shows | Cause | State |
 |---|---|---|---|
+| `ground-truth` 16000030 | `FROZEN_HOLD`: a shed on frozen spikes | A meter with a report interval turned unproven without a new reading. The hold took its weight for that of another meter's earlier unproven spike, and subtracted only one of them | Fixed by f1b5bea3; `ProvenValueTest` |
+| `ground-truth` 16000170 | `HIDDEN_READING` | After a wrap, counter and clock were reset onto an old stored key. Only a slightly lower sequence searched all segments; a far higher one now does too | Fixed; `RebootTest` |
 | `triggered-faults` 11001846 | `reading_count` is too low after two moves and a takeover | The second move had more meters, and so a shorter period of included readings. It left an empty range to the site in between, which counted as lost with that site. Backfill was then stored but not counted | Fixed by 83a2dd06; `MovedReadingsTest` |
 | `closed-loop` 11001436, 11001677 | A wildcard rule disappears after `rules apply` | An earlier, refused apply was still retrying at a disconnected site, and then removed the wildcards with a newer revision. The command line exits first, so only a longer-lived caller could see it | Fixed by 90cc8d69; `DispatcherTest` |
 | `rolled-back-commands` 11000508, 11000572 | A site's view is degraded during a move in another site | Each edit discarded the proofs of all remote inputs until the next commit | Fixed by 7ab83a5c; `LiveMoveTest` |

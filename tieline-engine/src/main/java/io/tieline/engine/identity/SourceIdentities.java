@@ -138,9 +138,14 @@ public final class SourceIdentities {
    * counter and clock: it seems late by its sequence, but precedes the source's first timestamp.
    */
   public boolean mayRestartAtOldKey(int handle, long sequence, long timestampMs) {
+    long shownSequence = getShownSequence(handle);
+    // A far higher sequence seems to be from before an earlier restart.
+    boolean seemsLate =
+        sequence < shownSequence
+            ? !Display.isFarBelow(sequence, shownSequence)
+            : Display.isFarBelow(shownSequence, sequence);
     return sequence != NULL
-        && sequence < getShownSequence(handle)
-        && !Display.isFarBelow(sequence, getShownSequence(handle))
+        && seemsLate
         && timestampMs
             < Math.min(getFirstTimestampMs(handle), getShownTimestampMs(handle))
                 - Timestamps.MAX_SKEW_MS;

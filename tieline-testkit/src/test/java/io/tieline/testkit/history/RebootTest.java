@@ -11,6 +11,8 @@ import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A meter whose counter and clock restart, after its first readings have left recent history. */
 final class RebootTest {
@@ -21,14 +23,20 @@ final class RebootTest {
   private final SimulatedClient client = site.cluster.addClient(HistoryFixture.SITE);
   private final String meterId = site.meterIds.getFirst();
 
-  @Test
-  void showsAResetOntoAKeyThatOnlyTheOldestSegmentHas() {
+  /** The meter's own sequences start at 1, so they follow 70,000 as after a wrap. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 70_000})
+  void showsAResetOntoAKeyThatOnlyTheOldestSegmentHas(long sequence) {
+    if (sequence > 1) {
+      assertThat(sendReading(sequence, getWallClockMs(), NULL)).isEqualTo(EventResult.SAVED);
+      site.world.runFor(SECOND / 10);
+    }
     while (site.getCatalog().segments().size() < 26) {
       site.sendAndSeal(SECOND / 10);
     }
     long timestampMs = getWallClockMs() - 9 * DAY_MS;
 
-    assertThat(sendReading(1, timestampMs, NULL)).isEqualTo(EventResult.SAVED);
+    assertThat(sendReading(sequence, timestampMs, NULL, -8)).isEqualTo(EventResult.SAVED);
 
     ActorGraph graph =
         Objects.requireNonNull(
@@ -56,10 +64,15 @@ final class RebootTest {
   }
 
   private EventResult sendReading(long sequence, long timestampMs, long measuredMs) {
+    return sendReading(sequence, timestampMs, measuredMs, -7);
+  }
+
+  private EventResult sendReading(long sequence, long timestampMs, long measuredMs, long powerW) {
     site.waitUntil("the client has a map", () -> client.getDirectory().getMap() != null);
     CompletableFuture<EventResult> result = new CompletableFuture<>();
     EventBuffer events = new EventBuffer(3);
-    events.addEvent(meterId, 0, sequence, timestampMs, measuredMs, new long[] {-7, NULL, NULL}, 0);
+    events.addEvent(
+        meterId, 0, sequence, timestampMs, measuredMs, new long[] {powerW, NULL, NULL}, 0);
     client
         .getIngestRouter()
         .openStream(0, "", false, (_, outcome) -> result.complete(outcome))
