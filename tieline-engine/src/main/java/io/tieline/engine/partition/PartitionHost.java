@@ -18,6 +18,7 @@ import io.tieline.engine.rule.RuleEvaluator;
 import io.tieline.engine.rule.RuleMethods;
 import io.tieline.engine.rule.ScanService;
 import io.tieline.engine.rule.WebhookSender;
+import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
@@ -49,8 +50,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The data partitions of one node. Every method runs on the node's event loop. */
 public final class PartitionHost implements OwnedTables, IngestTargets, RuleMethods.Host {
-  /** The control method for {@link #submitCommand}: a varint partition id, then the command. */
-  public static final String SUBMIT_METHOD = "partition.submit";
 
   @Nullable FeedTokenExchange tokenExchange;
   BooleanSupplier servingCheck = () -> true;
@@ -348,7 +347,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
     FeedMethods.registerMethods(server, this);
     RuleMethods.registerMethods(server, this);
     server.register(
-        SUBMIT_METHOD,
+        PartitionClient.SUBMIT_METHOD,
         Role.ADMIN,
         (request, reply) -> submitCommand(request.readVarInt(), request.readBytes(), reply));
     server.register(

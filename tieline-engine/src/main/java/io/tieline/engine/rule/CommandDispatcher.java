@@ -42,9 +42,6 @@ final class CommandDispatcher {
    */
   private static final long MAX_PROOF_AGE_NS = 250_000_000;
 
-  /** A decision carries the last logged owner time, and an idle owner logs it once a second. */
-  static final long MAX_OWNER_TIME_LAG_MS = 1_100;
-
   /** A receiver cannot suspend a rule for longer than this with one response. */
   private static final long MAX_RETRY_AFTER_MS = 60_000;
 
@@ -292,7 +289,7 @@ final class CommandDispatcher {
     // Owner time still advances if the wall clocks step back.
     return context.replica().getMedianWallClockMs() >= command.getExpiresUnixMs() + durationMs
         || graph.getTimeMs() - command.getValidityStartMs(graph)
-            >= command.expiryMs() + MAX_OWNER_TIME_LAG_MS + durationMs;
+            >= command.expiryMs() + RuleState.MAX_OWNER_TIME_LAG_MS + durationMs;
   }
 
   private void startAttempt(Rule rule, Decision command, Receiver receiver, Webhook webhook) {

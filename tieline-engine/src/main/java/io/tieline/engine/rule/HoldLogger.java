@@ -1,5 +1,7 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.partition.state.EntryType;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,9 +69,26 @@ final class HoldLogger {
       }
     }
     long timeMs = context.owner().getTimeMs();
-    if (!watches.isEmpty()
-        && context.replica().propose(RuleEntries.encodeHolds(watches, timeMs)) < 0) {
+    if (!watches.isEmpty() && context.replica().propose(encodeHolds(watches, timeMs)) < 0) {
       dueWatches.addAll(watches);
     }
+  }
+
+  /** Replaces the holds of {@code watches}. {@code timeMs} is the owner time. */
+  private static byte[] encodeHolds(List<RuleWatch> watches, long timeMs) {
+    WireWriter output =
+        RuleEntries.startEntry(EntryType.RULE_HOLDS)
+            .writeVarLong(timeMs)
+            .writeVarLong(watches.size());
+    WireWriter encoding = new WireWriter();
+    for (RuleWatch watch : watches) {
+      Hold hold = watch.getHold();
+      watch.key.write(output).writeVarLong(watch.revision).writeBoolean(hold != null);
+      if (hold != null) {
+        hold.write(encoding.reset(), timeMs);
+        output.writeBytes(encoding.toByteArray());
+      }
+    }
+    return output.toByteArray();
   }
 }

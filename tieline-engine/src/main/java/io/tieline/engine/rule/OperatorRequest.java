@@ -48,4 +48,8 @@ public record OperatorRequest(
   public String describeTarget() {
     return name.isEmpty() ? "all rules" : "rule " + name + (view == null ? "" : " on " + view);
   }
+
+  byte[] encodeActionEvent(String action) {
+    return RuleEntries.encodeActionEvent(action, name, getSingleView(), operator, reason);
+  }
 }

@@ -39,7 +39,7 @@ record RecordedWeights(
     // The sample stands for each state of the sources that the copy may have shown in it.
     long oldestMs =
         Math.min(sample.endMs, Math.max(fromMs, sample.startMs - settings.staleAfterMs()));
-    long bucketMs = WeightRecorder.getBucketMs(settings);
+    long bucketMs = WeightHistory.getBucketMs(settings);
     return WeightHistory.findBounds(
         histories,
         Math.floorDiv(scanStartMs - sample.endMs, bucketMs),

@@ -385,7 +385,7 @@ public final class RuleBook {
     }
   }
 
-  /** Applies {@link RuleEntries#encodeHolds}. */
+  /** Applies an entry that replaces holds. */
   public void applyHolds(EntryType type, WireReader input) {
     boolean incremental = type == EntryType.RULE_HOLDS;
     if (!incremental) {

@@ -4,7 +4,6 @@ import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.rule.Decision.Justification;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the log entries that {@link RuleBook} applies. See docs/formats/partition.md. */
@@ -49,11 +48,6 @@ final class RuleEntries {
     return output.toByteArray();
   }
 
-  static byte[] encodeActionEvent(String action, OperatorRequest request) {
-    return encodeActionEvent(
-        action, request.name(), request.getSingleView(), request.operator(), request.reason());
-  }
-
   static byte[] encodeActionEvent(
       String action, String rule, @Nullable ActorAddress view, String operator, String reason) {
     WireWriter output = startCommand(Command.ACTION_EVENT).writeString(action).writeString(rule);
@@ -96,27 +90,11 @@ final class RuleEntries {
     return output.toByteArray();
   }
 
-  /** Replaces the holds of {@code watches}. {@code timeMs} is the owner time. */
-  static byte[] encodeHolds(List<RuleWatch> watches, long timeMs) {
-    WireWriter output =
-        startEntry(EntryType.RULE_HOLDS).writeVarLong(timeMs).writeVarLong(watches.size());
-    WireWriter encoding = new WireWriter();
-    for (RuleWatch watch : watches) {
-      Hold hold = watch.getHold();
-      watch.key.write(output).writeVarLong(watch.revision).writeBoolean(hold != null);
-      if (hold != null) {
-        hold.write(encoding.reset(), timeMs);
-        output.writeBytes(encoding.toByteArray());
-      }
-    }
-    return output.toByteArray();
-  }
-
   private static WireWriter startEvent(Event event) {
     return startEntry(EntryType.RULE_EVENT).writeVarLong(event.ordinal());
   }
 
-  private static WireWriter startEntry(EntryType type) {
+  static WireWriter startEntry(EntryType type) {
     return new WireWriter().writeByte(type.ordinal());
   }
 }

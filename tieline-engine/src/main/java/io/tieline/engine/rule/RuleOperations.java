@@ -56,7 +56,7 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
     return check.thenCompose(ignored ->
         broadcastEntry(
             RuleEntries.encodePolicy(RulePolicy.createInhibits(List.of(inhibit))),
-            RuleEntries.encodeActionEvent("inhibit", request),
+            request.encodeActionEvent("inhibit"),
             page -> page.inhibits().contains(inhibit)));
   }
 
@@ -96,7 +96,7 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
               inhibits.stream().map(inhibit -> inhibit.createRelease(nowUnixMs)).toList();
           return broadcastEntry(
               RuleEntries.encodePolicy(RulePolicy.createInhibits(releases)),
-              RuleEntries.encodeActionEvent("release", request),
+              request.encodeActionEvent("release"),
               page -> Collections.disjoint(page.inhibits(), inhibits));
         });
   }
@@ -111,8 +111,7 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
             request.name(), Justification.createForOperator(request.operator(), request.reason()));
     return findRules(request)
         .thenAccept(list -> requireRule(request, list))
-        .thenCompose(
-            ignored -> submitEntries(entry, RuleEntries.encodeActionEvent("restore", request)))
+        .thenCompose(ignored -> submitEntries(entry, request.encodeActionEvent("restore")))
         .thenCompose(partitionIds ->
             listUnconfirmedSites(page -> partitionIds.contains(page.partitionId())));
   }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * that an operator records, makes it false or deletes the state.
  */
 final class RuleState {
+  /** A decision carries the last logged owner time, and an idle owner logs it once a second. */
+  static final long MAX_OWNER_TIME_LAG_MS = 1_100;
+
   static final long NO_CLUSTER = 0;
   static final long NOT_AWAITING = Long.MIN_VALUE;
 
@@ -133,9 +136,7 @@ final class RuleState {
   /** Returns the owner time before which the rule decides no restore. */
   long getEarliestRestoreMs() {
     long minShedMs = rule.restoration().minShedMs();
-    return shedTimeMs == 0 || minShedMs == 0
-        ? 0
-        : shedTimeMs + minShedMs + CommandDispatcher.MAX_OWNER_TIME_LAG_MS;
+    return shedTimeMs == 0 || minShedMs == 0 ? 0 : shedTimeMs + minShedMs + MAX_OWNER_TIME_LAG_MS;
   }
 
   /** Returns the owner time of the restore that ends a wait since {@link #awaitingSinceMs}. */

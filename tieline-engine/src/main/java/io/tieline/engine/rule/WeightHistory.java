@@ -1,5 +1,6 @@
 package io.tieline.engine.rule;
 
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link WeightRecorder} has recorded, in buckets of increasing age. */
 final class WeightHistory {
+  /** The silence timeout divided by this is the resolution of a history. */
+  private static final int BUCKET_COUNT = 120;
+
   /**
    * Lower bounds on the live weight and on the part that later events have confirmed, and an upper
    * bound on the weight that turned held later.
@@ -85,5 +89,9 @@ final class WeightHistory {
           input.readSignedVarLong());
     }
     return history;
+  }
+
+  static long getBucketMs(ClusterSettings settings) {
+    return Math.ceilDiv(settings.silentAfterMs(), BUCKET_COUNT);
   }
 }

@@ -3,7 +3,6 @@ package io.tieline.engine.rule;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceTable;
-import io.tieline.protocol.cluster.ClusterSettings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,8 +14,6 @@ import java.util.List;
  * contained that reading.
  */
 abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
-  /** The silence timeout divided by this is the resolution of {@link #readHistory}. */
-  private static final int BUCKET_COUNT = 120;
 
   /** The weight from {@code timeMs}, an owner time, until the next step. */
   static final class Step {
@@ -61,10 +58,6 @@ abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
     graph = owner.getGraph();
   }
 
-  static long getBucketMs(ClusterSettings settings) {
-    return Math.ceilDiv(settings.silentAfterMs(), BUCKET_COUNT);
-  }
-
   /** Follows each update in which one of {@link #slots} has changed. */
   void recordChange() {}
 
@@ -106,7 +99,7 @@ abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
     int index = findFirstStep(timeMs);
     if (index > 0
         && (index == steps.size()
-            || steps.get(index).timeMs > timeMs + getBucketMs(graph.getSettings()))) {
+            || steps.get(index).timeMs > timeMs + WeightHistory.getBucketMs(graph.getSettings()))) {
       // The event has not changed its view's row, or the change is not recorded yet.
       return index - 1;
     }
@@ -116,7 +109,8 @@ abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
         index + 1 < steps.size()
             && steps.get(index).timeMs == timeMs
             && steps.get(index).version < sourceVersion
-            && steps.get(index + 1).timeMs <= timeMs + getBucketMs(graph.getSettings());
+            && steps.get(index + 1).timeMs
+                <= timeMs + WeightHistory.getBucketMs(graph.getSettings());
     return precedesEvent ? index + 1 : index;
   }
 
@@ -160,7 +154,7 @@ abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
   final WeightHistory readHistory(SourceScan scan) {
     applyFrozenWeights();
     long nowMs = owner.getTimeMs();
-    long bucketMs = getBucketMs(graph.getSettings());
+    long bucketMs = WeightHistory.getBucketMs(graph.getSettings());
     WeightHistory history = new WeightHistory((int) ((nowMs - steps.getFirst().timeMs) / bucketMs));
     long firstBucket = 0;
     long[] unconfirmedWeights = sumUnconfirmedWeights(scan);

@@ -112,7 +112,7 @@ final class AncestorReader {
         id ->
             partitions.callOwner(
                 id,
-                TopologyService.ANCESTORS_METHOD,
+                TopologyMethods.ANCESTORS_METHOD,
                 request,
                 reply -> {
                   Part part = Part.read(reply);

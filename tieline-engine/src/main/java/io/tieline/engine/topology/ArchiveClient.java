@@ -93,7 +93,7 @@ final class ArchiveClient {
           ArchiveClient writer =
               edited
                   ? this
-                  : new ArchiveClient(admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
+                  : new ArchiveClient(admin.withRetryTimeout(PartitionClient.PROBE_TIMEOUT_NS));
           // The first chunk goes last, so that a site which lists it has all.
           CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
           for (int position = (bytes.length - 1) / ChangeCommands.CHUNK_BYTES;
@@ -159,7 +159,7 @@ final class ArchiveClient {
             partitions
                 .callOwner(
                     id,
-                    TopologyService.LIST_EXPORTS_METHOD,
+                    TopologyMethods.LIST_EXPORTS_METHOD,
                     new WireWriter(0),
                     reply -> reply.readList(ArchiveKey::read))
                 .thenAccept(keys -> {
@@ -181,7 +181,7 @@ final class ArchiveClient {
     return partitions
         .callOwner(
             originId,
-            TopologyService.READ_EXPORT_METHOD,
+            TopologyMethods.READ_EXPORT_METHOD,
             key.write(new WireWriter()),
             WireReader::readBytes)
         .thenApply(bytes -> {

@@ -184,7 +184,7 @@ final class ClusterReader {
       return partitions
           .callOwner(
               partitionId,
-              TopologyService.READ_METHOD,
+              TopologyMethods.READ_METHOD,
               queries
                   .apply(partitionId)
                   .write(new WireWriter())

@@ -40,7 +40,7 @@ public record ClusterTopology(
     ClusterMap map, Map<Integer, Part> partitions, List<Integer> unreachableSites) {
   /** {@code newestVersion} is the highest version among the partition's actors. */
   public record Part(ChangeStatus status, long newestVersion, PartitionTopology topology) {
-    /** Decodes a reply of {@link TopologyService#ANCESTORS_METHOD}. */
+    /** Decodes a reply of {@link TopologyMethods#ANCESTORS_METHOD}. */
     static Part read(WireReader input) {
       return new Part(ChangeStatus.read(input), input.readVarLong(), PartitionTopology.read(input));
     }

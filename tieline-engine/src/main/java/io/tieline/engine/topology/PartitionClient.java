@@ -1,6 +1,5 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -23,6 +22,12 @@ import java.util.function.Supplier;
  * Calls the owners of partitions, with retries. A refusal by the partition's log is not retried.
  */
 public final class PartitionClient {
+  /** The control method for {@link #submitCommand}: a varint partition id, then the command. */
+  public static final String SUBMIT_METHOD = "partition.submit";
+
+  /** Outlasts a failover. After this long a step before the commit fails, and sites are probed. */
+  static final long PROBE_TIMEOUT_NS = 3_000_000_000L;
+
   private final AdminClient admin;
   private final Supplier<ClusterMap> maps;
 
@@ -64,7 +69,7 @@ public final class PartitionClient {
   CompletableFuture<Boolean> submitCommandOnce(int partitionId, byte[] command) {
     return callOwnerOnce(
         partitionId,
-        PartitionHost.SUBMIT_METHOD,
+        SUBMIT_METHOD,
         new WireWriter(command.length + 8).writeBytes(command),
         reply -> true);
   }
@@ -72,7 +77,7 @@ public final class PartitionClient {
   CompletableFuture<ChangeStatus> readStatus(int partitionId) {
     return callOwner(
         partitionId,
-        TopologyService.STATUS_METHOD,
+        TopologyMethods.STATUS_METHOD,
         ChangeStatus.INITIAL.write(new WireWriter()),
         ChangeStatus::read);
   }
@@ -85,7 +90,7 @@ public final class PartitionClient {
   private CompletableFuture<ChangeStatus> waitForStatus(int partitionId, ChangeStatus expected) {
     return callOwner(
         partitionId,
-        TopologyService.STATUS_METHOD,
+        TopologyMethods.STATUS_METHOD,
         expected.write(new WireWriter()),
         reply -> {
           ChangeStatus status = ChangeStatus.read(reply);
@@ -108,7 +113,7 @@ public final class PartitionClient {
                 ? CompletableFuture.completedFuture(true)
                 : callOwner(
                     change.coordinatorId(),
-                    TopologyService.PROGRESS_METHOD,
+                    TopologyMethods.PROGRESS_METHOD,
                     new WireWriter(0),
                     reply -> {
                       ChangeProgress progress = ChangeProgress.read(reply);

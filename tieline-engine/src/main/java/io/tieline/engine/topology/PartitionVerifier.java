@@ -70,7 +70,7 @@ public final class PartitionVerifier {
             partition ->
                 partitions.callOwner(
                     partition.id(),
-                    TopologyService.PROGRESS_METHOD,
+                    TopologyMethods.PROGRESS_METHOD,
                     new WireWriter(0),
                     reply -> {
                       if (ChangeProgress.read(reply).verification().blocksServing()) {

@@ -72,7 +72,7 @@ final class Reconciler {
     this.directory = directory;
     this.host = host;
     this.partitions = partitions;
-    admin = partitions.getAdmin().withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS);
+    admin = partitions.getAdmin().withRetryTimeout(PartitionClient.PROBE_TIMEOUT_NS);
     checkTimer = loop.createTimer(this::checkPartitions);
     nextRequestNs = loop.getNowNs();
     nextRunNs = loop.getNowNs();

@@ -85,7 +85,7 @@ final class Reconciliation {
         partitions
             .callOwner(
                 partitionId,
-                TopologyService.PROGRESS_METHOD,
+                TopologyMethods.PROGRESS_METHOD,
                 new WireWriter(0),
                 ChangeProgress::read)
             .thenAccept(reply -> progress.put(partitionId, reply)));
@@ -153,7 +153,7 @@ final class Reconciliation {
             result.thenCompose(ignored ->
                 partitions.callOwner(
                     id,
-                    TopologyService.REFERENCES_METHOD,
+                    TopologyMethods.REFERENCES_METHOD,
                     new WireWriter().writeList(batch, MapCodec::writeAddress),
                     reply -> {
                       batch.forEach(actor ->
@@ -297,7 +297,7 @@ final class Reconciliation {
                       partitions
                           .callOwner(
                               id,
-                              TopologyService.ANCESTORS_METHOD,
+                              TopologyMethods.ANCESTORS_METHOD,
                               request,
                               ClusterTopology.Part::read)
                           .thenApply(part -> {

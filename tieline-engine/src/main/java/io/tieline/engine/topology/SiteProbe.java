@@ -27,7 +27,7 @@ final class SiteProbe {
     this.partitions = partitions;
   }
 
-  /** Answers {@link TopologyService#PROBE_METHOD} on a node. */
+  /** Answers {@link TopologyMethods#PROBE_METHOD} on a node. */
   static CompletableFuture<?> probeSite(AdminClient admin, ClusterMap map, int siteIndex) {
     return admin.findOwner(map, map.getSites().get(siteIndex).catalog());
   }
@@ -74,7 +74,7 @@ final class SiteProbe {
     return convertToReachability(
             partitions.callOwner(
                 first.partitions().getFirst().id(),
-                TopologyService.PROBE_METHOD,
+                TopologyMethods.PROBE_METHOD,
                 new WireWriter().writeVarLong(secondIndex),
                 reply -> true))
         .thenAccept(connected -> {

@@ -33,8 +33,6 @@ import java.util.stream.Stream;
  * complete the change by themselves; see {@link ChangeCoordinator}.
  */
 public final class TopologyEditor {
-  /** Outlasts a failover. After this long a step before the commit fails, and sites are probed. */
-  static final long PROBE_TIMEOUT_NS = 3_000_000_000L;
 
   /** The limit on the random delay that keeps two initiators from taking each other's locks. */
   static final long MAX_BACKOFF_NS = 1_000_000_000L;
@@ -62,7 +60,7 @@ public final class TopologyEditor {
     this.homeSite = homeSite;
     this.admin = admin;
     this.map = map;
-    probingAdmin = admin.withRetryTimeout(PROBE_TIMEOUT_NS);
+    probingAdmin = admin.withRetryTimeout(PartitionClient.PROBE_TIMEOUT_NS);
     partitions = new PartitionClient(admin, () -> this.map);
     probedPartitions = partitions.withAdmin(probingAdmin);
   }

@@ -5,7 +5,6 @@ import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
-import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -41,35 +40,6 @@ import java.util.function.LongFunction;
  * repairs links after a cut.
  */
 public final class TopologyService {
-  /** Request: a partition id, a status to wait for. Reply: its {@link ChangeStatus}. */
-  static final String STATUS_METHOD = "topology.status";
-
-  /**
-   * Request: a partition id, a {@link TopologyQuery}, a page's position, an offset in that page.
-   * Reply: status, newest version, the end position, the page's length, one chunk of it.
-   */
-  static final String READ_METHOD = "topology.read";
-
-  /**
-   * Request: a partition id, addresses. Reply: status, newest version, their ancestors, source
-   * count.
-   */
-  static final String ANCESTORS_METHOD = "topology.ancestors";
-
-  /** Request: a partition id, addresses. Reply: for each, where its stored readings are. */
-  static final String REFERENCES_METHOD = "topology.references";
-
-  /** Request: a partition id. Reply: its {@link ChangeProgress}. */
-  static final String PROGRESS_METHOD = "topology.progress";
-
-  /** Request: a partition id. Reply: the keys of its retained exports. */
-  static final String LIST_EXPORTS_METHOD = "topology.list-exports";
-
-  /** Request: a partition id, a key. Reply: that retained export; empty if it has been released. */
-  static final String READ_EXPORT_METHOD = "topology.read-export";
-
-  /** Request: a partition id, a site index. Succeeds if this node reaches that site. */
-  static final String PROBE_METHOD = "topology.probe";
 
   /** A page with this many source ids takes a few milliseconds. */
   private static final int MAX_PAGE_WEIGHT = 16_384;
@@ -126,7 +96,7 @@ public final class TopologyService {
     this.host = host;
     admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
     partitions = new PartitionClient(admin, this::getMap);
-    AdminClient probingAdmin = admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS);
+    AdminClient probingAdmin = admin.withRetryTimeout(PartitionClient.PROBE_TIMEOUT_NS);
     repairer = new LinkRepairer(loop, directory, host, probingAdmin);
     reconciler = new Reconciler(loop, directory, server, host, partitions);
     verifier = new PartitionVerifier(loop, directory, host, admin);
@@ -145,7 +115,7 @@ public final class TopologyService {
     exporter = new StateExporter(loop, host, standbyLags);
     registerWaitingMethod(
         server,
-        STATUS_METHOD,
+        TopologyMethods.STATUS_METHOD,
         arrivalNs ->
             (partitionId, state, request) ->
                 CompletableFuture.completedFuture(
@@ -159,26 +129,26 @@ public final class TopologyService {
     registerWaitingMethod(server, StateExporter.PREFETCH_METHOD, _ -> exporter::prefetchReadings);
     registerMethod(
         server,
-        PROGRESS_METHOD,
+        TopologyMethods.PROGRESS_METHOD,
         (partitionId, state, request, reply) -> state.getChange().getProgress().write(reply));
     registerMethod(
         server,
-        LIST_EXPORTS_METHOD,
+        TopologyMethods.LIST_EXPORTS_METHOD,
         (partitionId, state, request, reply) ->
             reply.writeList(
                 state.getChange().getRetainedExports().listKeys(),
                 (writer, key) -> key.write(writer)));
     registerMethod(
         server,
-        READ_EXPORT_METHOD,
+        TopologyMethods.READ_EXPORT_METHOD,
         (partitionId, state, request, reply) ->
             reply.writeBytes(
                 Objects.requireNonNullElse(
                     state.getChange().getRetainedExports().findRecord(ArchiveKey.read(request)),
                     new byte[0])));
-    registerMethod(server, READ_METHOD, this::writeTopology);
-    registerMethod(server, REFERENCES_METHOD, TopologyService::writeReferences);
-    registerMethod(server, ANCESTORS_METHOD, TopologyService::writeAncestors);
+    registerMethod(server, TopologyMethods.READ_METHOD, this::writeTopology);
+    registerMethod(server, TopologyMethods.REFERENCES_METHOD, TopologyService::writeReferences);
+    registerMethod(server, TopologyMethods.ANCESTORS_METHOD, TopologyService::writeAncestors);
     registerMethod(
         server,
         ChangeWatchdog.HEARTBEAT_METHOD,
@@ -190,7 +160,7 @@ public final class TopologyService {
         Role.INGEST,
         (request, reply) ->
             RemovalLister.handleRequest(probingAdmin, directory.getMap(), request, reply));
-    server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
+    server.register(TopologyMethods.PROBE_METHOD, Role.ADMIN, this::handleProbe);
   }
 
   /** A partition stays unverified while {@code isPending} accepts its id. */

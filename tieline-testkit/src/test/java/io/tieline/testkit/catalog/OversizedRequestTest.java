@@ -3,8 +3,8 @@ package io.tieline.testkit.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.explain.Explainer;
+import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.runtime.Endpoint;
@@ -70,7 +70,7 @@ final class OversizedRequestTest {
     for (String method : List.of(Explainer.EXPLAIN_METHOD, Explainer.INPUTS_METHOD)) {
       sendFullFrame(createRequest(method).writeVarLong(partitionId).writeString("meter"));
     }
-    sendFullFrame(createRequest(PartitionHost.SUBMIT_METHOD).writeVarLong(partitionId));
+    sendFullFrame(createRequest(PartitionClient.SUBMIT_METHOD).writeVarLong(partitionId));
     assertThat(fixture.locateMeters(client.getDirectory(), List.of("M1")).locations()[0])
         .isPositive();
     assertThat(fixture.cluster.listNodes()).allMatch(SimulatedNode::isReady);

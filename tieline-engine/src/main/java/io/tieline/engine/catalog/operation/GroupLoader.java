@@ -1,6 +1,6 @@
 package io.tieline.engine.catalog.operation;
 
-import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.ReplicaStatus;
@@ -75,7 +75,7 @@ final class GroupLoader {
           return AdminClient.runForEach(recreated, this::createGroups)
               .thenCompose(ignored -> admin.findOwner(map, partition))
               .thenCompose(
-                  owner -> admin.call(owner.endpoint(), PartitionHost.SUBMIT_METHOD, body));
+                  owner -> admin.call(owner.endpoint(), PartitionClient.SUBMIT_METHOD, body));
         });
   }
 }

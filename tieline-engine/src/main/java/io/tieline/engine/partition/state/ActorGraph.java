@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * The offset changes when a {@link VersionHistory} starts.
  */
 public final class ActorGraph {
+  /** The format version that is written. Version 1, of release 0.1.0, is also read. */
+  static final int SNAPSHOT_VERSION = 4;
+
   /** Silence is evaluated whenever the owner time enters a new interval of this length. */
   private static final long SILENCE_RESOLUTION_MS = 100;
 
@@ -419,7 +422,7 @@ public final class ActorGraph {
             typeFactory,
             index,
             new WireReader(snapshot.getArray(), 0, snapshot.getLength()),
-            PartitionState.SNAPSHOT_VERSION,
+            SNAPSHOT_VERSION,
             null);
     graph.adaptRows();
     graph.evaluator.deriveAllViews();

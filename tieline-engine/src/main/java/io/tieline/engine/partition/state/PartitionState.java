@@ -38,9 +38,6 @@ public final class PartitionState {
   /** Starts the message about a command that was logged and had no effect. */
   public static final String REFUSAL_PREFIX = "command refused: ";
 
-  /** The format version that is written. Version 1, of release 0.1.0, is also read. */
-  static final int SNAPSHOT_VERSION = 4;
-
   /**
    * The application version of the leader that logged the definition. It is not part of a snapshot.
    */
@@ -299,7 +296,7 @@ public final class PartitionState {
 
   /** Writes the state. Replicas that applied the same entries write the same bytes. */
   public void writeSnapshot(WireWriter output) {
-    output.writeByte(SNAPSHOT_VERSION).writeInt(checksum).writeVarLong(chunks.size());
+    output.writeByte(ActorGraph.SNAPSHOT_VERSION).writeInt(checksum).writeVarLong(chunks.size());
     chunks.forEach((chunkIndex, chunk) -> output.writeVarLong(chunkIndex).writeBytes(chunk));
     rules.writeSnapshot(output);
     change.writeSnapshot(output);
@@ -312,12 +309,12 @@ public final class PartitionState {
 
   public void restoreSnapshot(long index, WireReader input) {
     int formatVersion = input.readByte();
-    if (formatVersion < 1 || formatVersion > SNAPSHOT_VERSION) {
+    if (formatVersion < 1 || formatVersion > ActorGraph.SNAPSHOT_VERSION) {
       throw new MalformedDataException(
           "partition snapshot has format version "
               + formatVersion
               + "; expected 1 to "
-              + SNAPSHOT_VERSION);
+              + ActorGraph.SNAPSHOT_VERSION);
     }
     checksum = input.readInt();
     chunks.clear();

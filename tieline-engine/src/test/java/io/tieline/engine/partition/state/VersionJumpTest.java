@@ -46,8 +46,7 @@ final class VersionJumpTest {
     history.writeSnapshot(snapshot);
 
     VersionHistory restored = new VersionHistory();
-    restored.restoreSnapshot(
-        new WireReader(snapshot.toByteArray()), PartitionState.SNAPSHOT_VERSION);
+    restored.restoreSnapshot(new WireReader(snapshot.toByteArray()), ActorGraph.SNAPSHOT_VERSION);
     restored.startNext(2, version, VersionJump.createAbove(version, createDiscontinuity(10)));
 
     assertThat(restored.getDeferredVersion()).isEqualTo(exportedVersion + MARGIN);
