@@ -1,6 +1,7 @@
 package io.tieline.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -50,6 +51,11 @@ class ArchitectureTest {
     for (int index = 0; index < MODULES.size() - 1; index++) {
       forbidDependencies(MODULES.get(index), MODULES.subList(index + 1, MODULES.size()));
     }
+  }
+
+  @Test
+  void enginePackagesFormNoCycle() {
+    slices().matching("io.tieline.engine.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -15,7 +15,7 @@ import io.tieline.devtools.local.LocalClusterOptions;
 import io.tieline.devtools.local.LocalNode;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.formats.EventFormat;
 import io.tieline.formats.EventLayout;
 import io.tieline.formats.EventMapping;

@@ -1,8 +1,8 @@
 package io.tieline.cli.topology;
 
 import io.tieline.cli.OutputOptions;
-import io.tieline.engine.topology.TopologyDiff;
-import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyDiff;
+import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.ControlCharacters;
 import java.io.PrintWriter;

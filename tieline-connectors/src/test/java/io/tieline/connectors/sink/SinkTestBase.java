@@ -12,7 +12,7 @@ import io.tieline.client.WriterOptions;
 import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.local.LocalClusterOptions;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;

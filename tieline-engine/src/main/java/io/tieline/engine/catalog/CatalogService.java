@@ -1,6 +1,7 @@
 package io.tieline.engine.catalog;
 
 import io.tieline.engine.catalog.balance.SplitPolicy;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.NodeStatus;

@@ -1,6 +1,7 @@
 package io.tieline.engine.catalog;
 
 import io.tieline.engine.catalog.balance.SiteController;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;

@@ -3,6 +3,8 @@ package io.tieline.engine.catalog;
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.balance.SiteController;
 import io.tieline.engine.catalog.balance.SplitPolicy;
+import io.tieline.engine.catalog.directory.NodeDirectory;
+import io.tieline.engine.catalog.directory.ProofWaiter;
 import io.tieline.engine.catalog.lookup.LookupService;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ArchiveKey;

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;

@@ -2,7 +2,7 @@ package io.tieline.engine.node;
 
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.CatalogService;
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.detour.DetourRouter;
 import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.ingest.IngestService;
@@ -22,8 +22,8 @@ import io.tieline.engine.salvage.SalvageService;
 import io.tieline.engine.salvage.SalvageTarget;
 import io.tieline.engine.standby.StandbyService;
 import io.tieline.engine.timeline.TimelineService;
-import io.tieline.engine.topology.PartitionClient;
 import io.tieline.engine.topology.TopologyService;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;

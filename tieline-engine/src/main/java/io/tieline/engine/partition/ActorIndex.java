@@ -2,8 +2,8 @@ package io.tieline.engine.partition;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.InputList;
+import io.tieline.engine.partition.identifier.ActorKey;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.ActorKey;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.protocol.cluster.LookupCodec;

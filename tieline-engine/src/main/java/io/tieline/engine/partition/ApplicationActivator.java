@@ -1,7 +1,7 @@
 package io.tieline.engine.partition;
 
 import io.tieline.api.Application;
-import io.tieline.engine.partition.state.VersionedState;
+import io.tieline.engine.partition.replica.VersionedState;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;

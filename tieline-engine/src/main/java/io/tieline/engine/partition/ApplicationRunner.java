@@ -1,12 +1,12 @@
 package io.tieline.engine.partition;
 
 import io.tieline.api.Application;
+import io.tieline.engine.partition.replica.PartitionState;
+import io.tieline.engine.partition.replica.VersionedState;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ApplicationActivation;
 import io.tieline.engine.partition.state.FailureGuard;
 import io.tieline.engine.partition.state.FormerSettings;
-import io.tieline.engine.partition.state.PartitionState;
-import io.tieline.engine.partition.state.VersionedState;
 import io.tieline.protocol.cluster.AcceptedSettings;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;

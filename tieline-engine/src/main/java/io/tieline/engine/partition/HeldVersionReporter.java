@@ -1,8 +1,8 @@
 package io.tieline.engine.partition;
 
+import io.tieline.engine.partition.replica.HistoryEntries;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.HistoryEntries;
-import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.link.HeldVersion;
 import io.tieline.raft.Discontinuity;
 import io.tieline.raft.Replica;

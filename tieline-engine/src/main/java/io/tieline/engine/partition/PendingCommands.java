@@ -1,6 +1,6 @@
 package io.tieline.engine.partition;
 
-import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.wire.WireWriter;

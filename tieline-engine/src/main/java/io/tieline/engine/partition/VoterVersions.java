@@ -1,6 +1,6 @@
 package io.tieline.engine.partition;
 
-import io.tieline.engine.partition.state.VersionedState;
+import io.tieline.engine.partition.replica.VersionedState;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.runtime.Endpoint;

@@ -2,7 +2,7 @@ package io.tieline.engine.partition;
 
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.change.Verification;
-import io.tieline.engine.partition.state.ChangeState;
+import io.tieline.engine.partition.replica.ChangeState;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.SiteMap;

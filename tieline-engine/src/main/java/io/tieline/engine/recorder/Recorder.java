@@ -1,8 +1,8 @@
 package io.tieline.engine.recorder;
 
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.recording.Recording;
 import io.tieline.engine.recording.Transition;
 import io.tieline.protocol.link.RowLayout;

@@ -1,6 +1,6 @@
 package io.tieline.engine.recovery;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;

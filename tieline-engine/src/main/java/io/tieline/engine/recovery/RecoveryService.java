@@ -1,7 +1,7 @@
 package io.tieline.engine.recovery;
 
 import io.tieline.engine.catalog.CatalogService;
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ConfirmationWait;

@@ -1,7 +1,7 @@
 package io.tieline.engine.relay;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;

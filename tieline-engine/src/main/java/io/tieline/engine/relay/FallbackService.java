@@ -2,7 +2,7 @@ package io.tieline.engine.relay;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.cluster.ClusterMap;

@@ -1,7 +1,14 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.rule.Decision.Cause;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Decision.Cause;
+import io.tieline.engine.rule.book.Delivery;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleBook;
+import io.tieline.engine.rule.book.RuleEntries;
+import io.tieline.engine.rule.book.RuleKey;
+import io.tieline.engine.rule.book.RuleState;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;

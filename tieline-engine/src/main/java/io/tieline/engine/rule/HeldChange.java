@@ -1,5 +1,6 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.rule.book.FrozenValues;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,8 @@
 package io.tieline.engine.rule;
 
-import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.entry.EntryType;
+import io.tieline.engine.rule.book.Hold;
+import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,5 +1,13 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.HeldDeltas;
+import io.tieline.engine.rule.book.Hold;
+import io.tieline.engine.rule.book.ProvenValue;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleState;
+import io.tieline.engine.rule.book.ScanResult;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.RowLayout;

@@ -1,6 +1,8 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleEntries;
 import org.jspecify.annotations.Nullable;
 
 /**

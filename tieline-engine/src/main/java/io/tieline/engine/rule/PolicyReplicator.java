@@ -1,6 +1,11 @@
 package io.tieline.engine.rule;
 
-import io.tieline.engine.topology.PartitionClient;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleBook;
+import io.tieline.engine.rule.book.RuleEntries;
+import io.tieline.engine.rule.book.RulePolicy;
+import io.tieline.engine.rule.book.ViewSet;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;

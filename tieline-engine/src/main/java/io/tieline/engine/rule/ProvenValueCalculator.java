@@ -1,12 +1,19 @@
 package io.tieline.engine.rule;
 
-import static io.tieline.engine.rule.FrozenValues.addWeights;
+import static io.tieline.engine.rule.book.FrozenValues.addWeights;
 
 import io.tieline.api.SourceType;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceTable;
-import io.tieline.engine.rule.ScanRequest.Scope;
 import io.tieline.engine.rule.SourceAssessor.Status;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.ProvenValue;
+import io.tieline.engine.rule.book.ScanReply;
+import io.tieline.engine.rule.book.ScanRequest;
+import io.tieline.engine.rule.book.ScanRequest.Scope;
+import io.tieline.engine.rule.book.ShedBaseline;
+import io.tieline.engine.rule.book.ShedLoad;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;

@@ -1,11 +1,19 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.engine.rule.Decision.Justification;
-import io.tieline.engine.rule.Decision.Outcome;
 import io.tieline.engine.rule.RuleFilter.Selection;
-import io.tieline.engine.rule.RuleStatus.Phase;
-import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.CommandStatus;
+import io.tieline.engine.rule.book.Decision.Justification;
+import io.tieline.engine.rule.book.Decision.Outcome;
+import io.tieline.engine.rule.book.Delivery;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleBook;
+import io.tieline.engine.rule.book.RuleKey;
+import io.tieline.engine.rule.book.RuleState;
+import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.rule.book.RuleStatus.Phase;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireReader;
@@ -215,7 +223,7 @@ public final class RuleEvaluator {
 
   /**
    * Answers {@link RuleOperations#PREPARE_METHOD} with a refusal, or with an empty string and a
-   * {@link DecisionProposal}. It changes no replicated state.
+   * {@code DecisionProposal}. It changes no replicated state.
    */
   WireWriter prepareDecision(WireReader request) {
     RuleKey key = RuleKey.read(request);

@@ -1,7 +1,10 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.RuleStatus.Phase;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.RuleKey;
+import io.tieline.engine.rule.book.RuleState;
+import io.tieline.engine.rule.book.RuleStatus.Phase;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,10 @@ package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.explain.PartitionBroadcast;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
-import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.rule.book.Inhibit;
+import io.tieline.engine.rule.book.RuleKey;
+import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.wire.WireWriter;

@@ -2,6 +2,7 @@ package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.explain.PartitionCoverage;
+import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;

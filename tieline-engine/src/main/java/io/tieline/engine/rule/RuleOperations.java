@@ -1,10 +1,18 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.explain.PartitionCoverage;
-import io.tieline.engine.rule.Decision.Justification;
-import io.tieline.engine.rule.Decision.Outcome;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
-import io.tieline.engine.topology.PartitionClient;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Decision.Justification;
+import io.tieline.engine.rule.book.Decision.Outcome;
+import io.tieline.engine.rule.book.DecisionFilter;
+import io.tieline.engine.rule.book.DecisionProposal;
+import io.tieline.engine.rule.book.Inhibit;
+import io.tieline.engine.rule.book.RuleEntries;
+import io.tieline.engine.rule.book.RulePolicy;
+import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -102,7 +110,7 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
   }
 
   /**
-   * Restores each view on which a rule is not restored, within its {@link Restoration#spreadMs}.
+   * Restores each view on which a rule is not restored, within its {@code Restoration.spreadMs}.
    * Returns the sites that may not have the request, and do not get it later.
    */
   public CompletableFuture<List<String>> restoreViews(OperatorRequest request) {

@@ -1,5 +1,8 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.rule.book.Inhibit;
+import io.tieline.engine.rule.book.RuleKey;
+import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
@@ -9,7 +12,7 @@ import java.util.List;
  *
  * @param statuses by name and view
  * @param truncated whether further ones match
- * @param policyRevision see {@link RulePolicy#revision}
+ * @param policyRevision see {@code RulePolicy.revision}
  */
 record RulePage(
     int partitionId,

@@ -1,7 +1,14 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.Aggregation;
-import io.tieline.engine.rule.ScanRequest.Scope;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.ProvenValue;
+import io.tieline.engine.rule.book.RuleState;
+import io.tieline.engine.rule.book.ScanReply;
+import io.tieline.engine.rule.book.ScanRequest;
+import io.tieline.engine.rule.book.ScanRequest.Scope;
+import io.tieline.engine.rule.book.ScanResult;
 import io.tieline.protocol.link.RowLayout;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,11 +4,24 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.ActorType;
 import io.tieline.api.CarriedField;
 import io.tieline.api.SourceType;
-import io.tieline.engine.rule.Decision.Justification;
-import io.tieline.engine.rule.Decision.Outcome;
-import io.tieline.engine.rule.RuleStatus.Phase;
-import io.tieline.engine.rule.RuleStatus.Reason;
-import io.tieline.engine.rule.ScanRequest.Scope;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.CommandStatus;
+import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.Decision.Justification;
+import io.tieline.engine.rule.book.Decision.Outcome;
+import io.tieline.engine.rule.book.DecisionProposal;
+import io.tieline.engine.rule.book.Hold;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleEntries;
+import io.tieline.engine.rule.book.RuleKey;
+import io.tieline.engine.rule.book.RuleState;
+import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.rule.book.RuleStatus.Phase;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
+import io.tieline.engine.rule.book.ScanRequest;
+import io.tieline.engine.rule.book.ScanRequest.Scope;
+import io.tieline.engine.rule.book.ScanResult;
+import io.tieline.engine.rule.book.ShedBaseline;
 import io.tieline.protocol.link.RowLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Evaluates one revision of one rule at one owner, and proposes its decisions.
  *
  * <p>The view's row selects an action, and starts and ends a {@linkplain HoldTracker hold}. It does
- * not show which values are proven, so it never decides: only a scan's {@link ProvenValue} does.
+ * not show which values are proven, so it never decides: only a scan's {@code ProvenValue} does.
  * Outside a hold, scans count the unproven sources, find when a block has ended, and find whether a
  * rule that has shed {@linkplain ScanResult#awaitsRestore awaits its restore}.
  */
@@ -71,7 +84,7 @@ final class RuleWatch {
   private boolean finished;
   private boolean closed;
 
-  /** The owner time from which the delay of {@link Restoration#spreadMs} counts. */
+  /** The owner time from which the delay of {@code Restoration.spreadMs} counts. */
   private long spreadStartMs;
 
   private boolean blockRecorded;

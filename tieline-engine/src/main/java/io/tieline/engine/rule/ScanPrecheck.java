@@ -2,6 +2,7 @@ package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.rule.book.Rule;
 import org.agrona.collections.IntArrayList;
 
 /**

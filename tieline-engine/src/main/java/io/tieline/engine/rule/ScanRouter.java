@@ -1,6 +1,6 @@
 package io.tieline.engine.rule;
 
-import io.tieline.engine.topology.PartitionClient;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.NodeInfo;

@@ -1,5 +1,13 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.FrozenValues;
+import io.tieline.engine.rule.book.HeldDeltas;
+import io.tieline.engine.rule.book.Hold;
+import io.tieline.engine.rule.book.ProvenValue;
+import io.tieline.engine.rule.book.RecordedWeights;
+import io.tieline.engine.rule.book.ScanResult;
+import io.tieline.engine.rule.book.SubtractedSources;
 import io.tieline.protocol.cluster.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 

@@ -5,10 +5,12 @@ import io.tieline.api.CarriedField;
 import io.tieline.api.ReportIntervals;
 import io.tieline.api.Row;
 import io.tieline.api.SourceType;
+import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.ScanRequest;
 import io.tieline.protocol.link.RowLayout;
 
 /** Reads one source at a time, and decides whether a command may rest on its value. */

@@ -10,6 +10,8 @@ import io.tieline.api.HeldSums;
 import io.tieline.api.Input;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
+import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.FrozenValues;
 import io.tieline.protocol.link.RowLayout;
 import java.util.ArrayList;
 import java.util.HashMap;

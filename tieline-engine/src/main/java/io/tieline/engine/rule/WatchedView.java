@@ -1,6 +1,8 @@
 package io.tieline.engine.rule;
 
-import io.tieline.engine.rule.Decision.Evidence;
+import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.Decision.Evidence;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;

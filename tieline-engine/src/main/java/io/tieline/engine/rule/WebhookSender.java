@@ -1,5 +1,8 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Delivery;
+import io.tieline.engine.rule.book.Rule;
 import java.util.function.Consumer;
 
 /** Delivers commands. */

@@ -3,6 +3,8 @@ package io.tieline.engine.rule;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.rule.book.FrozenValues;
+import io.tieline.engine.rule.book.WeightHistory;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,7 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.rule.RuleFilter.Selection;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tieline.engine.salvage;
 
 import io.tieline.engine.salvage.ReadingReceiver.SourceMatch;
-import io.tieline.engine.topology.PartitionClient;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterSettings;

@@ -1,6 +1,6 @@
 package io.tieline.engine.salvage;
 
-import io.tieline.engine.topology.PartitionClient;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.raft.storage.StoredLog;
 import io.tieline.runtime.EventLog;

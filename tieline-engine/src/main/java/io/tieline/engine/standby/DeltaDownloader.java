@@ -1,6 +1,6 @@
 package io.tieline.engine.standby;
 
-import io.tieline.engine.partition.state.SnapshotDelta;
+import io.tieline.engine.partition.snapshot.SnapshotDelta;
 import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;

@@ -1,6 +1,6 @@
 package io.tieline.engine.standby;
 
-import io.tieline.engine.partition.state.SnapshotDelta;
+import io.tieline.engine.partition.snapshot.SnapshotDelta;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.control.ControlCallback;

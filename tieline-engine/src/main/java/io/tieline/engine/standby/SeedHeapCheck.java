@@ -1,8 +1,8 @@
 package io.tieline.engine.standby;
 
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.runtime.EventLoop;

@@ -1,9 +1,9 @@
 package io.tieline.engine.standby;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.history.ReadingLookup;
 import io.tieline.engine.partition.PartitionHost;
-import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;

@@ -1,6 +1,6 @@
 package io.tieline.engine.standby;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.history.HistoryService;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.StandbyLayout;

@@ -1,7 +1,7 @@
 package io.tieline.engine.standby;
 
 import io.tieline.engine.catalog.CatalogService;
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;

@@ -1,7 +1,12 @@
 package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.topology.ClusterTopology.Part;
+import io.tieline.engine.topology.client.PartitionClient;
+import io.tieline.engine.topology.client.SiteProbe;
+import io.tieline.engine.topology.client.TopologyMethods;
+import io.tieline.engine.topology.commit.ChangeSteps;
+import io.tieline.engine.topology.planning.ClusterTopology;
+import io.tieline.engine.topology.planning.ClusterTopology.Part;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;

@@ -3,6 +3,7 @@ package io.tieline.engine.topology;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.topology.client.ArchiveClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ActorRemoval.Addition;

@@ -1,10 +1,13 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
-import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.replica.PartitionState;
+import io.tieline.engine.topology.commit.ExclusiveRun;
+import io.tieline.engine.topology.planning.ClusterTopology;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.EventLoop;

@@ -1,7 +1,8 @@
 package io.tieline.engine.topology;
 
 import io.tieline.engine.partition.change.Verification;
-import io.tieline.engine.partition.state.HistoryEntries;
+import io.tieline.engine.partition.replica.HistoryEntries;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;

@@ -5,6 +5,8 @@ import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.operation.PartitionCreator;
 import io.tieline.engine.catalog.placement.SplitPlanner;
 import io.tieline.engine.partition.change.TopologyQuery;
+import io.tieline.engine.topology.planning.ClusterTopology;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ReplicaStatus;

@@ -1,10 +1,13 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeStatus;
-import io.tieline.engine.partition.state.ChangeState;
-import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.replica.ChangeState;
+import io.tieline.engine.partition.replica.PartitionState;
+import io.tieline.engine.topology.client.PartitionClient;
+import io.tieline.engine.topology.commit.ExclusiveRun;
+import io.tieline.engine.topology.reconciliation.LostPartitions;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;

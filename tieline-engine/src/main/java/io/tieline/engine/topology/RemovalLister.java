@@ -1,6 +1,8 @@
 package io.tieline.engine.topology;
 
 import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.topology.client.ArchiveClient;
+import io.tieline.engine.topology.client.SiteProbe;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;

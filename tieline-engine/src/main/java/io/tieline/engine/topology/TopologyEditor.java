@@ -7,6 +7,13 @@ import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.TopologyQuery;
+import io.tieline.engine.topology.client.ArchiveClient;
+import io.tieline.engine.topology.client.PartitionClient;
+import io.tieline.engine.topology.commit.ChangeSteps;
+import io.tieline.engine.topology.planning.ClusterTopology;
+import io.tieline.engine.topology.planning.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlanner;
+import io.tieline.engine.topology.reconciliation.MaskedEdits;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -30,7 +37,7 @@ import java.util.stream.Stream;
  * <p>A plan is applied by locking every partition of the reachable sites with a compare-and-set on
  * the status that was read, staging the edits, and committing in the coordinator partition. Until
  * the commit nothing has changed, and the next change takes the locks over. After it the nodes
- * complete the change by themselves; see {@link ChangeCoordinator}.
+ * complete the change by themselves; see {@code ChangeCoordinator}.
  */
 public final class TopologyEditor {
 

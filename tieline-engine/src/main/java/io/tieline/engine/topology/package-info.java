@@ -1,5 +1,5 @@
 /**
- * Changes the topology of a running cluster: reads it, plans the edits of its partitions, commits
- * them, and completes them on the nodes. docs/formats/topology.md describes the protocol.
+ * The entry points of a topology change: the editor that reads, plans and commits one, and the
+ * service that completes it on the nodes. docs/formats/topology.md describes the protocol.
  */
 package io.tieline.engine.topology;

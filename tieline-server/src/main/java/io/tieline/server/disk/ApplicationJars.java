@@ -2,7 +2,7 @@ package io.tieline.server.disk;
 
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.api.Application;
-import io.tieline.engine.partition.state.ApplicationArchive;
+import io.tieline.engine.partition.replica.ApplicationArchive;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.File;

@@ -2,9 +2,9 @@ package io.tieline.server.http;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.csv.CsvException;
-import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.RuleOperations;
+import io.tieline.engine.rule.book.Action;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.server.rule.DecisionJson;
 import io.vertx.core.Future;

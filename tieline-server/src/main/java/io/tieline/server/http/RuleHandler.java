@@ -1,13 +1,13 @@
 package io.tieline.server.http;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.DecisionFilter;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.Audit;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleFilter;
 import io.tieline.engine.rule.RuleFilter.Selection;
-import io.tieline.engine.rule.RuleKey;
+import io.tieline.engine.rule.book.DecisionFilter;
+import io.tieline.engine.rule.book.RuleKey;
 import io.tieline.formats.ViewJson;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;

@@ -6,7 +6,7 @@ import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.engine.rule.RuleEvaluator;
-import io.tieline.engine.rule.RuleStatus;
+import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;

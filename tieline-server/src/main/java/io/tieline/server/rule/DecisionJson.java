@@ -3,9 +3,9 @@ package io.tieline.server.rule;
 import static io.tieline.formats.ViewJson.formatName;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.RuleAdministration.Audit;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Delivery;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;

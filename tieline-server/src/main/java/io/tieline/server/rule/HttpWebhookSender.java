@@ -1,10 +1,10 @@
 package io.tieline.server.rule;
 
 import io.netty.handler.codec.DateFormatter;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Delivery;
-import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.WebhookSender;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Delivery;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.protocol.admin.AdminClient;
 import io.vertx.core.Context;
 import io.vertx.core.Future;

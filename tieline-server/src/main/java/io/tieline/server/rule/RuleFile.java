@@ -2,8 +2,8 @@ package io.tieline.server.rule;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.csv.CsvException;
-import io.tieline.engine.rule.Restoration;
-import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.book.Restoration;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.server.configuration.YamlSection;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,14 +2,14 @@ package io.tieline.server.rule;
 
 import static io.tieline.formats.ViewJson.formatName;
 
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.CommandStatus;
-import io.tieline.engine.rule.Inhibit;
-import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleFilter.Selection;
-import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.rule.WildcardStatus;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.CommandStatus;
+import io.tieline.engine.rule.book.Inhibit;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleStatus;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;

@@ -1,9 +1,9 @@
 package io.tieline.server.rule;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Delivery;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Delivery;
 import io.tieline.protocol.link.ViewStatus;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;

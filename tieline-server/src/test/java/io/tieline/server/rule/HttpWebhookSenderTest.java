@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.admin.security.CertificateAuthority;
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Delivery;
-import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.WebhookSender;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Delivery;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.protocol.link.ViewStatus;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;

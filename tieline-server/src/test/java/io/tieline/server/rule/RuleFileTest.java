@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Restoration;
-import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.book.Restoration;
+import io.tieline.engine.rule.book.Rule;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

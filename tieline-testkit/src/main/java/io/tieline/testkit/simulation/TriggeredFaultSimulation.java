@@ -3,7 +3,7 @@ package io.tieline.testkit.simulation;
 import io.tieline.admin.recovery.RecoveryPlan;
 import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
-import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.operation.Backup;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.engine.partition.explain.Explainer;
-import io.tieline.engine.topology.PartitionClient;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.runtime.Endpoint;

@@ -3,7 +3,7 @@ package io.tieline.testkit.history;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.node.Node;
-import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.recording.EventRows;
 import io.tieline.engine.recording.RecordStream;
 import io.tieline.engine.recording.Recording;

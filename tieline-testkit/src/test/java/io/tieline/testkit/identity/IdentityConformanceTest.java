@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;

@@ -11,10 +11,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.entry.EntryType;
+import io.tieline.engine.partition.feed.FeedStatus;
+import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.EntryType;
-import io.tieline.engine.partition.state.FeedStatus;
-import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;

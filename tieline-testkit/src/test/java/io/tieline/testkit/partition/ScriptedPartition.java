@@ -3,7 +3,7 @@ package io.tieline.testkit.partition;
 import io.tieline.api.Application;
 import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.partition.PartitionHost;
-import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.protocol.link.RowTables;
 import io.tieline.raft.Replica;
 import io.tieline.raft.StateMachine;

@@ -9,7 +9,7 @@ import static io.tieline.testkit.partition.ScriptedCluster.createReading;
 import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.engine.partition.state.FeedTable;
+import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;

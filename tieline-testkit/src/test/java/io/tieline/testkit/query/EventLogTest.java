@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.PartitionHost;
-import io.tieline.engine.rule.Restoration;
-import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.book.Restoration;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.timeline.Report;
 import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.engine.topology.PartitionSplitter;

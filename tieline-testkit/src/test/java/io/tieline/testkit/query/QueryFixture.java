@@ -14,7 +14,7 @@ import io.tieline.engine.query.Match.Rank;
 import io.tieline.engine.query.QueryPage;
 import io.tieline.engine.query.QueryRequest;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;

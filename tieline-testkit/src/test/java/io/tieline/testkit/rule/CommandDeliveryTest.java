@@ -3,10 +3,10 @@ package io.tieline.testkit.rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Rule;
-import io.tieline.engine.rule.RuleBook;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleBook;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.OperatorRequest;
-import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
-import io.tieline.engine.rule.RuleStatus;
-import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;

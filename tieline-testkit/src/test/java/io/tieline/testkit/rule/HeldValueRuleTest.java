@@ -3,7 +3,7 @@ package io.tieline.testkit.rule;
 import static io.tieline.testkit.rule.RuleFixture.REGION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.book.Action;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;

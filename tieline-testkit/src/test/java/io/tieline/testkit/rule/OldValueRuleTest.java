@@ -3,7 +3,7 @@ package io.tieline.testkit.rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;

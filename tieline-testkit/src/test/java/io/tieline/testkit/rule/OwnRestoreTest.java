@@ -4,11 +4,11 @@ import static io.tieline.testkit.rule.RuleFixture.REGION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Decision.Cause;
-import io.tieline.engine.rule.Decision.Justification;
-import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Decision.Cause;
+import io.tieline.engine.rule.book.Decision.Justification;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;

@@ -3,11 +3,11 @@ package io.tieline.testkit.rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.OperatorRequest;
-import io.tieline.engine.rule.Restoration;
-import io.tieline.engine.rule.RuleStatus;
-import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Restoration;
+import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

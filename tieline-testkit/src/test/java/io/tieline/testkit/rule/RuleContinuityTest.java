@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Rule;
-import io.tieline.engine.rule.RuleBook;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleBook;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;

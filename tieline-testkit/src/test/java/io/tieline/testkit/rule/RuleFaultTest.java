@@ -2,10 +2,10 @@ package io.tieline.testkit.rule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
-import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.testkit.issue.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;

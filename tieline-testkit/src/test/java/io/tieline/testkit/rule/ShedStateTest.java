@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Decision.Outcome;
-import io.tieline.engine.rule.Delivery;
-import io.tieline.engine.rule.Rule;
-import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Decision.Outcome;
+import io.tieline.engine.rule.book.Delivery;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

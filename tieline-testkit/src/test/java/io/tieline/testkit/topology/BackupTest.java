@@ -4,9 +4,9 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.engine.partition.state.PartitionState;
-import io.tieline.engine.rule.Rule;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;

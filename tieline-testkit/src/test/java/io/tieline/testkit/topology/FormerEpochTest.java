@@ -4,7 +4,7 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ConfirmationWait;

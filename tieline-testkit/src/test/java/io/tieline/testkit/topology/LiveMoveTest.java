@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;

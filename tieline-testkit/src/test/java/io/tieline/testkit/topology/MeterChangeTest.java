@@ -9,7 +9,7 @@ import io.tieline.api.Graph;
 import io.tieline.engine.catalog.placement.SiteDigests;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.MeterChanges;
 import io.tieline.grid.topology.TopologyReader;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewStatus;

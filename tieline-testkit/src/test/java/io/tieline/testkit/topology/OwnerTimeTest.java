@@ -9,7 +9,7 @@ import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.raft.Replica;
 import io.tieline.testkit.runtime.PathConditions;

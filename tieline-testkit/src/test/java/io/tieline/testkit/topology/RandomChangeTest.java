@@ -3,10 +3,10 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.engine.topology.ClusterTopology;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlan;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.ClusterTopology;
+import io.tieline.engine.topology.planning.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.testkit.runtime.SimulatedLoop;

@@ -13,7 +13,7 @@ import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;

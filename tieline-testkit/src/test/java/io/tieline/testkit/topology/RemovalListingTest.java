@@ -9,7 +9,7 @@ import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;

@@ -7,7 +7,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.ingest.EventBuffer;

@@ -5,10 +5,10 @@ import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.RuleAdministration;
-import io.tieline.engine.rule.RuleStatus;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.engine.salvage.SalvageOptions;
 import io.tieline.engine.salvage.SalvageReport;
 import io.tieline.engine.standby.operation.Backup;

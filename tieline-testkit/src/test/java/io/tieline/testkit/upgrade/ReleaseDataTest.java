@@ -5,11 +5,11 @@ import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.protocol.admin.ClusterStatus;

@@ -7,7 +7,7 @@ import io.tieline.api.Graph;
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;

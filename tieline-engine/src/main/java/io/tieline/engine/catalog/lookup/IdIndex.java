@@ -1,6 +1,6 @@
 package io.tieline.engine.catalog.lookup;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;

@@ -1,9 +1,9 @@
 package io.tieline.engine.catalog.lookup;
 
-import io.tieline.engine.catalog.NodeDirectory;
-import io.tieline.engine.catalog.ProofWaiter;
+import io.tieline.engine.catalog.directory.NodeDirectory;
+import io.tieline.engine.catalog.directory.ProofWaiter;
 import io.tieline.engine.partition.PartitionHost;
-import io.tieline.engine.partition.state.ActorKey;
+import io.tieline.engine.partition.identifier.ActorKey;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.LookupCodec;

@@ -2,7 +2,7 @@ package io.tieline.engine.catalog.lookup;
 
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
-import io.tieline.engine.partition.state.ActorKey;
+import io.tieline.engine.partition.identifier.ActorKey;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.cluster.LookupScope;

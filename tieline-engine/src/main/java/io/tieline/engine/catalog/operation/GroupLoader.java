@@ -1,6 +1,6 @@
 package io.tieline.engine.catalog.operation;
 
-import io.tieline.engine.topology.PartitionClient;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.ReplicaStatus;

@@ -1,6 +1,6 @@
 package io.tieline.engine.catalog.operation;
 
-import io.tieline.engine.catalog.StoredSchemas;
+import io.tieline.engine.catalog.directory.StoredSchemas;
 import io.tieline.protocol.admin.AddressChange;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;

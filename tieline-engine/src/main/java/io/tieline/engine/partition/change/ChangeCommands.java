@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.change;
 
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
-import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.WireReader;

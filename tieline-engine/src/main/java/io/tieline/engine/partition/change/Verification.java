@@ -1,6 +1,6 @@
 package io.tieline.engine.partition.change;
 
-import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.runtime.wire.WireWriter;
 
 /**

@@ -1,10 +1,10 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.engine.partition.feed.FeedNames;
+import io.tieline.engine.partition.feed.FeedStatus;
+import io.tieline.engine.partition.feed.FeedTable;
+import io.tieline.engine.partition.feed.FeedTable.Feed;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.FeedNames;
-import io.tieline.engine.partition.state.FeedStatus;
-import io.tieline.engine.partition.state.FeedTable;
-import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;

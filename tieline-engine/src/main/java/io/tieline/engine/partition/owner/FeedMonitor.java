@@ -2,11 +2,11 @@ package io.tieline.engine.partition.owner;
 
 import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.engine.partition.explain.FeedSummary.State;
+import io.tieline.engine.partition.feed.FeedNames;
+import io.tieline.engine.partition.feed.FeedStatus;
+import io.tieline.engine.partition.feed.FeedTable;
+import io.tieline.engine.partition.feed.FeedTable.Feed;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.FeedNames;
-import io.tieline.engine.partition.state.FeedStatus;
-import io.tieline.engine.partition.state.FeedTable;
-import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.engine.partition.state.StatusSweep;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;

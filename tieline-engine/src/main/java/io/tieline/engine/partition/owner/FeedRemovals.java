@@ -1,8 +1,8 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.engine.partition.entry.EntryType;
+import io.tieline.engine.partition.feed.FeedStatus;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.EntryType;
-import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.List;

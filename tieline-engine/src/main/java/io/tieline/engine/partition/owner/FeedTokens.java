@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.engine.partition.state.FeedTable;
-import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.engine.partition.feed.FeedTable;
+import io.tieline.engine.partition.feed.FeedTable.Feed;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.link.Proof;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.tieline.engine.partition.owner;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeStatus;
-import io.tieline.engine.partition.state.ChangeState;
-import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.entry.EntryType;
+import io.tieline.engine.partition.replica.ChangeState;
 import io.tieline.engine.partition.state.InputCodec;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.runtime.wire.WireWriter;

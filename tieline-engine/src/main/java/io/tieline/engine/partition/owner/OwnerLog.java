@@ -1,6 +1,6 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;

@@ -2,13 +2,13 @@ package io.tieline.engine.partition.owner;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.PartitionHistory;
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.FeedSummary;
+import io.tieline.engine.partition.feed.FeedStatus;
+import io.tieline.engine.partition.feed.FeedTable;
+import io.tieline.engine.partition.replica.ChangeState;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.ChangeState;
-import io.tieline.engine.partition.state.EntryType;
-import io.tieline.engine.partition.state.FeedStatus;
-import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.engine.partition.state.StatusSweep;
 import io.tieline.protocol.cluster.EditVersions;

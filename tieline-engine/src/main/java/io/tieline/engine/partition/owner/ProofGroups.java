@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;

@@ -1,8 +1,8 @@
 package io.tieline.engine.partition.owner;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.state.ActorGraph;
-import io.tieline.engine.partition.state.EntryType;
 import io.tieline.engine.partition.state.Partial;
 import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.engine.partition.state.ViewTable;

@@ -4,6 +4,10 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
 import io.tieline.api.Input;
 import io.tieline.api.ReportIntervals;
+import io.tieline.engine.partition.entry.EntryType;
+import io.tieline.engine.partition.feed.FeedStatus;
+import io.tieline.engine.partition.feed.FeedTable;
+import io.tieline.engine.partition.identifier.ActorKey;
 import io.tieline.engine.recording.Recording;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
@@ -25,18 +29,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ActorGraph {
   /** The format version that is written. Version 1, of release 0.1.0, is also read. */
-  static final int SNAPSHOT_VERSION = 4;
+  public static final int SNAPSHOT_VERSION = 4;
 
   /** Silence is evaluated whenever the owner time enters a new interval of this length. */
   private static final long SILENCE_RESOLUTION_MS = 100;
 
-  final ActorTypes types;
+  public final ActorTypes types;
   final ViewEvaluator evaluator;
   final SourceStatuses statuses;
   GraphObserver observer = GraphObserver.NONE;
 
   /** The index of the last entry that may have changed an actor. */
-  long appliedIndex;
+  public long appliedIndex;
 
   private final ClusterSettings settings;
   private final SourceTable sources;
@@ -89,7 +93,7 @@ public final class ActorGraph {
   }
 
   /** Builds the graph that {@link DefinitionCodec} describes, at the log index {@code index}. */
-  static ActorGraph create(
+  public static ActorGraph create(
       Function<ClusterSettings, ActorTypes> typeFactory,
       WireReader definition,
       long topologyVersion,
@@ -146,7 +150,7 @@ public final class ActorGraph {
     return sources.getCount() - sources.tombstoneCount;
   }
 
-  long getVersion(long index) {
+  public long getVersion(long index) {
     return index + versionOffset;
   }
 
@@ -234,7 +238,7 @@ public final class ActorGraph {
     return types.isSource(typeIndex);
   }
 
-  boolean isSource(ActorAddress actor) {
+  public boolean isSource(ActorAddress actor) {
     return types.isSource(settings.findTypeIndex(actor.type()));
   }
 
@@ -253,7 +257,7 @@ public final class ActorGraph {
         : views.findOwnedView(new ActorAddress(types.getSchema(typeIndex).name(), key.getId()));
   }
 
-  int findHandle(ActorAddress address) {
+  public int findHandle(ActorAddress address) {
     return findHandle(settings.findTypeIndex(address.type()), address.id());
   }
 
@@ -314,7 +318,7 @@ public final class ActorGraph {
   }
 
   /** Starts a history at the log index {@code index}. */
-  void startHistory(long index, long historyId, VersionJump jump) {
+  public void startHistory(long index, long historyId, VersionJump jump) {
     if (!HeldVersion.sharesLineage(history.getId(), historyId)) {
       feeds.rejoinAllFeeds();
       sources.recording.startLineage(historyId);
@@ -324,7 +328,7 @@ public final class ActorGraph {
   }
 
   /** Makes the version of the log index {@code index} at least {@code minimumVersion}. */
-  void raiseVersion(long index, long minimumVersion) {
+  public void raiseVersion(long index, long minimumVersion) {
     versionOffset = Math.max(versionOffset, minimumVersion - index);
   }
 
@@ -345,7 +349,7 @@ public final class ActorGraph {
   }
 
   /** Applies an entry of the owner, from the time in its header on. */
-  void applyEntry(EntryType type, long index, WireReader input) {
+  public void applyEntry(EntryType type, long index, WireReader input) {
     long version = index + versionOffset;
     long previousTimeMs = timeMs;
     appliedIndex = index;
@@ -397,7 +401,7 @@ public final class ActorGraph {
    * Continues from a snapshot that another version of the application may have written. Aggregates
    * are recomputed, because this version could retract other contributions than that one added.
    */
-  void adaptRows() {
+  public void adaptRows() {
     for (int handle = 0; handle < sources.getCount(); handle++) {
       sources.initializeFields(
           handle, types.getLoggedSchema(sources.getTypeIndex(handle)).fields().size());
@@ -408,7 +412,7 @@ public final class ActorGraph {
   /**
    * Returns a copy whose types were created for {@code newSettings}, and have computed every view.
    */
-  ActorGraph withSettings(
+  public ActorGraph withSettings(
       Function<ClusterSettings, ActorTypes> typeFactory, ClusterSettings newSettings, long index) {
     boolean changesSchemas = !newSettings.schemas().equals(settings.schemas());
     if (changesSchemas) {
@@ -431,12 +435,12 @@ public final class ActorGraph {
     return graph;
   }
 
-  void advanceTime(long newTimeMs, long newWallClockMs, long index) {
+  public void advanceTime(long newTimeMs, long newWallClockMs, long index) {
     setClocks(newTimeMs, newWallClockMs);
     statuses.markSilentSources(timeMs, getVersion(index));
   }
 
-  void writeSnapshot(WireWriter output) {
+  public void writeSnapshot(WireWriter output) {
     publishViews();
     writeActors(MapCodec.writeSettings(output, settings));
   }
@@ -451,7 +455,7 @@ public final class ActorGraph {
   }
 
   /** The result takes the memory of {@code replaced}, which becomes invalid. */
-  static ActorGraph restoreSnapshot(
+  public static ActorGraph restoreSnapshot(
       Function<ClusterSettings, ActorTypes> typeFactory,
       long index,
       WireReader input,

@@ -6,7 +6,7 @@ import io.tieline.engine.identity.ArrivalClock;
 import io.tieline.engine.identity.SourceIdentities;
 import io.tieline.engine.migration.LegacyExport;
 import io.tieline.engine.migration.LegacySources;
-import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.engine.partition.feed.FeedTable.Feed;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * What moves with an actor: a view's fields, or a source's fields, identity and feed. Owner times
  * differ between partitions, so they are encoded as ages.
  */
-final class ActorState {
+public final class ActorState {
   private static final long FLAG_MASK =
       SourceTable.SILENT | SourceTable.NOT_CURRENT | SourceTable.REPORTING;
   private static final int FLAG_SHIFT = Long.numberOfTrailingZeros(FLAG_MASK);
@@ -32,7 +32,7 @@ final class ActorState {
   /** In that byte: {@link #recorded} follows the time of the feed's proof. */
   private static final int HAS_RECORDED = 0x20;
 
-  final ActorAddress address;
+  public final ActorAddress address;
 
   /** The conditions that the actor is in; see {@link RecordedActors}. */
   byte[] recorded = new byte[0];
@@ -58,7 +58,7 @@ final class ActorState {
   String feedName = "";
   private boolean feedLost;
   private long feedProofWallClockMs;
-  HistoryReference history = HistoryReference.EMPTY;
+  public HistoryReference history = HistoryReference.EMPTY;
   private long additionStamp;
 
   private ActorState(ActorAddress address) {
@@ -66,7 +66,7 @@ final class ActorState {
   }
 
   /** Copies the state of an actor that {@code graph} owns. */
-  static ActorState export(ActorGraph graph, int partitionId, ActorAddress address) {
+  public static ActorState export(ActorGraph graph, int partitionId, ActorAddress address) {
     ActorState state = new ActorState(address);
     state.version = graph.getNewestVersion();
     int handle = graph.findHandle(address);
@@ -98,7 +98,7 @@ final class ActorState {
   }
 
   /** Returns the length of {@link #values} for each type of {@code graph}. */
-  static List<Integer> listValueCounts(ActorGraph graph) {
+  public static List<Integer> listValueCounts(ActorGraph graph) {
     return IntStream.range(0, graph.getSettings().schemas().size())
         .mapToObj(typeIndex -> getValueCount(graph, typeIndex))
         .toList();
@@ -168,7 +168,7 @@ final class ActorState {
         handle, SourceStatuses.createActiveStatus(feed) | SourceTable.FROZEN | flags);
   }
 
-  void write(WireWriter output, long timeMs) {
+  public void write(WireWriter output, long timeMs) {
     MapCodec.writeAddress(output, address).writeVarLong(version).writeVarLong(values.length);
     for (long value : values) {
       output.writeSignedVarLong(value);
@@ -190,7 +190,7 @@ final class ActorState {
     }
   }
 
-  static ActorState read(WireReader input, long timeMs) {
+  public static ActorState read(WireReader input, long timeMs) {
     ActorState state = new ActorState(MapCodec.readAddress(input));
     state.version = input.readVarLong();
     state.values = new long[input.readCount()];

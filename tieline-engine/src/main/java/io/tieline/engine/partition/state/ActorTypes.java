@@ -16,7 +16,7 @@ import java.util.Objects;
  * The types of this node's application, by type index. They can have more fields than the logged
  * schemas, and differ in a logged setting, until their version is activated.
  */
-final class ActorTypes {
+public final class ActorTypes {
   private static final int MAX_TYPE_COUNT = 256;
 
   private final List<ActorType> types;
@@ -35,7 +35,7 @@ final class ActorTypes {
    * @throws IllegalStateException if this node's application is not the cluster's, or lacks a
    *     logged type or field
    */
-  ActorTypes(
+  public ActorTypes(
       Application application, ClusterSettings settings, Map<String, String> fallbackSettings) {
     if (!application.getName().equals(settings.application())) {
       throw new IllegalStateException(
@@ -108,7 +108,7 @@ final class ActorTypes {
     return Objects.requireNonNull(getSchema(sourceTypeIndex).events()).fields().size();
   }
 
-  boolean matchesLoggedSettings() {
+  public boolean matchesLoggedSettings() {
     return matchesLoggedSettings;
   }
 

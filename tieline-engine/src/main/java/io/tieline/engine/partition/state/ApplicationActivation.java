@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.raft.Discontinuity;
@@ -28,7 +29,7 @@ public record ApplicationActivation(
     return formerSettings.write(discontinuity.write(output)).toByteArray();
   }
 
-  static ApplicationActivation read(WireReader input) {
+  public static ApplicationActivation read(WireReader input) {
     return new ApplicationActivation(
         input.readString(),
         MapCodec.readSettings(input),

@@ -11,18 +11,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EditPreparation {
   /** {@code editor} is null for an edit in place. */
-  record Result(PartitionEdit edit, @Nullable GraphEditor editor) {}
+  public record Result(PartitionEdit edit, @Nullable GraphEditor editor) {}
 
   private final ActorGraph graph;
   private final byte[] editBytes;
   private volatile @Nullable Result result;
 
-  EditPreparation(ActorGraph graph, byte[] editBytes) {
+  public EditPreparation(ActorGraph graph, byte[] editBytes) {
     this.graph = graph;
     this.editBytes = editBytes;
   }
 
-  boolean isFor(ActorGraph currentGraph, byte[] currentBytes) {
+  public boolean isFor(ActorGraph currentGraph, byte[] currentBytes) {
     return graph == currentGraph && editBytes == currentBytes;
   }
 
@@ -36,7 +36,7 @@ public final class EditPreparation {
   }
 
   /** Throws {@link IllegalArgumentException} if the edit does not fit the graph. */
-  Result getResult() {
+  public Result getResult() {
     Result known = result;
     if (known == null) {
       known = computeResult();

@@ -17,7 +17,7 @@ public final class FailureGuard {
   }
 
   /** {@code executor} must run each task synchronously. */
-  FailureGuard(Consumer<Throwable> listener, Consumer<Runnable> executor) {
+  public FailureGuard(Consumer<Throwable> listener, Consumer<Runnable> executor) {
     this.listener = listener;
     this.executor = executor;
   }
@@ -45,7 +45,7 @@ public final class FailureGuard {
     }
   }
 
-  void clearFailure() {
+  public void clearFailure() {
     failure = null;
   }
 }

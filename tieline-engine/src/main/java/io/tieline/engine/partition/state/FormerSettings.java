@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** The application settings with which a partition's former versions last ran, newest first. */
 public record FormerSettings(List<Entry> entries) {
-  static final FormerSettings EMPTY = new FormerSettings(List.of());
+  public static final FormerSettings EMPTY = new FormerSettings(List.of());
 
   private static final int MAX_ENTRY_COUNT = 8;
 
@@ -33,7 +33,7 @@ public record FormerSettings(List<Entry> entries) {
         .findFirst();
   }
 
-  WireWriter write(WireWriter output) {
+  public WireWriter write(WireWriter output) {
     return output.writeList(
         entries,
         (writer, entry) ->
@@ -42,7 +42,7 @@ public record FormerSettings(List<Entry> entries) {
   }
 
   /** The data of disk format 2 ends before this list. */
-  static FormerSettings read(WireReader input) {
+  public static FormerSettings read(WireReader input) {
     return input.hasRemaining()
         ? new FormerSettings(
             input.readList(reader ->

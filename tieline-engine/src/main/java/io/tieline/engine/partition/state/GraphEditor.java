@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@link ViewTable} over the same sources, so view indexes change and handles do not. A view that
  * links only sources, and keeps them, keeps its row, so those sources are not read.
  */
-final class GraphEditor {
+public final class GraphEditor {
   private final ActorGraph graph;
   private final PartitionEdit edit;
   private final ViewTable views;
@@ -94,7 +94,7 @@ final class GraphEditor {
   }
 
   /** Applies the validated edit at the log index {@code index}. The old graph becomes invalid. */
-  ActorGraph applyEdit(Map<ActorAddress, ActorState> imports, long index) {
+  public ActorGraph applyEdit(Map<ActorAddress, ActorState> imports, long index) {
     // A view that leaves becomes a remote input, whose row is the base of later differences.
     // It must be the same on every replica, however recently each has published.
     graph.publishViews();

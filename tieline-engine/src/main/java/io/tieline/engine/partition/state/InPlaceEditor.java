@@ -14,14 +14,14 @@ import org.agrona.collections.IntArrayList;
  * Applies a {@link PartitionEdit} that keeps all views and links. View indexes stay valid, so the
  * owner keeps serving, and only the views whose sources or parameters change are recomputed.
  */
-final class InPlaceEditor {
+public final class InPlaceEditor {
   private final ActorGraph graph;
   private final PartitionEdit edit;
   private final SourceTable sources;
   private final ViewTable views;
   private final BitSet changedViews = new BitSet();
 
-  InPlaceEditor(ActorGraph graph, PartitionEdit edit) {
+  public InPlaceEditor(ActorGraph graph, PartitionEdit edit) {
     this.graph = graph;
     this.edit = edit;
     sources = graph.getSources();
@@ -47,7 +47,7 @@ final class InPlaceEditor {
   }
 
   /** Applies the validated edit at the log index {@code index}. */
-  void applyEdit(Map<ActorAddress, ActorState> imports, long index) {
+  public void applyEdit(Map<ActorAddress, ActorState> imports, long index) {
     graph.appliedIndex = index;
     graph.publishViews();
     long version = graph.getVersion(index);

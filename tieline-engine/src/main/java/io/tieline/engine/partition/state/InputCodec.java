@@ -7,7 +7,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 
 /**
- * The records of an {@link EntryType#INPUTS} entry. A row is coded as differences from the previous
+ * The records of an {@code EntryType.INPUTS} entry. A row is coded as differences from the previous
  * one. The owner therefore passes a {@linkplain Partial#createCopy copy} of the partial, which each
  * record changes as it is written.
  */

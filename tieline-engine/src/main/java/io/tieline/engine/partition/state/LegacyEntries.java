@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.engine.identity.EntryReplay;
 import io.tieline.engine.migration.LegacyBatch;
 import io.tieline.engine.migration.LegacyReplay;
+import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.protocol.ingest.EventBatchReader;
 import java.util.BitSet;
 import java.util.Objects;

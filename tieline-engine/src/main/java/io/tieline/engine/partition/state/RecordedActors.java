@@ -70,7 +70,7 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
   }
 
   /** Call this before the edit is applied. The conditions of a removed actor end. */
-  void recordEdit(PartitionEdit edit, long topologyVersion) {
+  public void recordEdit(PartitionEdit edit, long topologyVersion) {
     Recording recording = graph.getRecording();
     for (Move departure : edit.departures()) {
       ActorAddress actor = departure.address();
@@ -94,7 +94,7 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
    *
    * @param recovered whether the states may come from an archive, and lack the events until now
    */
-  void importArrivals(Collection<ActorState> states, boolean recovered) {
+  public void importArrivals(Collection<ActorState> states, boolean recovered) {
     for (boolean importsSources : new boolean[] {false, true}) {
       for (ActorState state : states) {
         if ((recovered || state.recorded.length > 0) && isSource(state.address) == importsSources) {

@@ -22,7 +22,7 @@ public final class SourceAdditions {
   private static final long LOWER_BOUND_FLAG = 1;
 
   /** Whether the edit that is being applied was activated in disk format 4 or later. */
-  boolean stampsEdit;
+  public boolean stampsEdit;
 
   /** By handle. A handle beyond the array has the stamp 0. */
   private long[] stamps = new long[0];

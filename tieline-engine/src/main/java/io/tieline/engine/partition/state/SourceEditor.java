@@ -5,6 +5,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.engine.partition.feed.FeedTable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What a topology change does to single sources. A removed source keeps its handle as a tombstone,
  * which only the same id can take again.
  */
-final class SourceEditor {
+public final class SourceEditor {
   private static final int MAX_RESERVED_HANDLE_COUNT = 1 << 22;
 
   private SourceEditor() {}
@@ -69,7 +70,7 @@ final class SourceEditor {
   }
 
   /** Returns the actors whose state a reconciliation discards. */
-  static List<ActorAddress> listObsoleteActors(ActorGraph graph, PartitionEdit edit) {
+  public static List<ActorAddress> listObsoleteActors(ActorGraph graph, PartitionEdit edit) {
     return Stream.concat(
             edit.departures().stream()
                 .filter(move -> move.peerId() == Move.REMOVED)
@@ -95,7 +96,7 @@ final class SourceEditor {
    *
    * @param startsTransit false for a command of release 0.1.0, which had no transit feeds
    */
-  static void freezeSources(
+  public static void freezeSources(
       ActorGraph graph, List<ActorAddress> movingActors, boolean startsTransit) {
     IntConsumer freezer =
         handle -> {
@@ -118,7 +119,7 @@ final class SourceEditor {
   }
 
   /** Holds those of {@code sources} that {@code graph} owns, until each reports. */
-  static void holdSources(ActorGraph graph, List<ActorAddress> sources) {
+  public static void holdSources(ActorGraph graph, List<ActorAddress> sources) {
     for (ActorAddress source : sources) {
       int handle = graph.findHandle(source);
       if (handle >= 0 && graph.getViews().findOwnedView(source) < 0) {
@@ -128,7 +129,7 @@ final class SourceEditor {
   }
 
   /** Lets every frozen source accept events again, except those in {@code excludedActors}. */
-  static void releaseSources(ActorGraph graph, Set<ActorAddress> excludedActors) {
+  public static void releaseSources(ActorGraph graph, Set<ActorAddress> excludedActors) {
     SourceTable sources = graph.getSources();
     for (int handle = 0; handle < sources.getCount(); handle++) {
       if ((sources.getMetadata(handle) & (SourceTable.FROZEN | SourceTable.REMOVED))
@@ -146,7 +147,7 @@ final class SourceEditor {
   /**
    * Adds tombstones up to {@code count}, so that no added source gets a handle that a lost one had.
    */
-  static void reserveHandles(ActorGraph graph, int count) {
+  public static void reserveHandles(ActorGraph graph, int count) {
     SourceTable sources = graph.getSources();
     for (int number = sources.getCount(); sources.getCount() < count; number++) {
       String type =

@@ -8,6 +8,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.Input;
 import io.tieline.api.MutableRow;
 import io.tieline.api.SourceType;
+import io.tieline.engine.partition.feed.FeedTable;
 import java.util.Objects;
 
 /**

@@ -6,7 +6,9 @@ import static io.tieline.engine.partition.state.SourceTable.REPORTING;
 import static io.tieline.engine.partition.state.SourceTable.SILENT;
 import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
 
-import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.engine.partition.feed.FeedStatus;
+import io.tieline.engine.partition.feed.FeedTable;
+import io.tieline.engine.partition.feed.FeedTable.Feed;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.runtime.wire.WireReader;
 import java.util.Arrays;
@@ -184,7 +186,7 @@ final class SourceStatuses {
         : Long.MAX_VALUE;
   }
 
-  /** Applies the records of a {@link EntryType#TICK} entry. */
+  /** Applies the records of a {@code EntryType.TICK} entry. */
   void applyFeedStatuses(WireReader input, long version) {
     while (input.hasRemaining()) {
       String key = input.readString();

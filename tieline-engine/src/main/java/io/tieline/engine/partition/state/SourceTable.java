@@ -7,6 +7,10 @@ import io.tieline.engine.identity.SourceIdentities;
 import io.tieline.engine.identity.Verdict;
 import io.tieline.engine.migration.LegacySnapshot;
 import io.tieline.engine.migration.LegacySources;
+import io.tieline.engine.partition.identifier.ActorKey;
+import io.tieline.engine.partition.identifier.SourceIds;
+import io.tieline.engine.partition.snapshot.RowCodec;
+import io.tieline.engine.partition.snapshot.SnapshotRows;
 import io.tieline.engine.recording.Recording;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -256,7 +260,7 @@ public final class SourceTable {
     return (getMetadata(handle) & SILENT) != 0;
   }
 
-  /** Returns the feed that wrote the last current event, or {@link FeedTable#NO_FEED}. */
+  /** Returns the feed that wrote the last current event, or {@code FeedTable.NO_FEED}. */
   public int getFeedId(int handle) {
     return extractFeedId(getMetadata(handle));
   }
@@ -328,7 +332,7 @@ public final class SourceTable {
     return handle;
   }
 
-  KeyBounds getKeyBounds(int handle) {
+  public KeyBounds getKeyBounds(int handle) {
     return identities.getKeyBounds(handle);
   }
 
@@ -361,7 +365,7 @@ public final class SourceTable {
     rows[handle * stride + METADATA] &= ~FROZEN;
   }
 
-  void ensureCapacity(int sourceCount) {
+  public void ensureCapacity(int sourceCount) {
     int capacity = rows.length / stride;
     if (sourceCount > capacity) {
       capacity = Math.max(sourceCount, capacity + capacity / 8);

@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.engine.migration.LegacySources;
 import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.partition.feed.FeedNames;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** The states of the actors that a partition's next edit adds. */
-final class StagedImports {
+public final class StagedImports {
   private final Map<ActorAddress, ActorState> imports = new LinkedHashMap<>();
   private final Set<String> importedFeedNames = new HashSet<>();
 
@@ -30,7 +31,7 @@ final class StagedImports {
    * Stages the states in {@code input}, which were exported at the owner time {@code timeMs}, or
    * throws and changes nothing.
    */
-  void stageStates(WireReader input, long timeMs, ActorGraph graph, PartitionEdit edit) {
+  public void stageStates(WireReader input, long timeMs, ActorGraph graph, PartitionEdit edit) {
     if (arrivals.isEmpty()) {
       arrivals = edit.listArrivingActors();
     }
@@ -54,7 +55,7 @@ final class StagedImports {
   }
 
   /** Decodes {@link EditRecovery#states}, or throws if {@code graph} cannot import one. */
-  static List<ActorState> readArchivedStates(EditRecovery recovery, ActorGraph graph) {
+  public static List<ActorState> readArchivedStates(EditRecovery recovery, ActorGraph graph) {
     return recovery.states().stream()
         .flatMap(bytes ->
             readStates(
@@ -76,19 +77,19 @@ final class StagedImports {
     importedFeedNames.addAll(FeedNames.listOrphanNames(state.feedName));
   }
 
-  int getCount() {
+  public int getCount() {
     return imports.size();
   }
 
-  boolean containsAll(List<ActorAddress> actors) {
+  public boolean containsAll(List<ActorAddress> actors) {
     return imports.keySet().containsAll(actors);
   }
 
-  boolean containsFeedName(String name) {
+  public boolean containsFeedName(String name) {
     return importedFeedNames.contains(name);
   }
 
-  long getMinimumVersion(long importMargin) {
+  public long getMinimumVersion(long importMargin) {
     return imports.values().stream()
         .mapToLong(state -> state.version + importMargin)
         .max()
@@ -99,7 +100,7 @@ final class StagedImports {
    * Removes and returns the states for the activation of {@code edit}. An actor that no partition
    * could export gets the state of its last move, and is held until it reports.
    */
-  Map<ActorAddress, ActorState> takeStates(ActorGraph graph, PartitionEdit edit) {
+  public Map<ActorAddress, ActorState> takeStates(ActorGraph graph, PartitionEdit edit) {
     Map<ActorAddress, ActorState> states = new HashMap<>();
     EditRecovery recovery = edit.recovery();
     if (recovery != null) {
@@ -119,22 +120,22 @@ final class StagedImports {
     return states;
   }
 
-  void retainImports() {
+  public void retainImports() {
     retainedStates.putAll(imports);
   }
 
-  void discardImports() {
+  public void discardImports() {
     arrivals = Set.of();
     imports.clear();
     importedFeedNames.clear();
   }
 
-  void writeSnapshot(WireWriter output) {
+  public void writeSnapshot(WireWriter output) {
     output.writeList(imports.values(), (writer, state) -> state.write(writer, 0));
     output.writeList(retainedStates.values(), (writer, state) -> state.write(writer, 0));
   }
 
-  void restoreSnapshot(WireReader input, int formatVersion) {
+  public void restoreSnapshot(WireReader input, int formatVersion) {
     discardImports();
     retainedStates.clear();
     input.readList(reader -> ActorState.read(reader, 0)).forEach(this::addImport);

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.engine.partition.feed.FeedStatus;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 

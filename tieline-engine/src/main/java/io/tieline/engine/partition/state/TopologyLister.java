@@ -10,14 +10,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Describes the views of a partition to the planner of a topology change. */
-final class TopologyLister {
+public final class TopologyLister {
   /** Describing a view takes as long as this many sources. */
-  static final int VIEW_WEIGHT = 8;
+  public static final int VIEW_WEIGHT = 8;
 
   private TopologyLister() {}
 
   /** Lists the views from {@code firstView} on, until they have {@code maxWeight} ids and links. */
-  static List<ViewEntry> listViews(
+  public static List<ViewEntry> listViews(
       ActorGraph graph, TopologyQuery query, int firstView, int maxWeight) {
     List<ViewEntry> entries = new ArrayList<>();
     int weight = 0;
@@ -35,7 +35,7 @@ final class TopologyLister {
    * actors}, with the links between those. A view lists its sources among {@code actors} and one
    * more if it has any, which shows that no change of {@code actors} leaves it empty.
    */
-  static List<ViewEntry> listAncestors(ActorGraph graph, List<ActorAddress> actors) {
+  public static List<ViewEntry> listAncestors(ActorGraph graph, List<ActorAddress> actors) {
     ViewTable views = graph.getViews();
     TreeMap<Integer, List<Integer>> handlesByView = new TreeMap<>();
     for (ActorAddress actor : actors) {

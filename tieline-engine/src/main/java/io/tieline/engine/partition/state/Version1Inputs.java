@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 
-/** Applies an {@link EntryType#INPUTS_V1} entry, which changes the rows of single remote inputs. */
+/** Applies an {@code EntryType.INPUTS_V1} entry, which changes the rows of single remote inputs. */
 final class Version1Inputs {
   /** {@link RowLayout#FIRST_FIELD} in the rows of format version 1. */
   private static final int FIRST_FIELD = 2;

@@ -59,20 +59,20 @@ public final class VersionHistory {
   }
 
   /** Returns whether some actor's version may be too low to replace {@code held}. */
-  boolean conflictsWith(HeldVersion held) {
+  public boolean conflictsWith(HeldVersion held) {
     return held.historyId() != id
         && held.version() >= firstVersion
         && held.version() <= VersionJump.MAX_JUMP_BASE;
   }
 
   /** Returns whether {@code held} shows a loss of committed entries that is not yet recorded. */
-  boolean revealsLoss(HeldVersion held) {
+  public boolean revealsLoss(HeldVersion held) {
     return !held.moved()
         && held.historyId() != id
         && held.version() > lastVersions.getOrDefault(held.historyId(), listedSinceVersion - 1);
   }
 
-  void recordLoss(HeldVersion held, long wallClockMs) {
+  public void recordLoss(HeldVersion held, long wallClockMs) {
     addFormerHistory(held.historyId(), Long.MAX_VALUE);
     recordLoss(wallClockMs);
   }
@@ -82,12 +82,12 @@ public final class VersionHistory {
     lossWallClockMs = Math.max(1, wallClockMs);
   }
 
-  void acknowledgeLoss() {
+  public void acknowledgeLoss() {
     lossWallClockMs = 0;
   }
 
   /** Stops the detection of losses below the current history, which an operator has accepted. */
-  void forgetFormerHistories() {
+  public void forgetFormerHistories() {
     lastVersions.clear();
     listedSinceVersion = firstVersion;
   }

@@ -9,17 +9,17 @@ import io.tieline.raft.Discontinuity;
  *
  * @param deferredVersion a version that a later jump must exceed, if {@code firstVersion} is lower
  */
-record VersionJump(long firstVersion, long deferredVersion) {
+public record VersionJump(long firstVersion, long deferredVersion) {
   /** The least jump without a usable clock. It covers the loss of this many entries. */
   static final long MIN_JUMP = 1L << 20;
 
   /**
    * The part of {@link PartitionEdit#VERSION_MARGIN} that is never deferred: 250 ms of the clock.
    */
-  static final long INITIAL_IMPORT_MARGIN = 1L << 18;
+  public static final long INITIAL_IMPORT_MARGIN = 1L << 18;
 
   /** No jump goes above a higher version, which keeps versions exact as JSON numbers. */
-  static final long MAX_JUMP_BASE = (1L << 53) - (1L << 48);
+  public static final long MAX_JUMP_BASE = (1L << 53) - (1L << 48);
 
   /** Replaces {@link #MIN_JUMP} if a deferred jump follows. */
   private static final long PROVISIONAL_JUMP = 1L << 14;
@@ -31,7 +31,7 @@ record VersionJump(long firstVersion, long deferredVersion) {
   private static final long CLOCK_FLOOR_OFFSET = PartitionEdit.VERSION_MARGIN << 20;
 
   /** Returns the jump above {@code knownVersion} and above any versions that were lost. */
-  static VersionJump createAbove(long knownVersion, Discontinuity discontinuity) {
+  public static VersionJump createAbove(long knownVersion, Discontinuity discontinuity) {
     return new VersionJump(
         chooseFirstVersion(knownVersion, getClockFloor(discontinuity), MIN_JUMP, discontinuity), 0);
   }
@@ -40,7 +40,7 @@ record VersionJump(long firstVersion, long deferredVersion) {
    * Defers {@link #createAbove}, for a partition that still publishes an exported actor and must
    * stay below the actor's new owner.
    */
-  static VersionJump createDuringExport(long knownVersion, Discontinuity discontinuity) {
+  public static VersionJump createDuringExport(long knownVersion, Discontinuity discontinuity) {
     boolean hasFullMargin =
         isDue(knownVersion + PartitionEdit.VERSION_MARGIN, discontinuity.wallClockMs());
     return new VersionJump(
@@ -50,7 +50,7 @@ record VersionJump(long firstVersion, long deferredVersion) {
   }
 
   /** Returns the jump above {@code knownVersion} now, and above {@code marginVersion} when due. */
-  static VersionJump createWithMargin(
+  public static VersionJump createWithMargin(
       long knownVersion, long marginVersion, Discontinuity discontinuity) {
     return isDue(marginVersion, discontinuity.wallClockMs())
         ? createAbove(Math.max(knownVersion, marginVersion), discontinuity)
@@ -61,7 +61,7 @@ record VersionJump(long firstVersion, long deferredVersion) {
   }
 
   /** Repeats a jump of disk format 2, so that a replayed log agrees with the snapshots. */
-  static VersionJump createForFormat2(
+  public static VersionJump createForFormat2(
       long knownVersion, Discontinuity discontinuity, long topologyVersion, boolean exporting) {
     long clockFloor =
         discontinuity.getClockFloor() + PartitionEdit.VERSION_MARGIN * topologyVersion;
@@ -75,7 +75,7 @@ record VersionJump(long firstVersion, long deferredVersion) {
   }
 
   /** Returns whether the clock floor has passed {@code deferredVersion}, or is too far below it. */
-  static boolean isDue(long deferredVersion, long wallClockMs) {
+  public static boolean isDue(long deferredVersion, long wallClockMs) {
     long lead = deferredVersion - Discontinuity.getClockFloor(wallClockMs) - CLOCK_FLOOR_OFFSET;
     return lead < 0 || lead > MAX_DEFERRED_LEAD;
   }

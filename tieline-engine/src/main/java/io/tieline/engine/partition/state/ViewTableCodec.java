@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.engine.partition.snapshot.RowCodec;
+import io.tieline.engine.partition.snapshot.SnapshotRows;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.BitSet;

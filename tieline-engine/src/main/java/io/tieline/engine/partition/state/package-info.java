@@ -1,5 +1,5 @@
 /**
- * A partition's replicated state, and the log entries that change it. Every replica runs this code,
- * and equal logs give equal snapshots.
+ * A partition's graph: the tables of its sources and views, and the code that applies events and
+ * edits to them. It is deterministic, because every replica runs it.
  */
 package io.tieline.engine.partition.state;

@@ -1,11 +1,11 @@
 package io.tieline.engine.standby.operation;
 
-import io.tieline.engine.catalog.StoredSchemas;
+import io.tieline.engine.catalog.directory.StoredSchemas;
 import io.tieline.engine.history.HistoryLease;
-import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
-import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.rule.WildcardStatus;
+import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
 import io.tieline.protocol.admin.AdminClient;

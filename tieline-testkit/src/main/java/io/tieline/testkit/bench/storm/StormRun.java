@@ -7,7 +7,7 @@ import io.tieline.devtools.load.Shard;
 import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.process.Polling;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.protocol.cluster.ClusterMap;

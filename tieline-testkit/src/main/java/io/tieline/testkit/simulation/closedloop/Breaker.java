@@ -1,9 +1,9 @@
 package io.tieline.testkit.simulation.closedloop;
 
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.WebhookSender;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Delivery;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.HashSet;

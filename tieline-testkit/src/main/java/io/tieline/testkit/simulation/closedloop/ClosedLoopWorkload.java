@@ -1,13 +1,13 @@
 package io.tieline.testkit.simulation.closedloop;
 
 import io.tieline.api.Graph;
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.CommandStatus;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Delivery;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleFilter;
 import io.tieline.engine.rule.RuleFilter.Selection;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.CommandStatus;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Delivery;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;

@@ -1,11 +1,11 @@
 package io.tieline.testkit.simulation.closedloop;
 
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Inhibit;
 import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleOperations;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Inhibit;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.runtime.SimulatedWorld;

@@ -2,14 +2,14 @@ package io.tieline.testkit.simulation.closedloop;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
-import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.OperatorRequest;
-import io.tieline.engine.rule.Restoration;
-import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleOperations;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Restoration;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.runtime.SimulatedWorld;

@@ -3,7 +3,7 @@ package io.tieline.testkit.simulation.cluster;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.catalog.operation.ClusterDefinition;
 import io.tieline.engine.catalog.operation.ClusterInitializer;
 import io.tieline.engine.catalog.placement.PlacementLimits;

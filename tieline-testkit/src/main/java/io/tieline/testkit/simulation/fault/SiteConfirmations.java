@@ -1,6 +1,6 @@
 package io.tieline.testkit.simulation.fault;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;

@@ -1,10 +1,10 @@
 package io.tieline.testkit.simulation.fault;
 
 import io.tieline.api.ViewDefinition;
-import io.tieline.engine.topology.ClusterTopology;
 import io.tieline.engine.topology.TopologyEditor;
-import io.tieline.engine.topology.TopologyPlan;
-import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.engine.topology.planning.ClusterTopology;
+import io.tieline.engine.topology.planning.TopologyPlan;
+import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;

@@ -3,7 +3,7 @@ package io.tieline.testkit.simulation.groundtruth;
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
 import io.tieline.engine.query.StoredReading;
-import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.simulation.oracle.Disruptions;

@@ -1,8 +1,8 @@
 package io.tieline.testkit.simulation.groundtruth;
 
-import io.tieline.engine.rule.Action;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.oracle.Disruptions;

@@ -1,6 +1,6 @@
 package io.tieline.testkit.simulation.oracle;
 
-import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.book.Decision;
 import io.tieline.protocol.link.ViewStatus;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,6 +1,6 @@
 package io.tieline.testkit.simulation.oracle;
 
-import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.salvage.SalvageOptions;
 import io.tieline.engine.salvage.SalvageReport;
 import io.tieline.runtime.disk.FileOperations;

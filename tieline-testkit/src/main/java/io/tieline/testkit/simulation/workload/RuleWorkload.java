@@ -1,9 +1,9 @@
 package io.tieline.testkit.simulation.workload;
 
 import io.tieline.api.ViewDefinition;
-import io.tieline.engine.rule.Decision;
-import io.tieline.engine.rule.Rule;
 import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Rule;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;

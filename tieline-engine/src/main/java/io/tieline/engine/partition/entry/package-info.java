@@ -1,0 +1,2 @@
+/** The types of a partition's log entries. */
+package io.tieline.engine.partition.entry;

@@ -1,0 +1,2 @@
+/** Encodes the ids of actors, and maps them to table rows. */
+package io.tieline.engine.partition.identifier;

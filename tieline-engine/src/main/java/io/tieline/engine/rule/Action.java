@@ -1,8 +1,0 @@
-package io.tieline.engine.rule;
-
-/** What a rule asks for. Ordinals are stored. */
-public enum Action {
-  NONE,
-  SHED,
-  RESTORE
-}

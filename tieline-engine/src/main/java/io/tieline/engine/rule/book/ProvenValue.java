@@ -1,0 +1,81 @@
+package io.tieline.engine.rule.book;
+
+import static io.tieline.api.ActorSchema.NULL;
+
+import io.tieline.api.Aggregation;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
+/**
+ * A rule's field as the partitions of its sources compute it, each from one of its versions. A
+ * value that favors the condition counts only if it is live and proven; one that opposes it always
+ * counts. No part of it comes from the rule's copy of the view, which has other versions.
+ */
+public final class ProvenValue {
+  /** {@code NULL} if no source has contributed. */
+  public long value = NULL;
+
+  /** False if the field is no sum or extreme of the partitions' parts; see {@link #oldWeight}. */
+  public boolean decomposable = true;
+
+  public long sourceCount;
+  public long heldCount;
+
+  /** The live sources whose clock lag exceeds {@link Rule#maxClockLagMs}, accepted or not. */
+  public long unprovenCount;
+
+  /** The live sources whose value is or may be old, unless their views are discounted instead. */
+  public long oldCount;
+
+  /** By how much old values favor the condition. {@link #value} excludes that. */
+  public long oldWeight;
+
+  /** Whether any live source has an old value, whatever its weight. */
+  public boolean hasOldValues;
+
+  /** Whether the condition depends on a carried value. Only the scanning partition states it. */
+  public boolean hasCarriedValues;
+
+  /** The known zeros whose sources may be about to report again. {@link #value} includes them. */
+  public long unverifiedCount;
+
+  public long unverifiedWeight;
+  private Aggregation aggregation = Aggregation.SUM;
+
+  public void addValue(Aggregation partAggregation, long part) {
+    if (part == NULL) {
+      return;
+    }
+    decomposable &= value == NULL || aggregation == partAggregation;
+    aggregation = partAggregation;
+    value =
+        value == NULL
+            ? part
+            : switch (aggregation) {
+              case MINIMUM -> Math.min(value, part);
+              case MAXIMUM -> Math.max(value, part);
+              case SUM, DERIVED -> FrozenValues.clampWeight(value) + FrozenValues.clampWeight(part);
+            };
+  }
+
+  void write(WireWriter output) {
+    output.writeVarLong(aggregation.ordinal()).writeSignedVarLong(value).writeBoolean(decomposable);
+    output.writeVarLong(sourceCount).writeVarLong(heldCount).writeVarLong(unprovenCount);
+    output.writeVarLong(oldCount).writeVarLong(oldWeight).writeBoolean(hasOldValues);
+    output.writeVarLong(unverifiedCount).writeVarLong(unverifiedWeight);
+  }
+
+  /** Adds the result that another partition encoded with {@link #write}. */
+  void addReply(WireReader input) {
+    addValue(input.readEnum(Aggregation.values()), input.readSignedVarLong());
+    decomposable &= input.readBoolean();
+    sourceCount += input.readVarLong();
+    heldCount += input.readVarLong();
+    unprovenCount += input.readVarLong();
+    oldCount += input.readVarLong();
+    oldWeight = FrozenValues.addWeights(oldWeight, input.readVarLong());
+    hasOldValues |= input.readBoolean();
+    unverifiedCount += input.readVarLong();
+    unverifiedWeight = FrozenValues.addWeights(unverifiedWeight, input.readVarLong());
+  }
+}

@@ -1,0 +1,417 @@
+package io.tieline.engine.rule.book;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorType;
+import io.tieline.api.PercentField;
+import io.tieline.api.ViewType;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.ViewNode;
+import io.tieline.engine.partition.state.ViewTable;
+import io.tieline.engine.rule.book.Decision.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one {@link RuleEdit} to a {@link RuleBook}. No edit ends an unrestored shed:
+ *
+ * <ul>
+ *   <li>a rule that is changed, disarmed or armed again keeps it;
+ *   <li>a rule that is removed, or given another view, stays as a {@linkplain RuleState#removed
+ *       removed} state;
+ *   <li>a new rule continues such a state if it has its name and view, or is its only renaming.
+ * </ul>
+ *
+ * <p>A wildcard rule has one state for each of the partition's views that it covers. A view that it
+ * ceases to cover counts as a removal.
+ */
+public final class RuleEditor {
+  private final RuleBook book;
+  private final long index;
+  private final ActorGraph graph;
+  private final boolean keepsSheds;
+  private boolean hasNewRemovals;
+
+  /** The rules that the edit adds, and the removed states that they may continue, by view. */
+  private final Map<ActorAddress, List<Rule>> addedRules = new HashMap<>();
+
+  private final Map<ActorAddress, List<RuleState>> removedStates = new HashMap<>();
+
+  /** {@code keepsSheds} is false for the entries of formats 1 to 3, which discard the state. */
+  RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsSheds) {
+    this.book = book;
+    this.index = index;
+    this.graph = graph;
+    this.keepsSheds = keepsSheds;
+  }
+
+  /**
+   * Applies {@code edit}.
+   *
+   * @param removedActors the actors that a topology change will take away without their rules
+   * @param movingActors the actors whose state another partition may have imported
+   * @throws IllegalArgumentException if the edit is invalid, and then nothing changes; or if it
+   *     would change the rules of {@code movingActors}, and then all its other parts are applied,
+   *     so that a stalled move does not keep other rules armed
+   */
+  void applyEdit(RuleEdit edit, Set<ActorAddress> removedActors, Set<ActorAddress> movingActors) {
+    validateEdit(edit, removedActors);
+    long unrestoredCount = book.countUnrestoredRules();
+    edit.rules().forEach(this::recordAddition);
+    List<Rule> deferredRules = removeRules(edit);
+    List<Rule> wildcardRules = mergePolicy(edit.policy());
+    for (Rule rule : edit.rules()) {
+      RuleState state = book.rules.get(rule.getKey());
+      long clusterId =
+          edit.clusterId() == RuleState.NO_CLUSTER && state != null
+              ? state.clusterId
+              : edit.clusterId();
+      if (state != null
+          && !state.removed
+          && !state.wildcard
+          && state.rule.equals(rule)
+          && state.clusterId == clusterId) {
+        continue;
+      }
+      if ((state != null && state.moving)
+          || movingActors.contains(rule.view())
+          || deferredRules.stream().anyMatch(other -> other.name().equals(rule.name()))) {
+        deferredRules.add(rule);
+      } else {
+        putRule(rule, state == null ? takeRenamedState(rule) : state, clusterId, false);
+      }
+    }
+    putWildcardRules(wildcardRules, movingActors);
+    if (keepsSheds && book.countUnrestoredRules() != unrestoredCount) {
+      throw new IllegalStateException(
+          "the edit at index %d changed the number of unrestored rules from %d to %d"
+              .formatted(index, unrestoredCount, book.countUnrestoredRules()));
+    }
+    if (!deferredRules.isEmpty()) {
+      throw RuleBook.createMovingException(deferredRules.getFirst());
+    }
+  }
+
+  /** Applies {@link RuleEntries#encodePolicy}. */
+  void applyPolicy(RulePolicy policy, Set<ActorAddress> movingActors) {
+    if (book.policy.mergeWith(policy) != book.policy) {
+      adaptRules(policy, movingActors);
+    }
+  }
+
+  /** Merges {@code policy}, and adapts the states to it and to the views of the graph. */
+  void adaptRules(RulePolicy policy, Set<ActorAddress> movingActors) {
+    putWildcardRules(mergePolicy(policy), movingActors);
+  }
+
+  /**
+   * Removes the wildcard states that the merged policy lacks. Returns the rules whose states may
+   * have to change.
+   */
+  private List<Rule> mergePolicy(RulePolicy added) {
+    RulePolicy former = book.policy;
+    book.policy = former.mergeWith(added);
+    book.markAllChanged();
+    Set<RuleState> unchangedStates = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Rule> rules =
+        expandWildcards(book.policy == former && !hasNewRemovals ? unchangedStates : null);
+    rules.forEach(this::recordAddition);
+    Set<RuleKey> keys = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
+    for (RuleState state : List.copyOf(book.getRules())) {
+      if (state.moving || unchangedStates.contains(state)) {
+        continue;
+      }
+      long percentBase = findPercentBase(state.rule);
+      if (percentBase != state.percentBase
+          || former.isInhibited(state.rule) != book.policy.isInhibited(state.rule)) {
+        state.percentBase = percentBase;
+        state.startRevision(index);
+        state.requestedRestore =
+            book.policy.isInhibited(state.rule) ? null : state.requestedRestore;
+      }
+      if (state.wildcard
+          && !state.removed
+          && !keys.contains(state.getKey())
+          && !retainState(state, book.findPendingCommand(state))) {
+        book.rules.remove(state.getKey());
+      } else if (state.removed) {
+        removedStates.computeIfAbsent(state.rule.view(), _ -> new ArrayList<>()).add(state);
+      }
+    }
+    return rules;
+  }
+
+  /**
+   * Adds the states that need no change to {@code unchangedStates}, if any, instead of their rules
+   * to the result.
+   */
+  private List<Rule> expandWildcards(@Nullable Set<RuleState> unchangedStates) {
+    List<Rule> rules = new ArrayList<>();
+    ViewTable views = graph.getViews();
+    for (Rule wildcard : book.policy.wildcards) {
+      int typeIndex = graph.getSettings().findTypeIndex(wildcard.view().type());
+      if (typeIndex < 0
+          || !(graph.getType(typeIndex) instanceof ViewType type)
+          || !hasField(wildcard)) {
+        continue;
+      }
+      PercentField percent = Condition.findPercentField(type, wildcard.field());
+      ViewSet viewSet = book.policy.getViewSet(wildcard);
+      for (int view = 0; view < views.getCount(); view++) {
+        ViewNode node = views.getNode(view);
+        int viewIndex = view;
+        if (node.typeIndex() == typeIndex
+            && !node.isRemote()
+            && !type.isCritical(parameter -> views.getParameter(viewIndex, parameter))
+            && (wildcard.below() == null || viewSet.containsView(node.address()))) {
+          RuleState state = book.rules.get(new RuleKey(wildcard.name(), node.address()));
+          if (unchangedStates != null
+              && state != null
+              && isCopyOf(state, wildcard)
+              && state.percentBase
+                  == (percent == null
+                      ? 0
+                      : Math.max(0, views.getParameter(view, percent.parameter())))) {
+            unchangedStates.add(state);
+          } else {
+            rules.add(wildcard.withView(node.address()));
+          }
+        }
+      }
+    }
+    return rules;
+  }
+
+  private boolean isCopyOf(RuleState state, Rule wildcard) {
+    if (!state.wildcard || state.removed || state.clusterId != book.policy.clusterId) {
+      return false;
+    }
+    if (state.knownWildcard != wildcard
+        && state.rule.equals(wildcard.withView(state.rule.view()))) {
+      state.knownWildcard = wildcard;
+    }
+    return state.knownWildcard == wildcard;
+  }
+
+  /** The partition that a moving view is activated in adapts its state. */
+  private void putWildcardRules(List<Rule> rules, Set<ActorAddress> movingActors) {
+    long clusterId = book.policy.clusterId;
+    for (Rule rule : rules) {
+      RuleState state = book.rules.get(rule.getKey());
+      // Another partition's policy can bring a renamed rule before the edit that removes the old
+      // name.
+      if (state != null
+          && state.wildcard
+          && !state.moving
+          && !movingActors.contains(rule.view())
+          && state.lastAction == Action.RESTORE
+          && state.lastActionUnixMs == 0
+          && removedStates.getOrDefault(rule.view(), List.of()).stream()
+              .allMatch(removed -> removed.revision == index)) {
+        state = Objects.requireNonNullElse(takeRenamedState(rule), state);
+      }
+      boolean unchanged =
+          state != null
+              && !state.removed
+              && (!state.wildcard || (state.rule.equals(rule) && state.clusterId == clusterId));
+      if (!unchanged && !movingActors.contains(rule.view()) && (state == null || !state.moving)) {
+        putRule(rule, state == null ? takeRenamedState(rule) : state, clusterId, true);
+      }
+    }
+  }
+
+  private void recordAddition(Rule rule) {
+    if (book.rules.get(rule.getKey()) == null) {
+      addedRules.computeIfAbsent(rule.view(), _ -> new ArrayList<>()).add(rule);
+    }
+  }
+
+  private ActorType getType(Rule rule) {
+    return graph.getType(graph.getSettings().findTypeIndex(rule.view().type()));
+  }
+
+  private boolean hasField(Rule rule) {
+    return getType(rule).getSchema().fields().contains(rule.field())
+        || Condition.findPercentField(getType(rule), rule.field()) != null;
+  }
+
+  private void validateField(Rule rule) {
+    if (!hasField(rule)) {
+      throw new IllegalArgumentException(
+          describeMissingField(rule, getType(rule).getSchema().fields()));
+    }
+  }
+
+  public static String describeMissingField(Rule rule, List<String> fields) {
+    return "rule %s: type %s has no field %s; its fields are %s"
+        .formatted(rule.name(), rule.view().type(), rule.field(), fields);
+  }
+
+  private long findPercentBase(Rule rule) {
+    PercentField percent = Condition.findPercentField(getType(rule), rule.field());
+    int view = percent == null ? -1 : graph.getViews().findOwnedView(rule.view());
+    return percent == null || view < 0
+        ? 0
+        : Math.max(0, graph.getViews().getParameter(view, percent.parameter()));
+  }
+
+  private void refuseInhibitedRenaming(RuleEdit edit) {
+    Inhibit.refuseRenaming(
+        book.policy.listInhibits(),
+        Stream.concat(
+                book.policy.wildcards.stream(),
+                book.getRules().stream()
+                    .filter(state -> !state.wildcard && !state.removed)
+                    .map(state -> state.rule))
+            .toList(),
+        Stream.concat(edit.policy().wildcards.stream(), edit.rules().stream()).toList());
+  }
+
+  private void validateEdit(RuleEdit edit, Set<ActorAddress> removedActors) {
+    edit.policy().wildcards.forEach(this::validateField);
+    refuseInhibitedRenaming(edit);
+    Set<String> names = new HashSet<>(book.listActiveNames());
+    int formerCount = names.size();
+    edit.removedNames().forEach(names::remove);
+    for (Rule rule : edit.rules()) {
+      int typeIndex = graph.getSettings().findTypeIndex(rule.view().type());
+      if (graph.findHandle(typeIndex, rule.view().id()) < 0) {
+        // The sender has just located the view in this partition.
+        throw RuleBook.createMovingException(rule);
+      }
+      validateField(rule);
+      RuleBook.checkRemovals(Map.of(rule.name(), rule.view()), removedActors);
+      names.add(rule.name());
+    }
+    // Arrivals can take a partition past the limit, and its rules must stay editable.
+    if (names.size() > Math.max(RuleBook.MAX_RULE_COUNT, formerCount)) {
+      throw new IllegalArgumentException(
+          "a partition takes " + RuleBook.MAX_RULE_COUNT + " rules, got " + names.size());
+    }
+  }
+
+  /** Removes the rules that {@code edit} names or gives another view. Returns the moving ones. */
+  private List<Rule> removeRules(RuleEdit edit) {
+    Set<RuleKey> listedKeys = edit.rules().stream().map(Rule::getKey).collect(Collectors.toSet());
+    Set<String> names = new HashSet<>(edit.removedNames());
+    book.arrivals
+        .values()
+        .removeIf(arrival ->
+            !arrival.state().wildcard
+                && names.contains(arrival.state().rule.name())
+                && !retainState(arrival.state(), arrival.findPendingCommand()));
+    listedKeys.forEach(key -> names.add(key.name()));
+    List<Rule> deferredRules = new ArrayList<>();
+    for (RuleState state : List.copyOf(book.getRules())) {
+      if (state.clusterId == RuleState.NO_CLUSTER) {
+        state.clusterId = edit.clusterId();
+      }
+      if (state.removed
+          || state.wildcard
+          || !names.contains(state.rule.name())
+          || listedKeys.contains(state.getKey())) {
+        continue;
+      }
+      if (state.moving) {
+        deferredRules.add(state.rule);
+      } else if (!retainState(state, book.findPendingCommand(state))) {
+        book.rules.remove(state.getKey());
+      }
+    }
+    return deferredRules;
+  }
+
+  /** Marks {@code state} as removed, and returns whether it must be kept. */
+  private boolean retainState(RuleState state, @Nullable Decision command) {
+    supersedeCommand(state, command);
+    state.startRevision(index);
+    state.removed = true;
+    hasNewRemovals = true;
+    return keepsSheds && state.isUnrestored();
+  }
+
+  private void putRule(Rule rule, @Nullable RuleState former, long clusterId, boolean wildcard) {
+    RuleState state = continueState(rule, former, clusterId);
+    state.wildcard = wildcard;
+    state.knownWildcard = null;
+    state.percentBase = findPercentBase(rule);
+    book.rules.add(state);
+  }
+
+  private RuleState continueState(Rule rule, @Nullable RuleState state, long clusterId) {
+    if (state != null && (state.rule.armed() != rule.armed() || state.clusterId != clusterId)) {
+      supersedeCommand(state, book.findPendingCommand(state));
+    }
+    boolean unrestored = keepsSheds && state != null && state.isUnrestored();
+    if (state == null || (state.rule.armed() != rule.armed() && !unrestored)) {
+      return new RuleState(rule, index, clusterId);
+    }
+    if (!state.rule.field().equals(rule.field()) || state.rule.shedsAbove() != rule.shedsAbove()) {
+      state.baselineLost |= state.baseline != null;
+      state.baseline = null;
+    }
+    state.formerRule = unrestored && !rule.armed() ? state.getCommandRule() : null;
+    state.rule = rule;
+    state.removed = false;
+    // A webhook from a backup stays suspended until an operator applies it in this cluster.
+    state.clusterId = state.formerRule == null ? clusterId : state.clusterId;
+    state.startRevision(index);
+    return state;
+  }
+
+  /**
+   * Takes the removed state that {@code rule} continues under another name out of the book. Returns
+   * null if there is none, or if {@link #addedRules} has more such rules than there are such
+   * states.
+   */
+  private @Nullable RuleState takeRenamedState(Rule rule) {
+    List<RuleState> states =
+        removedStates.getOrDefault(rule.view(), List.of()).stream()
+            .filter(state -> state.removed && isRenaming(rule, state.getCommandRule()))
+            .toList();
+    if (states.isEmpty()
+        || addedRules.getOrDefault(rule.view(), List.of()).stream()
+                .filter(other -> isRenaming(rule, other) && !isUnrestored(other))
+                .count()
+            > states.size()) {
+      return null;
+    }
+    supersedeCommand(states.getFirst(), book.findPendingCommand(states.getFirst()));
+    book.rules.remove(states.getFirst().getKey());
+    return states.getFirst();
+  }
+
+  private boolean isUnrestored(Rule rule) {
+    RuleState state = book.rules.get(rule.getKey());
+    return state != null && state.isUnrestored();
+  }
+
+  /** Returns whether both rules send commands for the same conditions to the same receiver. */
+  private static boolean isRenaming(Rule rule, Rule other) {
+    return rule.view().equals(other.view())
+        && rule.field().equals(other.field())
+        && rule.threshold() == other.threshold()
+        && rule.restoreThreshold() == other.restoreThreshold()
+        && rule.holdMs() == other.holdMs()
+        && rule.webhookUrl().equals(other.webhookUrl());
+  }
+
+  /** Ends the retries of {@code command}, which the receiver may or may not have executed. */
+  private void supersedeCommand(RuleState state, @Nullable Decision command) {
+    book.audit.endDelivery(state, Outcome.SUPERSEDED, Delivery.NOT_CONFIRMED);
+    if (keepsSheds && command != null) {
+      state.forgetAction(index, graph.getWallClockMs());
+      state.unconfirmedAction = command.action();
+      state.delivery = Delivery.NOT_CONFIRMED;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.tieline.engine.rule.book;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.entry.EntryType;
+import io.tieline.engine.rule.book.Decision.Justification;
+import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the log entries that {@link RuleBook} applies. See docs/formats/partition.md. */
+public final class RuleEntries {
+  /** What an operator asks for in an {@link EntryType#RULE_COMMAND}. Ordinals are stored. */
+  enum Command {
+    EDIT,
+    DECISION,
+    /** Merges a {@link RulePolicy}. */
+    POLICY,
+    /** Sets {@link RuleState#requestedRestore} on each unrestored view of a rule. */
+    RESTORE_VIEWS,
+    /** Logs an action on several partitions as an event, in one of them. */
+    ACTION_EVENT
+  }
+
+  /** What an owner records in an {@link EntryType#RULE_EVENT}. Ordinals are stored. */
+  enum Event {
+    DECISION,
+    DELIVERY,
+    AWAITING_RESTORE,
+    REDUCTIONS
+  }
+
+  private RuleEntries() {}
+
+  static WireWriter startCommand(Command command) {
+    return startEntry(EntryType.RULE_COMMAND).writeVarLong(command.ordinal());
+  }
+
+  public static byte[] encodeOperatorDecision(DecisionProposal proposal) {
+    return proposal.write(startCommand(Command.DECISION)).toByteArray();
+  }
+
+  public static byte[] encodePolicy(RulePolicy policy) {
+    return policy.write(startCommand(Command.POLICY)).toByteArray();
+  }
+
+  public static byte[] encodeViewRestores(String name, Justification justification) {
+    WireWriter output = startCommand(Command.RESTORE_VIEWS).writeString(name);
+    justification.write(output);
+    return output.toByteArray();
+  }
+
+  public static byte[] encodeActionEvent(
+      String action, String rule, @Nullable ActorAddress view, String operator, String reason) {
+    WireWriter output = startCommand(Command.ACTION_EVENT).writeString(action).writeString(rule);
+    return RuleKey.writeOptionalView(output, view)
+        .writeString(operator)
+        .writeString(reason)
+        .toByteArray();
+  }
+
+  /** Only a shed has a {@code baseline}. */
+  public static byte[] encodeDecision(DecisionProposal proposal, @Nullable ShedBaseline baseline) {
+    return ShedBaseline.writeOptional(proposal.write(startEvent(Event.DECISION)), baseline)
+        .toByteArray();
+  }
+
+  /** Ends the retries of {@code command}. It has expired unless {@code delivery} confirms it. */
+  public static byte[] encodeDelivery(Decision command, Delivery delivery) {
+    return command
+        .getKey()
+        .write(startEvent(Event.DELIVERY))
+        .writeVarLong(command.sequence())
+        .writeVarLong(delivery.ordinal())
+        .toByteArray();
+  }
+
+  /** Sets {@link RuleState#awaitingSinceMs}. */
+  public static byte[] encodeAwaitingRestore(RuleState state, long sinceMs) {
+    return state
+        .getKey()
+        .write(startEvent(Event.AWAITING_RESTORE))
+        .writeVarLong(state.revision)
+        .writeSignedVarLong(sinceMs)
+        .toByteArray();
+  }
+
+  /** Settles {@link RuleState#baseline}. */
+  public static byte[] encodeReductions(RuleState state, ShedBaseline reductions) {
+    WireWriter output = state.getKey().write(startEvent(Event.REDUCTIONS));
+    reductions.write(output.writeVarLong(state.revision));
+    return output.toByteArray();
+  }
+
+  private static WireWriter startEvent(Event event) {
+    return startEntry(EntryType.RULE_EVENT).writeVarLong(event.ordinal());
+  }
+
+  public static WireWriter startEntry(EntryType type) {
+    return new WireWriter().writeByte(type.ordinal());
+  }
+}

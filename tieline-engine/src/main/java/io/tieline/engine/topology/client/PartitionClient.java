@@ -1,0 +1,197 @@
+package io.tieline.engine.topology.client;
+
+import io.tieline.engine.partition.change.ChangeProgress;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.replica.PartitionState;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Calls the owners of partitions, with retries. A refusal by the partition's log is not retried.
+ */
+public final class PartitionClient {
+  /** The control method for {@link #submitCommand}: a varint partition id, then the command. */
+  public static final String SUBMIT_METHOD = "partition.submit";
+
+  /** Outlasts a failover. After this long a step before the commit fails, and sites are probed. */
+  public static final long PROBE_TIMEOUT_NS = 3_000_000_000L;
+
+  private final AdminClient admin;
+  private final Supplier<ClusterMap> maps;
+
+  /** Concurrent calls share one search. A failed call removes its entry. */
+  private final Map<Integer, CompletableFuture<NodeInfo>> owners;
+
+  public PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
+    this(admin, maps, new HashMap<>());
+  }
+
+  private PartitionClient(
+      AdminClient admin,
+      Supplier<ClusterMap> maps,
+      Map<Integer, CompletableFuture<NodeInfo>> owners) {
+    this.admin = admin;
+    this.maps = maps;
+    this.owners = owners;
+  }
+
+  /** Returns a client that shares the owners which this one finds. */
+  public PartitionClient withAdmin(AdminClient otherAdmin) {
+    return new PartitionClient(otherAdmin, maps, owners);
+  }
+
+  public ClusterMap getMap() {
+    return maps.get();
+  }
+
+  public AdminClient getAdmin() {
+    return admin;
+  }
+
+  /** Fails with {@link IllegalArgumentException} if the partition refuses the command. */
+  public CompletableFuture<Boolean> submitCommand(int partitionId, byte[] command) {
+    return admin.retryStep(
+        describeStep(partitionId), attempt -> submitCommandOnce(partitionId, command));
+  }
+
+  public CompletableFuture<Boolean> submitCommandOnce(int partitionId, byte[] command) {
+    return callOwnerOnce(
+        partitionId,
+        SUBMIT_METHOD,
+        new WireWriter(command.length + 8).writeBytes(command),
+        reply -> true);
+  }
+
+  public CompletableFuture<ChangeStatus> readStatus(int partitionId) {
+    return callOwner(
+        partitionId,
+        TopologyMethods.STATUS_METHOD,
+        ChangeStatus.INITIAL.write(new WireWriter()),
+        ChangeStatus::read);
+  }
+
+  /** Waits until the partition has reached {@code phase} of a committed change. */
+  public CompletableFuture<Boolean> waitForPhase(
+      int partitionId, ChangeStatus change, Phase phase) {
+    return waitForStatus(partitionId, change.withPhase(phase)).thenApply(status -> true);
+  }
+
+  private CompletableFuture<ChangeStatus> waitForStatus(int partitionId, ChangeStatus expected) {
+    return callOwner(
+        partitionId,
+        TopologyMethods.STATUS_METHOD,
+        expected.write(new WireWriter()),
+        reply -> {
+          ChangeStatus status = ChangeStatus.read(reply);
+          if (!status.hasReached(expected)) {
+            throw new AdminException(
+                "topology change " + expected.version() + " is in the phase " + status.phase());
+          }
+          return status;
+        });
+  }
+
+  /**
+   * Waits until a committed change is in force. If it was abandoned, that is when its
+   * reconciliation ends.
+   */
+  public CompletableFuture<Boolean> waitUntilFinished(ChangeStatus change) {
+    return waitForStatus(change.coordinatorId(), change.withPhase(Phase.FINISHED))
+        .thenCompose(status ->
+            status.isSameChange(change)
+                ? CompletableFuture.completedFuture(true)
+                : callOwner(
+                    change.coordinatorId(),
+                    TopologyMethods.PROGRESS_METHOD,
+                    new WireWriter(0),
+                    reply -> {
+                      ChangeProgress progress = ChangeProgress.read(reply);
+                      if (progress.versions().editVersion() < change.version()
+                          || progress.versions().abandonedVersion() > 0
+                          || (progress.status().isInProgress()
+                              && progress.versions().editVersion()
+                                  == progress.status().version())) {
+                        throw new AdminException(
+                            "topology change "
+                                + change.version()
+                                + " waits for change "
+                                + progress.status().version()
+                                + ", or a recovery has lost it");
+                      }
+                      return true;
+                    }));
+  }
+
+  /** Sends the partition id and {@code arguments}. {@code decoder} may throw to ask for a retry. */
+  public <T> CompletableFuture<T> callOwner(
+      int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
+    return admin.retryStep(
+        describeStep(partitionId),
+        attempt -> callOwnerOnce(partitionId, method, arguments, decoder));
+  }
+
+  public <T> CompletableFuture<T> callOwnerOnce(
+      int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
+    WireWriter body =
+        new WireWriter(arguments.getLength() + 16)
+            .writeVarLong(partitionId)
+            .writeRaw(arguments.getArray(), 0, arguments.getLength());
+    CompletableFuture<NodeInfo> search = owners.computeIfAbsent(partitionId, this::findOwner);
+    AtomicBoolean answered = new AtomicBoolean();
+    return search
+        .thenCompose(owner ->
+            admin.call(
+                owner.endpoint(),
+                method,
+                body,
+                reply -> {
+                  answered.set(true);
+                  return decoder.apply(reply);
+                }))
+        .exceptionallyCompose(failure -> {
+          if (!answered.get()) {
+            owners.remove(partitionId, search);
+          }
+          return CompletableFuture.failedFuture(convertFailure(partitionId, failure));
+        });
+  }
+
+  private String describeStep(int partitionId) {
+    return "complete a step in partition "
+        + partitionId
+        + " of site "
+        + maps.get().getHomeSite(partitionId).name();
+  }
+
+  private static Throwable convertFailure(int partitionId, Throwable failure) {
+    String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
+    return message.startsWith(PartitionState.REFUSAL_PREFIX)
+        ? new IllegalArgumentException(
+            "partition "
+                + partitionId
+                + ": "
+                + message.substring(PartitionState.REFUSAL_PREFIX.length()))
+        : failure;
+  }
+
+  private CompletableFuture<NodeInfo> findOwner(int partitionId) {
+    ClusterMap map = maps.get();
+    PartitionInfo partition = map.findPartition(partitionId);
+    return partition == null
+        ? CompletableFuture.failedFuture(
+            new AdminException("the map lacks partition " + partitionId))
+        : admin.findOwner(map, partition);
+  }
+}

@@ -1,0 +1,117 @@
+package io.tieline.engine.topology.commit;
+
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.replica.PartitionState;
+import io.tieline.engine.partition.replica.RetainedExports;
+import io.tieline.engine.topology.client.PartitionClient;
+import io.tieline.protocol.admin.StandbyLayout;
+import io.tieline.protocol.admin.StandbyReport;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PartitionVersions;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Releases the {@link RetainedExports} of this node's partitions once the holders of each
+ * destination's standby have a checkpoint with the import. A destination without a standby only has
+ * to finish the change.
+ */
+public final class ExportReleaser {
+  private static final long CHECK_INTERVAL_NS = 4_000_000_000L;
+
+  private final EventLoop loop;
+  private final PartitionHost host;
+  private final PartitionClient partitions;
+  private final Timer timer;
+
+  public ExportReleaser(EventLoop loop, PartitionHost host, PartitionClient partitions) {
+    this.loop = loop;
+    this.host = host;
+    this.partitions = partitions;
+    timer = loop.createTimer(this::releaseExports);
+  }
+
+  /** Call this when a topology change has advanced, or this node's ownership has changed. */
+  public void scheduleCheck() {
+    if (host.listPartitionIds().stream().anyMatch(id -> !listKeys(id).isEmpty())) {
+      timer.scheduleBy(loop.getNowNs() + CHECK_INTERVAL_NS);
+    }
+  }
+
+  /** Returns the exports of finished changes; none unless this node owns the partition. */
+  private List<ArchiveKey> listKeys(int partitionId) {
+    PartitionState state = host.findOwnedState(partitionId);
+    if (state == null) {
+      return List.of();
+    }
+    ChangeStatus status = state.getChange().getStatus();
+    return state.getChange().getRetainedExports().listKeys().stream()
+        .filter(key -> key.version() < status.version() || !status.isInProgress())
+        .toList();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void releaseExports() {
+    ClusterMap map = partitions.getMap();
+    Map<Integer, CompletableFuture<List<StandbyReport>>> reportsBySite = new HashMap<>();
+    for (int partitionId : host.listPartitionIds()) {
+      List<ArchiveKey> keys = listKeys(partitionId);
+      for (SiteMap site : map.getSites()) {
+        List<ArchiveKey> siteKeys =
+            keys.stream()
+                .filter(
+                    key -> PartitionInfo.getSiteIndex(key.getDestinationId()) == site.getIndex())
+                .toList();
+        if (siteKeys.isEmpty()) {
+          continue;
+        }
+        List<NodeInfo> candidates = StandbyLayout.listCandidates(map, site);
+        int requiredCount = Math.min(StandbyLayout.HOLDER_COUNT, candidates.size());
+        reportsBySite
+            .computeIfAbsent(
+                site.getIndex(),
+                _ -> StandbyReport.collectReports(partitions.getAdmin(), candidates, site))
+            .thenAccept(reports ->
+                submitRelease(
+                    partitionId,
+                    siteKeys.stream()
+                        .filter(key -> countHolders(reports, site, key) >= requiredCount)
+                        .toList()));
+      }
+    }
+    scheduleCheck();
+  }
+
+  private static long countHolders(List<StandbyReport> reports, SiteMap site, ArchiveKey key) {
+    return reports.stream()
+        .filter(StandbyReport::hasIntactCopy)
+        .map(StandbyReport::requireCopy)
+        .filter(copy ->
+            copy.epoch() == site.epoch().number()
+                && copy.getEditVersion(key.getDestinationId()) >= key.version())
+        .count();
+  }
+
+  /** The next check repeats a command that fails. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void submitRelease(int partitionId, List<ArchiveKey> keys) {
+    SortedMap<Integer, Long> versions = new TreeMap<>();
+    keys.forEach(key -> versions.merge(key.getDestinationId(), key.version(), Math::max));
+    if (!versions.isEmpty()) {
+      partitions.submitCommandOnce(
+          partitionId, ChangeCommands.encodeExportRelease(new PartitionVersions(versions)));
+    }
+  }
+}
