@@ -15,7 +15,7 @@ expectation from `v0.1.0` to d9e45d9c.
 
 "Passes" is the test's result on 958539b0; the other results are from real processes of 989a1ce0.
 
-The first audit left 34 rows unrun on 0.1.0. The 32 marked (s) now have a case in `.ci/regressions`, which uses only public interfaces. Each case
+The first audit left 34 rows unrun on 0.1.0. The 32 marked (s) now have a case in `system-tests/regressions`, which uses only public interfaces. Each case
 fails on 0.1.0 as shown, and passed on a42e0da3 or 78b6945f. Three first passed on 0.1.0 too: the restart made the source silent and so raised its version,
 unknown ids do not fill the router's cache, and a version falls only if the former site is unreachable when the transformer is added.
 

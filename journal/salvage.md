@@ -41,4 +41,4 @@ The salvage of such a history skips no segment, because the live partition still
 - Each replica's copy is sent in full, apart from the segments that the live partition still lists. Once merges have replaced those, a week of history is sent as duplicates.
 - Speed and memory were not measured on a large history.
 
-**Tests.** `SalvageTest`, `Format2DataTest.salvagesTheReadingsThatABackupLacks`, `.ci/regressions/test_salvage.py`, and `SalvageChecker` in a third of the site-loss simulation's takeovers.
+**Tests.** `SalvageTest`, `Format2DataTest.salvagesTheReadingsThatABackupLacks`, `system-tests/regressions/test_salvage.py`, and `SalvageChecker` in a third of the site-loss simulation's takeovers.

@@ -24,7 +24,7 @@ import time
 import zipfile
 
 OUTPUT_DIRECTORY = pathlib.Path(__file__).resolve().parent / sys.argv[1]
-sys.path.insert(0, ".ci/reproductions/recovery")
+sys.path.insert(0, "system-tests/reproductions/recovery")
 import harness  # noqa: E402
 
 STANDBY_DELAY_S = 25

@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 
-sys.path.insert(0, ".ci/reproductions/operations")
+sys.path.insert(0, "system-tests/reproductions/operations")
 from harness import Cluster, log_message, run_scenario  # noqa: E402
 from parking import NODE_YAML, PassageLoad, build_application  # noqa: E402
 

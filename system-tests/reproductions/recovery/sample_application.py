@@ -1,10 +1,10 @@
-"""Runs SampleApplication.java on the harness of .ci/reproductions/recovery."""
+"""Runs SampleApplication.java on the harness of system-tests/reproductions/recovery."""
 import os
 import pathlib
 import subprocess
 import sys
 
-sys.path[:0] = [os.environ.get("HARNESS_DIRECTORY", ".ci/reproductions/recovery"), "clients/python"]
+sys.path[:0] = [os.environ.get("HARNESS_DIRECTORY", "system-tests/reproductions/recovery"), "clients/python"]
 from harness import TIELINE, log, require, run_scenario, wait_until  # noqa: E402, F401
 
 

@@ -8,7 +8,7 @@ import asyncio
 import os
 import sys
 
-sys.path[:0] = [os.environ.get("HARNESS_DIRECTORY", ".ci/reproductions/recovery"), "clients/python"]
+sys.path[:0] = [os.environ.get("HARNESS_DIRECTORY", "system-tests/reproductions/recovery"), "clients/python"]
 from harness import Gateway, log, require, run_scenario  # noqa: E402
 from tieline import Client  # noqa: E402
 
