@@ -32,3 +32,8 @@ The user's servers are otherwise idle, so the fleet decided.
 
 The second storm still had 50% stale reads, a lag p99 of 5.2 s, and topology changes of 14 to 65 s. Stalls of the virtual machines for over 200 ms caused about 900 elections.
 It ran after `bench steady` on the same cluster, and its regions were stale from the first second, probably because the buffering meters still belonged to that run's feeds.
+
+## The release
+
+The storm's figures above are confounded by the earlier run's feeds, and a busy node has since been found to accept one connection per cycle. The full storm still saturates 32 cores.
+**The remaining question is whether the released code stays fresh in a storm on a new cluster of 120 servers, and in the steady load with power losses and a split.**
