@@ -23,6 +23,8 @@ value would shed load that has gone. The first version therefore made every mete
 without the column, and no key let a rule act on 15-minute meters. Now a meter that is due within the silence timeout is proven for that long, and a slower one only if `max_clock_lag_ms`,
 the age that the rule accepts, covers its interval. `accept_unproven` does not lift either limit, because it is set for wrong clocks.
 
+That change let a value turn unproven without a new reading, which the hold did not expect: `ground-truth` seed 16000030 shed on frozen spikes. Scans now report such weights separately.
+
 The first version missed the event log, which after a gap waited 6 s before it called silence an outage. Every slow meter whose timeout ended
 in the gap would have been logged. `EventLogTest.aSlowMeterHasItsOwnTimeoutAfterAGap` covers it.
 

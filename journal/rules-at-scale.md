@@ -60,6 +60,7 @@ Without a recorder, a frozen spike can restart a hold that did not need it. The 
 | A hold whose sources the precheck found proven keeps its start while its first scan is queued; 3,000 views | 7.02 and 7.19 s, against 7.19 and 7.35 s. That is within the spread, so it was not worth an exception in the proof, and the next commit reverted it |
 
 In those three runs the last 400 commands of all 12 partitions arrived within 20 ms, at 24,000 per second: the benchmark's receiver had one thread. It now has eight.
+One run with those had its median at 6.6 s and its last command at 7.7 s, but a lag of 1.2 s and 162 stale reads. Its host also made the processors wait for 17 s in all, as it did for 23 s in an earlier run without a stale read. The cause was not traced.
 While the rules fire, each costs about 0.45 ms of CPU in all, and the compilers take as much as the event loops.
 
 ## Below a region
