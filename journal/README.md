@@ -37,7 +37,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Sealing](store-sealing.md) | Encoding, sealing and merging segments |
 | | [Look-up cost](lookup-cost.md) | The key cache, gaps below the marks, and floods |
 | | [Verdict chain](verdict-chain.md) | Resends, late readings and backlogs without a look-up |
-| | [Admission](admission.md) | Four ways in which clients sustained an overload |
+| | [Admission](admission.md) | How clients sustained an overload |
 | | [History transfer](history-transfer.md) | Stored readings for standbys, backups and moved meters |
 | | [Standby order](standby-order.md) | Log positions and the register instead of clocks |
 | | [Standby deltas](standby-deltas.md) | Differences between encoded snapshots, and why segments dominate the traffic |

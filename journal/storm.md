@@ -71,3 +71,18 @@ After pauses of 45 s, of the generator or of all servers, every view of a small 
 The first HTTP gateway followed the simplest rule of the docs, and put every unacknowledged reading into each request. Under overload its bodies grew
 from 100 to 10,000 readings every 200 ms, and parsing the replies saturated the generator. It now demotes a reading to backfill after 2 s, posts at most 4,000,
 and obeys `Retry-After` for backfill. The gain is not measured: a repeat of the third run hit its time limit before the report, with its first topology change unfinished after 60 s.
+
+## Full size
+
+One run each on 32 AMD EPYC cores, with a sampling profiler in the servers.
+
+| Commit | Stale reads | Readings/s | Backlog saved | Topology changes | Servers; their compilers; generator | Idle cores |
+|---|---|---|---|---|---|---|
+| 44e52e10: all of the redesigns | 72% | 1.18M | 57% | 0 of 24 | 20.0; 2.9; 9.1 | 0.5 to 3 |
+| With the first three [fixes of admission](admission.md#at-full-size), as `--variant recorded`. The host took 6% of the CPU time | 88% | 0.96M | 41% | 0 of 24 | 17.8; 2.9; 9.2 | 0.5 to 1.6 |
+
+Both collapsed in the warm-up. In the second, four kills then left a partition with three restarted voters that had not caught up, and without an owner.
+
+**The machine has little room even when warm.** With only the steady load, and binary gateways in place of the HTTP ones, the servers took 12.8 cores and the generator 6.6, and 6 were idle.
+Applying readings was a tenth of the servers' samples. The rest is per client and per frame: sending 12%, publishing and relaying links 16%, and the compilers 16% a minute after the start.
+Twenty cold JVMs need about 400 CPU-seconds of the optimizing compiler. Until then they save half of the offered rate, and the backlog must drain from that small surplus.
