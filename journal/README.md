@@ -62,6 +62,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [The broker's queue](broker-queue-bound.md) | Confirming only what an MQTT broker cannot have dropped |
 | | [Alerts](alerts.md) | Metrics for feeds and rules, checked in Prometheus |
 | | [Modules](module-layout.md) | The split by layer, and what has not moved |
+| | [Engine packages](engine-packages.md) | Layers without cycles, and what was not divided |
 | | [Pages](page-isolation.md) | Keeping listings from making regions stale |
 | | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |
 | | [Text ingest](text-ingest.md) | Scanning JSON in place, downloading routes, and pacing small batches |
@@ -113,6 +114,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Slow tests](test-selection.md) | What plain `mvn verify` omits, and type checks of the scripts |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
 | | [The storm benchmark](storm.md) | Outages, backlog, moves and failovers at once |
+| | [The storm on 120 servers](fleet-storm.md) | Separate machines, and one replica set per 128,000 sources |
 | | [Gains](gains.md) | Each speed commit against its parent, and those that gained nothing |
 | | [Baseline](baseline.md) | The first complete version, against which later ones are measured |
 | | [Release comparison](release-comparison.md) | What the correctness work cost against 0.1.0, run by run |
