@@ -45,6 +45,9 @@ final class TriggeredFaultSimulation implements SeedRun {
   private final SimulatedCluster cluster;
   private final FaultInjector faults;
 
+  /** The faults of {@link #restartVotersThatARecoveryLeftOut}, which bypass {@link #faults}. */
+  private int recoveryFaultCount;
+
   TriggeredFaultSimulation(SimulatedWorld world, Scenario scenario) {
     this.world = world;
     random = world.getRandom().split();
@@ -72,7 +75,7 @@ final class TriggeredFaultSimulation implements SeedRun {
 
   @Override
   public int getFaultCount() {
-    return siteLoss.getFaultCount();
+    return siteLoss.getFaultCount() + recoveryFaultCount;
   }
 
   @Override
@@ -146,6 +149,7 @@ final class TriggeredFaultSimulation implements SeedRun {
         cluster.waitForResult(
             planner.createPlans(site.nodes(), site.listGroups(), site.epoch().number()))) {
       world.writeLog("fault", "force-recover " + plan);
+      recoveryFaultCount++;
       cluster.waitForResult(planner.forceRecovery(Objects.requireNonNull(plan.source())));
     }
     cluster.waitUntil("the recovered node is ready", TRIGGER_TIMEOUT_NS, survivor::isReady);
@@ -153,6 +157,7 @@ final class TriggeredFaultSimulation implements SeedRun {
 
     long isolationNs = random.nextLong(2 * SECOND_NS, 5 * SECOND_NS);
     separateNodes(List.of(survivor), leftOutNodes, isolationNs);
+    recoveryFaultCount++;
     leftOutNodes.forEach(SimulatedNode::restorePower);
     world.runUntil(
         () -> leftOutNodes.stream().filter(siteLoss::checkFormerNode).count() == 0, isolationNs);
