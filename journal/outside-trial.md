@@ -31,6 +31,7 @@ Most were silent: an empty or partial answer with a success status.
 | A byte order mark hid the first setting of `--kafka-config`, and changed the OPC UA password | | It is dropped, also in a webhook's secret |
 | The documented Python follower failed without a stored cursor; a dispatcher's token could not run `watch` or a sink | `None` was joined; roles were compared by name | |
 | `restore --no-command` logged the same events as a command | | A decision has `sends_command` |
+| Restoring 0.2.0's backup warned that events "may get the effect" of the new version, although the totals were exact | | It warns only if the new version has applied an event |
 | A decimal comma got the advice to list it in `no_data`; table cells overlapped or were clipped | | |
 
 ## Left as it is
