@@ -38,6 +38,5 @@ Most were silent: an empty or partial answer with a success status.
 
 - An event's `unix_ms` is converted from owner time when it is logged. A meter that sent one reading between two outages had the second start 2 ms before the first end. The log's order is right.
 - A mapping reads no local date formats such as `09.01.2027 13:00`, which a spreadsheet writes. They are refused by line.
-- Restoring 0.2.0's backup warns that events "may get the effect" of the new version, although the totals were exact. It now warns only if that version has applied an event.
 - After the upgrade, 122 `feed_lost` events were followed by 1,090 `feed_restored`, one for each fall of the count.
 - One run of the console's tests failed in a new network namespace. That was Chromium's `ERR_NETWORK_CHANGED`, which recurred in 1 of 14 runs there, and not the console.
