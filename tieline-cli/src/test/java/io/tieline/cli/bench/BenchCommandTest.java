@@ -64,6 +64,10 @@ class BenchCommandTest {
   }
 
   private static String runCommand(int expectedExitCode, String... arguments) {
+    return runCommand(expectedExitCode, List.of("--url", url, "--json"), arguments);
+  }
+
+  private static String runCommand(int expectedExitCode, List<String> options, String... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
     int exitCode =
@@ -71,7 +75,7 @@ class BenchCommandTest {
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
             .execute(
-                Stream.concat(Stream.of(arguments), Stream.of("--url", url, "--json"))
+                Stream.concat(Stream.of(arguments), options.stream())
                     .toArray(String[]::new));
     assertThat(exitCode).as("%s%s", errors, output).isEqualTo(expectedExitCode);
     return output.toString();
@@ -136,6 +140,7 @@ class BenchCommandTest {
         JsonFiles.MAPPER.readTree(
             runCommand(
                 0,
+                List.of("--json", "--nodes-per-site=1"),
                 "bench",
                 "rules",
                 "--meters=1000",
