@@ -288,7 +288,7 @@ public final class MessageSink implements AutoCloseable {
     Delivery delivery = Delivery.forReplay(completionTask, new IdFilter());
     try {
       List<PendingEvent> events = batchCodec.decodeBatch(payload, delivery);
-      ObsoleteFilter filter = readdedSources.pollFilter(delivery.proof);
+      ObsoleteFilter filter = readdedSources.pollReplayFilter(delivery.proof);
       if (filter == null) {
         return false;
       }

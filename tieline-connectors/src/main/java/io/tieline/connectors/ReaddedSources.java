@@ -34,6 +34,8 @@ final class ReaddedSources {
   private List<Long> queriedVersions = List.of();
   private @Nullable CompletableFuture<ObsoleteFilter> query;
   private boolean failureLogged;
+  private List<CompletableFuture<Long>> catalogVersions = List.of();
+  private boolean hasCurrentMap;
 
   /** {@code removalReader} lists the recent removals up to its topology versions, by site index. */
   ReaddedSources(
@@ -97,6 +99,27 @@ final class ReaddedSources {
     }
     CompletableFuture<ObsoleteFilter> filter = queryFilter(versions);
     return filter.state() == Future.State.SUCCESS ? filter.resultNow() : null;
+  }
+
+  /**
+   * Like {@link #pollFilter}, but returns null until the map has once had every version that the
+   * catalogs report. A stored event may precede an addition from just before this process started.
+   */
+  synchronized @Nullable ObsoleteFilter pollReplayFilter(ReceiptProof proof) {
+    if (!hasCurrentMap) {
+      List<Long> versions = mapVersionsSupplier.get();
+      if (catalogVersions.isEmpty()) {
+        catalogVersions =
+            IntStream.range(0, versions.size()).mapToObj(prover::readVersion).toList();
+      }
+      if (catalogVersions.stream().allMatch(CompletableFuture::isDone)) {
+        hasCurrentMap =
+            IntStream.range(0, versions.size())
+                .allMatch(index -> versions.get(index) >= catalogVersions.get(index).resultNow());
+        catalogVersions = List.of();
+      }
+    }
+    return hasCurrentMap ? pollFilter(proof) : null;
   }
 
   private synchronized CompletableFuture<ObsoleteFilter> queryFilter(List<Long> versions) {

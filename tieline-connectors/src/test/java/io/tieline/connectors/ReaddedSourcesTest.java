@@ -106,6 +106,27 @@ final class ReaddedSourcesTest {
   }
 
   @Test
+  void aReplayWaitsForAMapThatHasTheAddition() {
+    List<Long> mapVersions = new ArrayList<>(List.of(3L, 3L, 1L));
+    ReaddedSources laggingSources =
+        new ReaddedSources(
+            () -> List.copyOf(mapVersions),
+            _ -> CompletableFuture.completedFuture(REMOVALS),
+            prover);
+    ReceiptProof proof = prover.requestProof();
+    runRound(3L, 3L, 1L);
+    assertThat(laggingSources.pollReplayFilter(proof)).isNull();
+    runRound(5L, 5L, 0L);
+    assertThat(laggingSources.pollReplayFilter(proof)).isNull();
+
+    mapVersions.set(0, 5L);
+    mapVersions.set(1, 5L);
+    assertThat(laggingSources.pollReplayFilter(proof)).isNull();
+    runRound(5L, 5L, 0L);
+    assertThat(laggingSources.pollReplayFilter(proof)).matches(filter -> filter.test("B", proof));
+  }
+
+  @Test
   void repeatsAFailedQuery() {
     ReceiptProof proof = prover.requestProof();
     runRound(3L, 3L, 3L);

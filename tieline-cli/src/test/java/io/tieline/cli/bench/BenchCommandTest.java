@@ -67,16 +67,15 @@ class BenchCommandTest {
     return runCommand(expectedExitCode, List.of("--url", url, "--json"), arguments);
   }
 
-  private static String runCommand(int expectedExitCode, List<String> options, String... arguments) {
+  private static String runCommand(
+      int expectedExitCode, List<String> options, String... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
     int exitCode =
         Main.createCommandLine()
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
-            .execute(
-                Stream.concat(Stream.of(arguments), options.stream())
-                    .toArray(String[]::new));
+            .execute(Stream.concat(Stream.of(arguments), options.stream()).toArray(String[]::new));
     assertThat(exitCode).as("%s%s", errors, output).isEqualTo(expectedExitCode);
     return output.toString();
   }
