@@ -25,6 +25,26 @@ The store takes 675 ns, so the loops alone, at 435 ns, are over twice the target
 Expiry was unexpected. A local cluster has 1 GiB per node, which the run fills in about a minute. Each expiry then rewrites all of a partition's ranges for a few readings per meter, and the
 generator's skipped readings keep each meter at the limit of 16 ranges. A production node has larger segments, so it should pay less per reading; that was not measured.
 
+## Final runs
+
+79b21140 against 0.2.0 (4b3d09e4) and Flink, in this order in each of three rounds, on 32 cores. A cell has million readings/s, and million per CPU-second with the compiler.
+The runs had timeouts of 190 and 150 s, which proved too short. The host delayed the machine's CPUs for 88 s in the first Flink run, and for 244 s in the next run.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Counters | 7.15; 1.17 | 6.74; 1.13 | 5.73; 1.10 |
+| 0.2.0, counters | Timeout. Its last step saved 7.4M/s on 3.25 cores, at 1,041 ms | Timeout | Timeout. Its last step saved 8.5M/s on 3.21 cores, and failed |
+| Flink; without its compiler | Not sustained: 1,184 ms | 10; 2.54; 2.76 | 10; 2.84; 3.10 |
+| Timestamps | 4.91; 0.76 | Timeout | Timeout |
+| 0.2.0, timestamps | 2.42; 1.00 | 2.83; 1.11 | Not run |
+
+In an earlier sitting, one run of the commit `baseline` (834b5b8) saved 4.5M readings/s and 1.43M per CPU-second. So this release has a higher rate than that commit, and a higher one than 0.2.0 without sequences,
+but on about twice the cores or more. It is the least efficient of the three.
+
+Both timeouts of this release had passed a 3 s step at 6.1M or 7.6M/s. After steps above capacity, their 12 s windows failed down to 4.6M and 6.1M/s. Expiry starts at about that time, and owners may have moved; the cause was not traced.
+
+The figure without sequences is no better than the profiled run's 0.80M, so the gains of the sort and of expiry below did not show in a whole run.
+
 ## Changes
 
 The times of the store are thread CPU time on a busy machine, with both versions running at once. Its output is unchanged: the segments' checksums, and the ranges of 27M random readings, were equal.
@@ -63,4 +83,4 @@ The times of the store are thread CPU time on a busy machine, with both versions
 The source rows take 160 B of the heap per meter. The rest is unsealed readings (30 B), a checkpoint's copies (40), probations (25), the owner's marks and chain (50), ids, views and the process itself.
 Reaching 250 B needs [narrower rows](apply-path.md#not-built) too.
 
-The growth test of 20M meters on 120 servers was not run.
+The growth test of 20M meters on 120 servers was not run, and the commands and clients were not timed again.
