@@ -37,3 +37,11 @@ It ran after `bench steady` on the same cluster, and its regions were stale from
 
 The storm's figures above are confounded by the earlier run's feeds, and a busy node has since been found to accept one connection per cycle. The full storm still saturates 32 cores.
 **The remaining question is whether the released code stays fresh in a storm on a new cluster of 120 servers, and in the steady load with power losses and a split.**
+
+Commit 7f95a828, with 90 of the servers holding partitions. [Performance](../docs/performance.md#120-separate-servers) has the figures.
+
+- In the steady load no region turned stale at any of three power losses; 0.2.0 was stale for 2 to 5 s each time. The lag stayed far from its target.
+- The storm did not collapse, saved its whole backlog in time and sent the right commands. Regions were fresh until its first topology change reached its cut-over, and then stale for seconds in each change.
+- **After the storm, one region's `reading_count` was 11 too low, of 183M readings in all.** The check printed only the first wrong view, and the cluster was erased before that was noticed.
+
+No run on one machine has shown a wrong count, so **the next question is which readings those are**: the same storm again, keeping the cluster until they have been read back.
