@@ -45,3 +45,14 @@ Commit 7f95a828, with 90 of the servers holding partitions. [Performance](../doc
 - **After the storm, one region's `reading_count` was 11 too low, of 183M readings in all.** The check printed only the first wrong view, and the cluster was erased before that was noticed.
 
 No run on one machine has shown a wrong count, so **the next question is which readings those are**: the same storm again, keeping the cluster until they have been read back.
+
+Two more storms on new clusters had exact counts, so the question is open. What is known:
+
+- Seven views were wrong in the first site that was checked, which fits one transformer and its ancestors. Whether that transformer had moved is unknown.
+- Every shard ended with one result for each reading, and none was rejected. No node logged a lost segment.
+- Rereading the code found no cause in truncated HTTP replies, reused handles, duplicates of a refused original, or equal readings from the generator.
+- A moved meter's reading can be stored without being applied, if its history does not cover the reading's range, and nothing logs that.
+
+If it recurs, compare the transformer's `reading_count`, the sum of its meters' counts, and its stored readings. They separate a wrong view, a reading that was not applied, and a false acknowledgement.
+
+The largest lever on staleness is the topology change. Every change takes seconds with 90 partitions, regions are stale during its cut-over, and some moved meters' readings wait for up to 90 s.
