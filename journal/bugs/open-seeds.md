@@ -76,10 +76,17 @@ Five shared cores run about 1.3 seeds of all six workloads per second, so 20,000
 | A draft of 83a2dd06 | 12000000 | 460 | 0 |
 | 84229400 | 13000000 | 550 | 1 |
 | 2c5db35b | 14000000 | 739 | 0 |
-| 84b785ad | 15000000 and 16000000 | 745 and 246 | 2 |
+| 84b785ad | 15000000 and 16000000 | 745 and 361 | 2 |
+| 79b21140 | 17000000 | 727 | 1 |
+| a411506b | 18000000 | 1,508 | 4 |
 
 | Workload and seeds | How it shows | Cause | State |
 |---|---|---|---|
+| `site-loss` 18000210 | A segment is on no node after `take-over-site --backup`, and a resend waits for the 20 s loss timeout | `HistoryUploader` sends a segment only to the owner, and the command returns before a follower has it. The owner's disk was emptied 0.75 s later. `cluster restore` has the same uploader | **Open**, no test. The command should wait until a majority has each segment |
+| `rolled-back-commands` 18001242 | A meter is stale with `owner_unreachable` for over 10 s | Not traced. A move preceded the rollback of a whole site, and two one-way cuts between the sites followed | Open |
+| `site-loss` 17000703 | The same wait after a takeover | One standby holder was down, and the other's copy of a segment was deleted after the site's destruction | Open in the oracle, whose 10 s do not exempt the [documented 20 s](../../docs/history.md) |
+| `rolled-back-commands` 18000112 | A view is degraded for a few milliseconds | After an edit, the owner has no proof while it defers publishing under a backlog, and the rebuild lets no feed retain its time | Open, no test |
+| `closed-loop` 18000660 | A rule stays inhibited | By the log, an inhibit that had reported its site unreachable committed just after the workload's `releaseAll` had seen none | Open in the workload |
 | `ground-truth` 16000030 | `FROZEN_HOLD`: a shed on frozen spikes | A meter with a report interval turned unproven without a new reading. The hold took its weight for that of another meter's earlier unproven spike, and subtracted only one of them | Fixed by f1b5bea3; `ProvenValueTest` |
 | `ground-truth` 16000170 | `HIDDEN_READING` | After a wrap, counter and clock were reset onto an old stored key. Only a slightly lower sequence searched all segments; a far higher one now does too | Fixed; `RebootTest` |
 | `triggered-faults` 11001846 | `reading_count` is too low after two moves and a takeover | The second move had more meters, and so a shorter period of included readings. It left an empty range to the site in between, which counted as lost with that site. Backfill was then stored but not counted | Fixed by 83a2dd06; `MovedReadingsTest` |
