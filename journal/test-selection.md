@@ -10,6 +10,7 @@ cluster runs on one thread, so the second core was mostly left to the compiler.
 |---|---|
 | `@Tag("slow")` on the methods over 4 s, and two processes for the testkit | 17:29 |
 | Also on twelve classes of recovery, topology and detour tests, and on further methods over 6 s | 12:02 |
+| The same on the release, with a load average of up to 94 | 14:50 |
 
 Each is one run, and the two parts of the first step were not timed apart. Its estimate was 13 minutes. Many classes ran slower than in the measurement, probably because each process compiles
 the engine for itself, and the tagged tests no longer did that for the others.
