@@ -54,7 +54,7 @@ No run lost a reading, counted one twice or showed a wrong value as live.
 
 Not tried on real processes: a takeover whose standby lacks segments, and an owner that answers `overloaded` to a single event.
 
-## The second check: from 18609d1c to the release
+## The second check: from 18609d1c to 78aadd2d
 
 Another model that wrote none of the changes read each test, oracle and benchmark check that lost lines, and each listed change of a set-up. None hides a lost reading or a wrong answer.
 
@@ -84,6 +84,8 @@ Another model that wrote none of the changes read each test, oracle and benchmar
 | `HeldSourceTest`, `NaiveGrid`, `ReferenceDisplay`, `ReferenceHistory` | They follow documented changes of the product, and still require one exact result |
 | `OldValueRuleTest`, `LoopTaskWorkTest`, `DetourTest`, `.ci/check-planted-bugs` | Stricter: no expectation from the product's state, six fewer known failures, 100 ms less, more bugs |
 | `CheckpointTest`, `LinkFaultTest`, `LinkMemoryTest`, `test_closed_loop.py`, `EventLogTest` | Set-up only, with the same assertions |
+| `MeterTruth`, `MeterBounds`, `RuleTruth` with report intervals | Only meters that declare an interval get a longer timeout, and no command may rest on their outdated readings |
+| The tag `slow`, and the move of packages and system tests | No assertion changed. `.ci/run` includes the tagged tests, and plain `mvn verify` omits them |
 | `ApplyBenchmark` | It keeps its check of the sum, but measures cycles 9 to 16 instead of 21 to 30. Figures of the two methods are not comparable |
 
 `adopted_value_stays_live` is still not caught by 240 seeds, but `FeedAdoptionTest.anAdoptedLastGaspIsHeld` now fails with it. `RecordedStormTest` and `SingleSiteForkTest` are new, so they have no earlier form to compare with.

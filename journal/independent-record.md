@@ -49,8 +49,33 @@ The nodes, the commands and the checker shared four cores. No run lost an acknow
 | 9399ae92 | 3 × 3 | 10 | 24; 56 | No violation |
 | 059a2544 | 3 × 3 | 2 | 16; 35 | No violation |
 | 84b785ad | 2 × 5 | 12 | 24; 70 | No violation |
+| f1b5bea3 | 3 × 3 | 13 | 17; 45 | No violation |
 
 `verify cluster --tls --meters 1000 --seconds 150 --seed 7101` on 44e52e10 overloaded those four cores with its 12 nodes: it had 6,100 violations of the speed checks, and none of another check.
+With two sites of three nodes, seed 7102 on 106aed80 had 39 faults in 333 s and no violation.
+
+## The final runs
+
+All are of 78aadd2d, on a shared virtual machine, with nodes that use only the first JIT tier. **The planned 15 minutes of `verify cluster` in one piece were not completed.**
+
+| Run | Cores | Result |
+|---|---|---|
+| `verify cluster --tls`, 3 sites × 5 nodes, seed 7103 | 7 | Stopped before its first fault, without a verdict: the cores were saturated, and the copies were not all fresh in 60 s |
+| The same with 2 × 5 | 7 | **Aborted after 247 s and 9 faults** by one `NO_RECOVERY`, and 14,911 violations of the speed checks. No other check failed |
+| 2 × 5, 280 s, seed 7104, without `rolling_restart` | 11 | 37 faults, 2.0M operations, no violation |
+| This record, 3 × 3, 300 s, seed 21, without permitted losses | 4 | 25 faults and 43 operations. **Three copies of one view missed the heal deadline** |
+| This record, 3 × 3, 300 s, seed 22, with takeovers, rollbacks and forced recoveries | 4 | 20 faults and 50 operations. **One topology change was reported as applied, but was not** |
+
+In both records every acknowledged reading that was read back was stored once, the final counts were exact, and no command followed an acknowledged inhibit.
+
+**A move that did not happen (open).** `topology apply` moved a transformer from site b to site a. After 2.7 s, site a was destroyed, and it was taken over from a copy that preceded the command.
+The command exited with 0 after 15.8 s. For the next 15 s, until another file was applied, views and queries showed the former topology as fresh: 2,375 reads and two queries.
+Their meter counts were those of the former topology. The cause was not traced, and there is no test.
+
+**The abort is a fault of the verifier (open).** It ran `rolling_restart` while the two sites were disconnected, and waited for a healthy status, which that excludes.
+The earliest violations of the speed checks fall in the first two minutes, when the cold start saturated the cores and left a feed over 50 s behind. The later ones were not examined. With 11 cores, all copies were fresh after 4.9 s.
+
+**The late heal.** A site restarted, with one empty disk, during a split and a move. Its `region_global` view was stale for 11 s after the nodes answered, until the next fault began. The machine's load average was 117, so this does not separate the product from the lack of CPU.
 
 ## Faults of the checker
 
