@@ -82,7 +82,7 @@ Five shared cores run about 1.3 seeds of all six workloads per second, so 20,000
 
 | Workload and seeds | How it shows | Cause | State |
 |---|---|---|---|
-| `site-loss` 18000210 | A segment is on no node after `take-over-site --backup`, and a resend waits for the 20 s loss timeout | `HistoryUploader` sends a segment only to the owner, and the command returns before a follower has it. The owner's disk was emptied 0.75 s later. `cluster restore` has the same uploader | **Open**, no test. The command should wait until a majority has each segment |
+| `site-loss` 18000210 | A segment is on no node after `take-over-site --backup`, and a resend waits for the 20 s loss timeout | `HistoryUploader` sends a segment only to the owner, and the command returns before a follower has it. The owner's disk was emptied 0.75 s later. `cluster restore` has the same uploader | Fixed: the command also uploads what a reachable follower still lacks; `SimulationTest` |
 | `rolled-back-commands` 18001242 | A meter is stale with `owner_unreachable` for over 10 s | Not traced. A move preceded the rollback of a whole site, and two one-way cuts between the sites followed | Open |
 | `site-loss` 17000703 | The same wait after a takeover | One standby holder was down, and the other's copy of a segment was deleted after the site's destruction | Open in the oracle, whose 10 s do not exempt the [documented 20 s](../../docs/history.md) |
 | `rolled-back-commands` 18000112 | A view is degraded for a few milliseconds | After an edit, the owner has no proof while it defers publishing under a backlog, and the rebuild lets no feed retain its time | Open, no test |

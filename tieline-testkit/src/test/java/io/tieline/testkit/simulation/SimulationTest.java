@@ -41,6 +41,12 @@ class SimulationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = 18000210)
+  void uploadedReadingsSurviveTheLossOfTheOwnersDisk(long seed) {
+    assertThat(WorkloadKind.SITE_LOSS.runSeed(seed, line -> {}).failure()).isNull();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {501244, 502069, 502363, 503266, 503533})
   void aFeedIsNotConfirmedToAPartitionThatARollbackHasReturnedItsMeterTo(long seed) {
     assertThat(WorkloadKind.ROLLED_BACK_COMMANDS.runSeed(seed, line -> {}).failure()).isNull();

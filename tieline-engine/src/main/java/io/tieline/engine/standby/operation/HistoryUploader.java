@@ -19,11 +19,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gives the running partitions of a restore or a takeover the segments of their backup, newest
- * first. It sends each owner what that lacks, so repeating it finishes an interrupted run. Until
- * then a reading whose identity depends on a missing segment gets {@code retry}.
+ * first. It sends each owner what that lacks, and then each reachable follower what that has not
+ * fetched, so no single disk holds the result. Repeating it finishes an interrupted run. Until then
+ * a reading whose identity depends on a missing segment gets {@code retry}.
  */
 final class HistoryUploader {
   /** The segments that one partition gets before the others have their turn. */
@@ -86,21 +88,29 @@ final class HistoryUploader {
     return MissingSegments.collectReports(admin, map, partitionId, "")
         .thenCompose(reports -> {
           MissingSegments owner = MissingSegments.getLeader(reports, partitionId);
-          List<Segment> segments =
-              owner.ids().stream()
-                  .filter(id -> !deliveries.contains(new Delivery(owner.node(), id)))
-                  .map(segmentsById::get)
-                  .filter(Objects::nonNull)
-                  .limit(SEGMENTS_PER_ROUND)
-                  .toList();
+          MissingSegments target =
+              Stream.concat(Stream.of(owner), reports.stream())
+                  .filter(report -> !listDueSegments(report).isEmpty())
+                  .findFirst()
+                  .orElse(owner);
+          List<Segment> segments = listDueSegments(target);
           return AdminClient.runInLanes(
                   segments.iterator(),
                   2,
                   segment ->
                       uploadChunks(
-                          owner.node(), admin.getLoop().getRandom().nextLong(), segment, 0))
+                          target.node(), admin.getLoop().getRandom().nextLong(), segment, 0))
               .thenApply(ignored -> !segments.isEmpty());
         });
+  }
+
+  private List<Segment> listDueSegments(MissingSegments report) {
+    return report.ids().stream()
+        .filter(id -> !deliveries.contains(new Delivery(report.node(), id)))
+        .map(segmentsById::get)
+        .filter(Objects::nonNull)
+        .limit(SEGMENTS_PER_ROUND)
+        .toList();
   }
 
   private CompletableFuture<Boolean> uploadChunks(
