@@ -51,7 +51,7 @@ public enum FaultKind {
 
   /** Returns whether it includes an operator's command, which needs to reach its sites. */
   boolean isOperation() {
-    return compareTo(DRAIN_NODE) >= 0 && !isBetweenSites();
+    return compareTo(ROLLING_RESTART) >= 0 && !isBetweenSites();
   }
 
   String formatName() {
