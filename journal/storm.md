@@ -86,3 +86,17 @@ Both collapsed in the warm-up. In the second, four kills then left a partition w
 **The machine has little room even when warm.** With only the steady load, and binary gateways in place of the HTTP ones, the servers took 12.8 cores and the generator 6.6, and 6 were idle.
 Applying readings was a tenth of the servers' samples. The rest is per client and per frame: sending 12%, publishing and relaying links 16%, and the compilers 16% a minute after the start.
 Twenty cold JVMs need about 400 CPU-seconds of the optimizing compiler. Until then they save half of the offered rate, and the backlog must drain from that small surplus.
+
+## The release
+
+Commit 6d96903f, one run of each scenario on those 32 cores; [Performance](../docs/performance.md#storm) has the tables. With [accepts in batches](admission.md#at-full-size), the full storm no longer lost an owner for good,
+and its final views were exact. It still had 54% stale reads, saved 76% of its backlog in time, and finished 3 of 24 changes, with under three idle cores. **Every target but the final values is missed.**
+Binary gateways had caught up 24 s into the window. HTTP gateways never did: their demoted readings were 180 s old at the end.
+
+At half the size all 24 changes finished and the backlog was saved, with a lag p99 of 3.2 s, mostly from the restoration. Six rows of its outage list differed 12 s into the window; the example lacked two dark meters. The likely cause is a move:
+a moved meter without a last gasp is only possibly dark while its transit feed is lost. That was not confirmed.
+
+`bench crash` at 2.5M readings/s paused writes for 854 ms and had 1,426 stale reads. One run of 44e52e10 had 480 ms and none, and earlier runs ranged from 351 to 1,036 ms, so a regression is neither shown nor excluded.
+`bench steady` on 120 nodes had a lag p99 of 615 ms on 22 cores, against 549 ms on 20 before [the wider placement](fleet-storm.md).
+
+Five storms with 250,000 meters, each with 12 changes and two kills, did not reproduce [the fleet's low reading count](fleet-storm.md#the-release). One missed its backlog's deadline by 1,014 readings.
