@@ -72,7 +72,7 @@ In both records every acknowledged reading that was read back was stored once, t
 The command exited with 0 after 15.8 s. For the next 15 s, until another file was applied, views and queries showed the former topology as fresh: 2,375 reads and two queries.
 Their meter counts were those of the former topology. The cause was not traced, and there is no test.
 
-**The abort is a fault of the verifier (open).** It ran `rolling_restart` while the two sites were disconnected, and waited for a healthy status, which that excludes.
+**The abort was a fault of the verifier, which now starts no rolling restart while sites are disconnected.** It ran `rolling_restart` while the two sites were disconnected, and waited for a healthy status, which that excludes.
 The earliest violations of the speed checks fall in the first two minutes, when the cold start saturated the cores and left a feed over 50 s behind. The later ones were not examined. With 11 cores, all copies were fresh after 4.9 s.
 
 **The late heal.** A site restarted, with one empty disk, during a split and a move. Its `region_global` view was stale for 11 s after the nodes answered, until the next fault began. The machine's load average was 117, so this does not separate the product from the lack of CPU.
