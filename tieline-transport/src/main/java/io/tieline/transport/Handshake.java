@@ -25,8 +25,8 @@ record Handshake(
     String token) {
   static final int MAX_BYTES = 4096;
   // The range of wire versions that this release reads. Release 0.1.0 has version 1.
-  static final int MIN_WIRE_VERSION = 4;
-  static final int MAX_WIRE_VERSION = 4;
+  static final int MIN_WIRE_VERSION = 5;
+  static final int MAX_WIRE_VERSION = 5;
 
   private static final int MAGIC = 0x4C454954;
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ActorGraph {
   /** The format version that is written. Version 1, of release 0.1.0, is also read. */
-  public static final int SNAPSHOT_VERSION = 4;
+  public static final int SNAPSHOT_VERSION = 5;
 
   /** Silence is evaluated whenever the owner time enters a new interval of this length. */
   private static final long SILENCE_RESOLUTION_MS = 100;
