@@ -11,6 +11,8 @@ import io.tieline.store.file.SegmentFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ final class Compactor {
   private final SegmentFiles files;
   private final Replica replica;
   private final Supplier<ReadingHistory> stateSupplier;
+  private final IntPredicate hasSource;
   private final EditPublisher publisher;
   private final SegmentRepairer repairer;
   private final VoterReports reports;
@@ -58,12 +61,14 @@ final class Compactor {
       HistoryService service,
       Replica replica,
       Supplier<ReadingHistory> stateSupplier,
+      IntPredicate hasSource,
       EditPublisher publisher,
       SegmentRepairer repairer,
       VoterReports reports) {
     this.service = service;
     this.replica = replica;
     this.stateSupplier = stateSupplier;
+    this.hasSource = hasSource;
     this.publisher = publisher;
     this.repairer = repairer;
     this.reports = reports;
@@ -178,14 +183,14 @@ final class Compactor {
       return false;
     }
     expiring.forEach(segment -> files.getInventory().pinFile(segment.getName()));
-    Incarnations incarnations = stateSupplier.get().shareIncarnations();
+    LongPredicate obsoleteSeries = stateSupplier.get().shareObsoleteSeries(hasSource);
     files.buildSegment(
         Segment.Origin.createUnnumbered(replica.getGroupId(), Segment.Kind.DELETED_RANGES),
         opener ->
             new DeletedRangeBuilder(
                 opener.mergeRows(omitLost(ranges)),
                 opener.mergeRows(omitLost(expiring)),
-                incarnations::hasEnded),
+                obsoleteSeries),
         built -> publishResult(built, segment -> createExpiryEdit(expiring, ranges, segment)));
     return true;
   }

@@ -95,20 +95,32 @@ final class Extraction {
       }
     }
     takeNewestSegments(olderSegments);
-    // Retention can turn any older segment into deleted ranges, so those go with the last step.
     remainder =
         olderSegments.isEmpty()
             ? request.range().withRemainder(RemoteRange.NO_TIME, TimeRanges.EMPTY)
-            : request
-                .range()
-                .withRemainder(
-                    olderSegments.element().maxSavedMs(),
-                    Stream.concat(olderSegments.stream(), rangeInputs.stream())
-                        .map(Segment::timestamps)
-                        .reduce(TimeRanges.EMPTY, TimeRanges::withRanges));
+            : computeRemainder(state, olderSegments.element().maxSavedMs());
+    // Retention can turn any older segment into deleted ranges, so those go with the last step.
     if (!remainder.isEmpty()) {
       rangeInputs.clear();
     }
+  }
+
+  /**
+   * Describes everything that was saved up to {@code throughMs}. Segments and batches overlap in
+   * saved time, so that includes rows of this step's own inputs.
+   */
+  private RemoteRange computeRemainder(ReadingHistory state, long throughMs) {
+    return request
+        .range()
+        .withRemainder(
+            throughMs,
+            state.mayHaveUnsealedRows(originSeries, throughMs)
+                ? request.range().timestamps()
+                : state.getCatalog().listPrimarySegments().stream()
+                    .filter(segment ->
+                        segment.kind() != Segment.Kind.ROWS || segment.minSavedMs() <= throughMs)
+                    .map(Segment::timestamps)
+                    .reduce(TimeRanges.EMPTY, TimeRanges::withRanges));
   }
 
   private void takeNewestSegments(ArrayDeque<Segment> segments) {

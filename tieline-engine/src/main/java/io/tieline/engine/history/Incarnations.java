@@ -3,10 +3,12 @@ package io.tieline.engine.history;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * Counts how often each handle was given to a source again after a removal. A series is the handle
- * above that count, so a source that is added again has none of its former device's readings.
+ * Counts how often each handle was given to a source again after a removal or a move. A series is
+ * the handle above that count, so a source that is added again has none of its former device's
+ * readings.
  */
 final class Incarnations {
   private int[] counts;
@@ -29,6 +31,10 @@ final class Incarnations {
   /** Returns whether a later incarnation has replaced {@code series}. */
   boolean hasEnded(long series) {
     return series < getSeries((int) (series >>> Integer.SIZE));
+  }
+
+  IntStream listReusedHandles() {
+    return IntStream.range(0, counts.length).filter(handle -> counts[handle] > 0);
   }
 
   Incarnations share() {

@@ -43,6 +43,10 @@ final class MovedBatch implements UnsealedBatch {
             0, end - start, rows.get(end - 1, Rows.SAVED), packer.packRows(rows, start, end));
   }
 
+  long getSeries() {
+    return series;
+  }
+
   MovedBatch withSeries(long newSeries) {
     return new MovedBatch(newSeries, rowCount, maxSavedMs, pages);
   }

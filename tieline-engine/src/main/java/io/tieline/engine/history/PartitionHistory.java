@@ -333,7 +333,8 @@ public final class PartitionHistory {
         new Leadership(
             publisher,
             new Sealer(service, replica.getGroupId(), this::getState, publisher),
-            new Compactor(service, replica, this::getState, publisher, repairer, reports),
+            new Compactor(
+                service, replica, this::getState, host::hasSource, publisher, repairer, reports),
             new StreamCompactor(service, replica, this, publisher),
             reports,
             new HistoryImporter(service, replica.getGroupId(), this, publisher));

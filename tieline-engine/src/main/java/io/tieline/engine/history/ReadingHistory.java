@@ -9,11 +9,15 @@ import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +94,18 @@ public final class ReadingHistory {
   /** Returns the first saved time of the unsealed readings that this partition has saved itself. */
   long findUnsealedFromMs() {
     return findMinSavedMs(listBatches());
+  }
+
+  /** Returns false if no unsealed row of any of {@code series} was saved by {@code throughMs}. */
+  boolean mayHaveUnsealedRows(long[] series, long throughMs) {
+    LongHashSet movedSeries = new LongHashSet();
+    for (UnsealedBatch batch : listBatches()) {
+      if (batch instanceof MovedBatch moved) {
+        movedSeries.add(moved.getSeries());
+      }
+    }
+    return findUnsealedFromMs() <= throughMs
+        || Arrays.stream(series).anyMatch(movedSeries::contains);
   }
 
   private static long findMinSavedMs(List<UnsealedBatch> batches) {
@@ -247,8 +263,22 @@ public final class ReadingHistory {
     return catalog.lastSealedBatch() + batchCount;
   }
 
-  Incarnations shareIncarnations() {
-    return incarnations.share();
+  /**
+   * Returns a test, for any thread, of whether no partition can import from a series any more. A
+   * source that has returned refers to its earlier series here until it has all of its readings and
+   * its arrival is dropped, and takes those references along if it leaves before.
+   */
+  LongPredicate shareObsoleteSeries(IntPredicate hasSource) {
+    Incarnations current = incarnations.share();
+    BitSet settledHandles = new BitSet();
+    current
+        .listReusedHandles()
+        .filter(handle -> hasSource.test(handle) && !seals.hasArrival(getSeries(handle)))
+        .forEach(settledHandles::set);
+    imports.listImports().stream()
+        .flatMap(pending -> pending.sources.keySet().stream())
+        .forEach(series -> settledHandles.clear(getHandle(series)));
+    return series -> current.hasEnded(series) && settledHandles.get(getHandle(series));
   }
 
   long getImportCount() {

@@ -66,6 +66,10 @@ final class SealLog {
     addArrival(series, arrival == null ? HistoryReference.EMPTY : arrival.reference());
   }
 
+  boolean hasArrival(long series) {
+    return arrivals.containsKey(series);
+  }
+
   boolean containsId(long id) {
     return id == INITIAL_ID || seals.stream().anyMatch(seal -> seal.id() == id);
   }
