@@ -80,7 +80,6 @@ public final class ReadingLookup {
 
   private final int fieldCount;
   private final Rows probes = new Rows();
-  private final Rows scratch = new Rows();
   private final List<SeriesProbes> seriesList = new ArrayList<>();
   private final Long2ObjectHashMap<SeriesProbes> seriesMap = new Long2ObjectHashMap<>();
   private LongPredicate fastClockCheck = series -> true;
@@ -102,6 +101,12 @@ public final class ReadingLookup {
   /** By first probe of a key: the latest stored timestamp with that key. */
   private long[] keyTimestampsMs = new long[0];
 
+  /** By first probe of a key: the position of the first added reading with that key. */
+  private long[] keyPositions = new long[0];
+
+  /** By probe: the position of the first equal reading, or else of the first near copy. */
+  private long[] copyPositions = new long[0];
+
   private long[] nextTimestampsMs = new long[0];
   private int[] facts = new int[0];
 
@@ -121,7 +126,15 @@ public final class ReadingLookup {
     if (indexed) {
       throw new IllegalStateException("addProbe must precede every other call");
     }
-    return addRow(probes, series, generation, sequence, timestampMs, values, offset, stride);
+    int row = probes.ensureColumnCount(ReadingColumns.FIRST_FIELD + fieldCount).addUnsetRows(1);
+    probes.setSeries(row, series);
+    probes.set(row, ReadingColumns.TIMESTAMP, timestampMs);
+    probes.set(row, ReadingColumns.GENERATION, generation);
+    probes.set(row, ReadingColumns.SEQUENCE, sequence);
+    for (int field = 0; field < fieldCount; field++) {
+      probes.set(row, ReadingColumns.FIRST_FIELD + field, values[offset + field * stride]);
+    }
+    return row;
   }
 
   /**
@@ -152,31 +165,27 @@ public final class ReadingLookup {
     return probes.getCount();
   }
 
-  /** Counts a reading as stored, such as one that is proposed and not yet applied. */
-  public void addStoredReading(
-      long series,
-      long generation,
-      long sequence,
-      long timestampMs,
-      long[] values,
-      int offset,
-      int stride) {
-    SeriesProbes group = findSeries(series);
+  /** Counts a reading as stored that is proposed at {@code position}, which is positive. */
+  public void addProposedRow(Rows rows, int row, long position) {
+    SeriesProbes group = findSeries(rows.getSeries(row));
     if (group != null) {
-      addStoredRow(
-          group,
-          scratch,
-          addRow(
-              scratch.clear(), series, generation, sequence, timestampMs, values, offset, stride));
+      addStoredRow(group, rows, row, position);
     }
   }
 
-  /** Like {@link #addStoredReading}. */
-  public void addStoredRow(Rows rows, int row) {
-    SeriesProbes group = findSeries(rows.getSeries(row));
-    if (group != null) {
-      addStoredRow(group, rows, row);
-    }
+  /** Like {@link #addProposedRow}, for a probe that is about to be proposed. */
+  public void addProposedProbe(int probe, long position) {
+    addProposedRow(probes, probe, position);
+  }
+
+  /**
+   * Returns the position of the proposed reading that shows the first of {@link Fact#EQUAL}, {@link
+   * Fact#NEAR_COPY} and {@link Fact#SAME_KEY} that holds; 0 if the search has found that reading.
+   */
+  public long getOriginalPosition(int probe) {
+    return hasFact(probe, Fact.NEAR_COPY)
+        ? copyPositions[probe]
+        : keyPositions[firstProbesOfKey[probe]];
   }
 
   public boolean hasFact(int probe, Fact fact) {
@@ -199,26 +208,6 @@ public final class ReadingLookup {
     return nextTimestampsMs[probe];
   }
 
-  private int addRow(
-      Rows rows,
-      long series,
-      long generation,
-      long sequence,
-      long timestampMs,
-      long[] values,
-      int offset,
-      int stride) {
-    int row = rows.ensureColumnCount(ReadingColumns.FIRST_FIELD + fieldCount).addUnsetRows(1);
-    rows.setSeries(row, series);
-    rows.set(row, ReadingColumns.TIMESTAMP, timestampMs);
-    rows.set(row, ReadingColumns.GENERATION, generation);
-    rows.set(row, ReadingColumns.SEQUENCE, sequence);
-    for (int field = 0; field < fieldCount; field++) {
-      rows.set(row, ReadingColumns.FIRST_FIELD + field, values[offset + field * stride]);
-    }
-    return row;
-  }
-
   private void indexProbes() {
     if (indexed) {
       return;
@@ -229,6 +218,8 @@ public final class ReadingLookup {
     timeOrder = keyOrder.clone();
     firstProbesOfKey = new int[count];
     facts = new int[count];
+    keyPositions = new long[count];
+    copyPositions = new long[count];
     keyTimestampsMs = new long[count];
     Arrays.fill(keyTimestampsMs, Rows.ABSENT);
     nextTimestampsMs = keyTimestampsMs.clone();
@@ -364,11 +355,11 @@ public final class ReadingLookup {
   /** Adds stored readings of the series of {@code group}. */
   void addStoredRows(SeriesProbes group, Rows rows) {
     for (int row = 0; row < rows.getCount(); row++) {
-      addStoredRow(group, rows, row);
+      addStoredRow(group, rows, row, 0);
     }
   }
 
-  private void addStoredRow(SeriesProbes group, Rows rows, int row) {
+  private void addStoredRow(SeriesProbes group, Rows rows, int row, long position) {
     long storedMs = rows.get(row, ReadingColumns.TIMESTAMP);
     if (group.gap != null) {
       group.gap.addStoredKey(storedMs, rows.get(row, ReadingColumns.SEQUENCE));
@@ -380,6 +371,9 @@ public final class ReadingLookup {
     if (keyStart == group.end || compareKey(keyOrder[keyStart], rows, row) != 0) {
       return;
     }
+    if (keyTimestampsMs[keyOrder[keyStart]] == Rows.ABSENT) {
+      keyPositions[keyOrder[keyStart]] = position;
+    }
     keyTimestampsMs[keyOrder[keyStart]] = Math.max(keyTimestampsMs[keyOrder[keyStart]], storedMs);
     int valueStart =
         findFirstIndex(
@@ -389,11 +383,13 @@ public final class ReadingLookup {
         index++) {
       int probe = keyOrder[index];
       addFact(probe, Fact.SAME_KEY_AND_VALUES);
-      if (isNear(probe, storedMs)) {
+      if (isNear(probe, storedMs) && !hasFact(probe, Fact.NEAR_COPY)) {
         addFact(probe, Fact.NEAR_COPY);
+        copyPositions[probe] = position;
       }
       if (storedMs == getTimestampMs(probe) && !hasFact(probe, Fact.EQUAL)) {
         addFact(probe, Fact.EQUAL);
+        copyPositions[probe] = position;
         group.openCount--;
       }
     }

@@ -29,6 +29,7 @@ public final class EventChain {
 
     private final long proposedMs;
     private @Nullable RowBatch rows;
+    private boolean hasStoredRows;
 
     private Entry(long firstPosition, RowBatch rows, long proposedMs) {
       this.firstPosition = firstPosition;
@@ -40,10 +41,23 @@ public final class EventChain {
     /** Replaces the proposed rows by those that were stored; null for none. */
     public void setStoredRows(@Nullable RowBatch storedRows) {
       rows = storedRows;
+      hasStoredRows = true;
     }
 
     public long getEndPosition() {
       return firstPosition + links.length;
+    }
+  }
+
+  /** The event at {@code index} of {@code entry}. It stays valid after the chain has freed it. */
+  public record ProposedRow(Entry entry, int index) {
+    /** Returns whether the entry is applied, and has stored the event. */
+    public boolean isStored() {
+      Rows row = new Rows();
+      if (entry.hasStoredRows && entry.rows != null) {
+        entry.rows.readRows(index, index + 1, row);
+      }
+      return row.getCount() > 0;
     }
   }
 
@@ -69,6 +83,10 @@ public final class EventChain {
         nextPosition = distance == 0 ? 0 : nextPosition - distance;
       }
       return next != null;
+    }
+
+    long getPosition() {
+      return Objects.requireNonNull(entry).firstPosition + index;
     }
 
     /**
@@ -136,6 +154,20 @@ public final class EventChain {
   /** Returns the position below which every event is applied. */
   public long getAppliedPosition() {
     return appliedPosition;
+  }
+
+  /** Returns the position that the first event of the next batch gets. */
+  public long getEndPosition() {
+    return endPosition;
+  }
+
+  /** Returns the saved event at {@code position}; null if that is applied, or 0. */
+  public @Nullable ProposedRow findUnappliedRow(long position) {
+    if (position < appliedPosition) {
+      return null;
+    }
+    Entry entry = Objects.requireNonNull(findEntry(position));
+    return new ProposedRow(entry, (int) (position - entry.firstPosition));
   }
 
   /** {@code position} is in the last batch, and {@code previousPosition} is 0 for none. */

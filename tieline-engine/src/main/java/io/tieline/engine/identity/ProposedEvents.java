@@ -232,6 +232,11 @@ public final class ProposedEvents {
         : judgeByChain(stage, index, fieldCount, silentAfterMs);
   }
 
+  /** Returns the position of the original, right after the verdict {@link Verdict#DUPLICATE}. */
+  public long getOriginalPosition() {
+    return chain.cursor.getPosition();
+  }
+
   /** Follows the mark back by its steps, and reads only the events that may have the key. */
   private Verdict judgeByChain(EventStage stage, int index, int fieldCount, long silentAfterMs) {
     long sequence = stage.values[EventStage.SEQUENCES + index];
@@ -360,7 +365,7 @@ public final class ProposedEvents {
     while (cursor.moveToNextEvent(minPosition)) {
       Rows row = cursor.readRow();
       if (row.getCount() > 0) {
-        lookup.addStoredRow(row, 0);
+        lookup.addProposedRow(row, 0, cursor.getPosition());
       }
     }
   }

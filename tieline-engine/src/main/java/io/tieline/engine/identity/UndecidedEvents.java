@@ -91,16 +91,14 @@ public final class UndecidedEvents {
       return rows[offset + FIRST_FIELD + field];
     }
 
-    /** Makes the event count as stored for the events after it. */
-    public void addToLookup() {
-      lookup.addStoredReading(
-          getSeries(),
-          getGeneration(),
-          getOptionalSequence(),
-          getTimestampMs(),
-          rows,
-          offset + FIRST_FIELD,
-          1);
+    /** Makes the event, which gets {@code position}, count as stored for the events after it. */
+    public void addToLookup(long position) {
+      lookup.addProposedProbe(index, position);
+    }
+
+    /** See {@link ReadingLookup#getOriginalPosition}. */
+    public long getOriginalPosition() {
+      return lookup.getOriginalPosition(index);
     }
 
     public void appendTo(EventColumns events) {

@@ -68,6 +68,11 @@ public enum Verdict {
     return result == EventResult.SAVED;
   }
 
+  /** Returns whether the verdict holds only if another event with the same key is stored. */
+  public boolean isComparison() {
+    return this == DUPLICATE || this == SEQUENCE_CONFLICT;
+  }
+
   /** Returns whether applying the event can change its source. */
   public boolean hasEffect() {
     return isSaved() || isRejection();

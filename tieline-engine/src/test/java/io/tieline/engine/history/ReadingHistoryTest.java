@@ -52,7 +52,7 @@ class ReadingHistoryTest {
 
     Rows rows = new Rows();
     history.listUnsealedBatches().getFirst().readRows(0, 1, rows);
-    lookup.addStoredRow(rows, 0);
+    lookup.addProposedRow(rows, 0, 1);
 
     assertThat(lookup.hasFact(probe, ReadingLookup.Fact.EQUAL)).isTrue();
   }

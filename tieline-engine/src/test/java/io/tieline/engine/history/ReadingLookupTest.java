@@ -48,15 +48,12 @@ class ReadingLookupTest {
               new long[] {probe.value},
               0,
               1));
-      stored.forEach(row ->
-          lookup.addStoredReading(
-              row.series,
-              row.generation,
-              row.sequence,
-              row.timestampMs,
-              new long[] {row.value},
-              0,
-              1));
+      Rows rows = new Rows();
+      for (Reading row : stored) {
+        rows.addRow(
+            row.series, 0, row.timestampMs, row.generation, row.sequence, Rows.ABSENT, row.value);
+        lookup.addProposedRow(rows, rows.getCount() - 1, rows.getCount());
+      }
       for (int index = 0; index < probes.size(); index++) {
         checkProbe(lookup, index, probes.get(index), stored, seed);
       }
@@ -93,6 +90,11 @@ class ReadingLookupTest {
             Arrays.stream(ReadingLookup.Fact.values()).filter(fact -> lookup.hasFact(index, fact)))
         .as("seed %d, %s", seed, probe)
         .containsExactlyElementsOf(expected);
+    if (expected.contains(ReadingLookup.Fact.SAME_KEY)) {
+      Reading original = stored.get((int) lookup.getOriginalPosition(index) - 1);
+      assertThat(original.hasKeyOf(probe)).as("seed %d, %s", seed, probe).isTrue();
+      assertThat(original.equals(probe)).isEqualTo(expected.contains(ReadingLookup.Fact.EQUAL));
+    }
     assertThat(lookup.getNextTimestampMs(index))
         .as("seed %d, %s", seed, probe)
         .isEqualTo(nextTimestampMs);

@@ -148,13 +148,7 @@ final class VerdictOrderTest {
 
   @Test
   void aDuplicateOfAReadingThatIsRefusedAtApplyGetsARetry() {
-    int meterCount = FeedTable.MAX_FEED_COUNT + 1;
-    String[] ids =
-        IntStream.range(0, meterCount).mapToObj(index -> "M" + index).toArray(String[]::new);
-    ScriptedCluster full = new ScriptedCluster(List.of(List.of(createTransformer("T", 0, ids))));
-    for (int index = 1; index < meterCount; index++) {
-      full.save("feed" + index, List.of(createReading(ids[index], 1, 1)));
-    }
+    ScriptedCluster full = createClusterWithFullFeedTable();
     Reading reading = createReading("M0", 1, 10);
     full.getPartition(0).stalled = true;
     List<EventResult> original = full.submit(0, "further", false, List.of(reading));
@@ -166,6 +160,37 @@ final class VerdictOrderTest {
     assertThat(original).containsExactly(OVERLOADED);
     assertThat(resend).containsExactly(OVERLOADED);
     assertThat(full.save(reading)).containsExactly(SAVED);
+  }
+
+  @Test
+  void onlyTheComparisonsWithARefusedReadingGetARetry() {
+    ScriptedCluster full = createClusterWithFullFeedTable();
+    Reading stored = full.createCurrentReading("M0", 5, 10);
+    full.save(stored);
+    Reading refused = new Reading("M0", 0, 1, stored.timestampMs() - 30_000, stored.fields());
+    Reading conflicting = new Reading("M0", 0, 1, refused.timestampMs() + 1, stored.fields());
+    full.getPartition(0).stalled = true;
+    List<EventResult> original = full.submit(0, "further", false, List.of(refused, refused));
+    full.runForMs(300);
+    List<EventResult> resends = full.submit(0, "", false, List.of(refused, conflicting, stored));
+    full.runForMs(300);
+
+    full.getPartition(0).commitProposals();
+
+    assertThat(original).containsExactly(OVERLOADED, OVERLOADED);
+    assertThat(resends).containsExactly(OVERLOADED, OVERLOADED, DUPLICATE);
+  }
+
+  /** The apply step refuses each batch of a further feed. M0 has no reading. */
+  private static ScriptedCluster createClusterWithFullFeedTable() {
+    int meterCount = FeedTable.MAX_FEED_COUNT + 1;
+    String[] ids =
+        IntStream.range(0, meterCount).mapToObj(index -> "M" + index).toArray(String[]::new);
+    ScriptedCluster full = new ScriptedCluster(List.of(List.of(createTransformer("T", 0, ids))));
+    for (int index = 1; index < meterCount; index++) {
+      full.save("feed" + index, List.of(createReading(ids[index], 1, 1)));
+    }
+    return full;
   }
 
   @Test

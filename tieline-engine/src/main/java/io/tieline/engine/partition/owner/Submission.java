@@ -1,21 +1,37 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.engine.identity.EventChain.ProposedRow;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget.Callback;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A client's batch, which is answered once its log entries and its look-up are complete. */
+/**
+ * A client's batch, which is answered once its log entries and its look-up are complete.
+ *
+ * <p>An acknowledgement derives only from an applied row. Every result starts as a retry, and only
+ * an applied entry makes it {@link EventResult#SAVED}. A result that compares an event with a
+ * proposed row holds only if that row's entry has stored it, because the apply step can refuse an
+ * event that its verdict saves.
+ */
 final class Submission {
+  private static final byte RETRY = (byte) EventResult.OVERLOADED.ordinal();
+
+  /** The event at {@code index} is a duplicate of {@code original}, or conflicts with it. */
+  private record Comparison(int index, ProposedRow original) {}
+
   final String feed;
   final boolean backfill;
   private final int eventCount;
   private final Callback callback;
-  private final BitSet decidedByLookup = new BitSet(0);
+  private final List<Comparison> comparisons = new ArrayList<>();
 
-  /** Null while all are {@link EventResult#SAVED}. */
+  /** Null until {@link #getResults} is called. */
   private byte @Nullable [] results;
 
+  private boolean allSaved;
   private int openPartCount;
   private boolean answered;
 
@@ -29,33 +45,30 @@ final class Submission {
     this.callback = callback;
   }
 
-  /** Sets a result from the batch's own entry, which may be applied after a look-up ends. */
+  /** Records that the batch's own entry has saved every event. */
+  void setAllSaved() {
+    allSaved = true;
+  }
+
   void setResult(int index, int resultOrdinal) {
-    if (!decidedByLookup.get(index)) {
-      storeResult(index, resultOrdinal);
+    // The batch's own entry has a retry for each undecided event, and may be applied after the
+    // look-up has decided it.
+    if (resultOrdinal != RETRY) {
+      getResults()[index] = (byte) resultOrdinal;
     }
   }
 
-  void setLookupResult(int index, int resultOrdinal) {
-    decidedByLookup.set(index);
-    storeResult(index, resultOrdinal);
+  /** Makes the result at {@code index} depend on {@code original}, which is not applied yet. */
+  void addComparison(int index, ProposedRow original) {
+    comparisons.add(new Comparison(index, original));
   }
 
-  private void storeResult(int index, int resultOrdinal) {
+  private byte[] getResults() {
     if (results == null) {
       results = new byte[eventCount];
+      Arrays.fill(results, RETRY);
     }
-    results[index] = (byte) resultOrdinal;
-  }
-
-  /** Asks for a retry of each event whose result rests on another one being saved. */
-  void withdrawComparisons() {
-    for (int index = 0; results != null && index < eventCount; index++) {
-      if (results[index] == EventResult.DUPLICATE.ordinal()
-          || results[index] == EventResult.SEQUENCE_CONFLICT.ordinal()) {
-        results[index] = (byte) EventResult.OVERLOADED.ordinal();
-      }
-    }
+    return results;
   }
 
   void startPart() {
@@ -65,7 +78,12 @@ final class Submission {
   void completePart() {
     if (--openPartCount == 0 && !answered) {
       answered = true;
-      callback.onApplied(results, eventCount);
+      for (Comparison comparison : comparisons) {
+        if (!comparison.original().isStored()) {
+          getResults()[comparison.index()] = RETRY;
+        }
+      }
+      callback.onApplied(allSaved ? null : getResults(), eventCount);
     }
   }
 

@@ -31,9 +31,6 @@ final class ApplyBuffers {
   /** Whether every result is {@link EventResult#SAVED}. */
   boolean allSaved;
 
-  /** Whether an event was refused although its verdict was to save it. */
-  boolean hasOverruledVerdict;
-
   static ApplyBuffers getInstance() {
     return INSTANCES.get();
   }
@@ -47,7 +44,6 @@ final class ApplyBuffers {
     }
     Arrays.fill(results, 0, eventCount, EventApplier.SAVED);
     allSaved = true;
-    hasOverruledVerdict = false;
   }
 
   /** Decodes every column of the stage that begins with the event {@code start}. */

@@ -32,7 +32,6 @@ public final class EventApplier {
   private final EventValidator[] validators;
   private final EventBatchReader batch = new EventBatchReader();
   private byte @Nullable [] results;
-  private boolean overruledVerdict;
   private int eventCount;
   private long totalEventCount;
   private long extraWorkBytes;
@@ -68,11 +67,6 @@ public final class EventApplier {
     return totalEventCount;
   }
 
-  /** Returns whether the last batch had an event that was refused despite a verdict to save it. */
-  public boolean hasOverruledVerdict() {
-    return overruledVerdict;
-  }
-
   long takeExtraWorkBytes() {
     long byteCount = extraWorkBytes;
     extraWorkBytes = 0;
@@ -100,7 +94,6 @@ public final class EventApplier {
     if (refusal != null) {
       Arrays.fill(buffers.results, 0, eventCount, (byte) refusal.ordinal());
     }
-    overruledVerdict = refusal != null || buffers.hasOverruledVerdict;
     results = refusal == null && buffers.allSaved ? null : buffers.results;
     if (type == EntryType.EVENTS) {
       graph.getSources().getHistory().recordBatch(batchBytes, graph.getWallClockMs(), results);

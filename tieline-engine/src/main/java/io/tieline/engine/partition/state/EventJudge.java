@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * that this owner has proposed before it, and the graph must have every earlier owner's entries.
  */
 public final class EventJudge {
+  /** Learns which event of the {@link EventChain} has made an event of the batch a duplicate. */
+  public interface DuplicateListener {
+    void onDuplicate(int batchIndex, long originalPosition);
+  }
+
   private final SourceTable sources;
   private final EventChain chain;
   private final ProposedEvents proposed;
@@ -36,19 +41,15 @@ public final class EventJudge {
   private boolean backfill;
   private boolean allowsRestarts;
   private long wallClockMs;
+  private DuplicateListener duplicateListener = (_, _) -> {};
 
-  /** {@code removalListener} runs when a source is removed. */
-  public EventJudge(ActorGraph graph, EventChain chain, Runnable removalListener) {
+  public EventJudge(ActorGraph graph, EventChain chain) {
     this.chain = chain;
     this.graph = graph;
     sources = graph.getSources();
     plausibility = new PlausibilityFilter(graph);
     proposed = new ProposedEvents(sources.identities, chain);
-    sources.removalListener =
-        handle -> {
-          proposed.unloadSource(handle);
-          removalListener.run();
-        };
+    sources.removalListener = proposed::unloadSource;
   }
 
   /** Follows an edit that has replaced the views, and kept the sources. */
@@ -66,13 +67,18 @@ public final class EventJudge {
    * the chain's last, and the caller must log it if any event is saved.
    */
   public List<UndecidedEvents> judgeBatch(
-      EventBatchReader batch, boolean backfill, long wallClockMs, byte[] codes) {
+      EventBatchReader batch,
+      boolean backfill,
+      long wallClockMs,
+      byte[] codes,
+      DuplicateListener duplicateListener) {
     EventValidator validator = graph.getEventApplier().findValidator(batch.getTypeIndex());
     if (validator == null) {
       // Each replica refuses such a batch.
       Arrays.fill(codes, 0, batch.getCount(), Verdict.INVALID_FIELD.getCode());
       return List.of();
     }
+    this.duplicateListener = duplicateListener;
     this.backfill = backfill;
     this.wallClockMs = wallClockMs;
     typeIndex = batch.getTypeIndex();
@@ -140,7 +146,9 @@ public final class EventJudge {
             ? Verdict.NEW
             : proposed.judgeBelowMarks(
                 stage, index, fieldCount, graph.getSettings().silentAfterMs());
-    if (verdict == Verdict.UNDECIDED) {
+    if (verdict == Verdict.DUPLICATE) {
+      duplicateListener.onDuplicate(stage.getBatchIndex(index), proposed.getOriginalPosition());
+    } else if (verdict == Verdict.UNDECIDED) {
       if (undecided.isEmpty() || undecided.getLast().isFull()) {
         undecided.add(new UndecidedEvents(typeIndex, fieldCount, backfill, allowsRestarts));
       }
@@ -176,8 +184,8 @@ public final class EventJudge {
   }
 
   /**
-   * Returns the verdicts of {@code events}, whose look-up is complete. The caller must at once pass
-   * the saved ones to {@link #recordLoggedEvents}.
+   * Returns the verdicts of {@code events}, whose look-up is complete. The caller must at once add
+   * those that have an effect to the chain, in order, and call {@link #recordLoggedEvents}.
    */
   public Verdict[] judgeUndecidedEvents(UndecidedEvents events, long wallClockMs) {
     VerdictRules rules =
@@ -191,6 +199,7 @@ public final class EventJudge {
             graph.getSettings().silentAfterMs());
     Verdict[] verdicts = new Verdict[events.getCount()];
     IntHashSet visitedHandles = new IntHashSet();
+    long nextPosition = chain.getEndPosition();
     for (int index = 0; index < verdicts.length; index++) {
       Cursor event = events.getEvent(index);
       int handle = event.getHandle();
@@ -209,12 +218,13 @@ public final class EventJudge {
       }
       verdicts[index] = rules.judgeEvent(event);
       if (verdicts[index].isSaved()) {
-        event.addToLookup();
+        event.addToLookup(nextPosition);
         if (verdicts[index] != Verdict.STORED_ONLY
             && proposed.isOvertaken(event.getArrivalPosition())) {
           verdicts[index] = Verdict.OVERTAKEN;
         }
       }
+      nextPosition += verdicts[index].hasEffect() ? 1 : 0;
     }
     return verdicts;
   }

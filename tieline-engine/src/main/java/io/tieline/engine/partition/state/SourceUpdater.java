@@ -357,7 +357,6 @@ final class SourceUpdater {
   private void applyRareEvent(int handle, int index) {
     Verdict refusal = sources.findRefusal(handle, typeIndex);
     if (refusal != null) {
-      buffers.hasOverruledVerdict = true;
       buffers.refuseEvent(index, refusal);
     } else if (replay == null) {
       applyEffect(handle, index, updateDisplay(buffers.stage.values, handle, index));
