@@ -2,7 +2,6 @@ package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.rule.book.Decision;
-import io.tieline.engine.rule.book.Decision.Cause;
 import io.tieline.engine.rule.book.Delivery;
 import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.rule.book.RuleBook;
@@ -119,11 +118,11 @@ final class CommandDispatcher {
   private long nextWarningResetNs = Long.MIN_VALUE;
   private int warningCount;
   private RuleContext context;
-  private PolicyReplicator replicator;
+  private CommandGate gate;
   private boolean closed;
 
-  CommandDispatcher(RuleContext context, RuleBook book, PolicyReplicator replicator) {
-    this.replicator = replicator;
+  CommandDispatcher(RuleContext context, RuleBook book, CommandGate gate) {
+    this.gate = gate;
     this.context = context;
     this.book = book;
     loop = context.loop();
@@ -131,8 +130,8 @@ final class CommandDispatcher {
   }
 
   /** Continues with the owner that follows an activation in this process. */
-  void reopen(RuleContext newContext, PolicyReplicator newReplicator) {
-    replicator = newReplicator;
+  void reopen(RuleContext newContext, CommandGate newGate) {
+    gate = newGate;
     context = newContext;
     closed = false;
     requestDispatch();
@@ -241,7 +240,7 @@ final class CommandDispatcher {
     Decision command = state == null ? null : book.findPendingCommand(state);
     if (state != null && command != null && isSending(state)) {
       Rule rule = state.getCommandRule();
-      if (isAttemptDue(rule, command, receiver)) {
+      if (isAttemptDue(state, command, receiver)) {
         Webhook webhook = webhooks.computeIfAbsent(rule.webhookUrl(), _ -> new Webhook());
         if (webhook.openCount >= MAX_OPEN_COUNT) {
           if (!webhook.waitingReceivers.isEmpty()
@@ -260,7 +259,7 @@ final class CommandDispatcher {
   }
 
   /** Also proposes the result of a command that is confirmed or has expired. */
-  private boolean isAttemptDue(Rule rule, Decision command, Receiver receiver) {
+  private boolean isAttemptDue(RuleState state, Decision command, Receiver receiver) {
     Replica replica = context.replica();
     if (receiver.attempts.sequence != command.sequence()) {
       Attempts former = receiver.attempts;
@@ -282,11 +281,10 @@ final class CommandDispatcher {
       return false;
     }
     return !hasExpired(command, 0)
-        && (command.justification().cause() == Cause.OPERATOR
-            || (replicator.isPolicyCurrent() && !book.policy.isInhibited(rule)))
+        && gate.permitsAttempt(state, command)
         && loop.getNowNs() >= attempts.nextStartNs
         && (loop.getNowNs() >= receiver.retryAfterNs
-            || !receiver.retryAfterUrl.equals(rule.webhookUrl()))
+            || !receiver.retryAfterUrl.equals(state.getCommandRule().webhookUrl()))
         && replica.getProofNs() > loop.getNowNs() - MAX_PROOF_AGE_NS;
   }
 

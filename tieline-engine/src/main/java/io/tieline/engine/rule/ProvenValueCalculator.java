@@ -197,6 +197,9 @@ final class ProvenValueCalculator {
           proven.unverifiedWeight = addWeights(proven.unverifiedWeight, term.weight);
         }
       }
+      if (term.status == Status.HELD || term.status == Status.UNVERIFIED) {
+        proven.maxReportMs = Math.max(proven.maxReportMs, assessor.getReportMs(term.handle));
+      }
       if (!weigher.readsView()) {
         proven.addValue(weigher.getAggregation(), term.value);
       }

@@ -9,6 +9,7 @@ import io.tieline.engine.rule.book.Decision.Outcome;
 import io.tieline.engine.rule.book.Delivery;
 import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.rule.book.RuleBook;
+import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.engine.rule.book.RuleKey;
 import io.tieline.engine.rule.book.RuleState;
 import io.tieline.engine.rule.book.RuleStatus;
@@ -37,6 +38,8 @@ public final class RuleEvaluator {
   /** The watches that one task replaces. */
   private static final int TASK_WATCH_COUNT = 128;
 
+  private static final long UPGRADE_RETRY_NS = 100_000_000;
+
   /** Bounds the size of a node's status. */
   private static final int MAX_NAMED_RULE_COUNT = 100;
 
@@ -46,6 +49,7 @@ public final class RuleEvaluator {
   private final CommandDispatcher dispatcher;
   private final RuleScheduler scheduler;
   private final PolicyReplicator replicator;
+  private final CommandGate gate;
   private final Timer timer;
   private final boolean hasInheritedRules;
   private final Map<RuleKey, RuleWatch> watches = new LinkedHashMap<>();
@@ -55,6 +59,8 @@ public final class RuleEvaluator {
 
   /** The predecessor's watches, until all have successors. */
   private Map<RuleKey, RuleWatch> formerWatches = Map.of();
+
+  private boolean upgradeProposed;
 
   /** {@code predecessor} is the evaluator that this leader closed for a topology edit, or null. */
   public RuleEvaluator(RuleContext context, RuleBook book, @Nullable RuleEvaluator predecessor) {
@@ -66,14 +72,13 @@ public final class RuleEvaluator {
     if (predecessor == null || !predecessor.replicator.isPolicyCurrent()) {
       replicator.checkForLostInhibits();
     }
-    scheduler = new RuleScheduler(context, replicator);
-    timer = loop.createTimer(this::updateWatches);
+    gate = new CommandGate(context, book, replicator);
+    scheduler = new RuleScheduler(context);
+    timer = loop.createTimer(this::runTask);
     dispatcher =
-        predecessor == null
-            ? new CommandDispatcher(context, book, replicator)
-            : predecessor.dispatcher;
+        predecessor == null ? new CommandDispatcher(context, book, gate) : predecessor.dispatcher;
     if (predecessor != null) {
-      dispatcher.reopen(context, replicator);
+      dispatcher.reopen(context, gate);
       formerWatches = predecessor.watches;
       // A hold must not miss a version.
       formerWatches.values().stream()
@@ -98,6 +103,9 @@ public final class RuleEvaluator {
       dispatcher.onRuleChanged(key, anyChanged);
       changedKeys.add(key);
     }
+    if (needsUpgrade()) {
+      timer.scheduleBy(loop.getNowNs());
+    }
     if (changedKeys.size() <= TASK_WATCH_COUNT) {
       updateWatches();
     } else {
@@ -116,6 +124,18 @@ public final class RuleEvaluator {
     }
   }
 
+  private boolean needsUpgrade() {
+    return !book.format5 && !upgradeProposed && (book.rules.size() > 0 || !book.policy.isEmpty());
+  }
+
+  private void runTask() {
+    if (needsUpgrade()) {
+      upgradeProposed = context.replica().propose(RuleEntries.encodeUpgrade()) >= 0;
+      timer.scheduleBy(loop.getNowNs() + UPGRADE_RETRY_NS);
+    }
+    updateWatches();
+  }
+
   /** Returns null if the book has no such state. */
   private @Nullable RuleWatch updateWatch(RuleKey key) {
     RuleState state = book.rules.get(key);
@@ -129,11 +149,7 @@ public final class RuleEvaluator {
     } else {
       successor =
           new RuleWatch(
-              context,
-              scheduler,
-              state,
-              book.policy.isInhibited(state.rule),
-              present == null ? formerWatches.get(key) : present);
+              context, scheduler, gate, state, present == null ? formerWatches.get(key) : present);
       watches.put(key, successor);
       scheduler.addWatch(successor);
     }
@@ -245,10 +261,11 @@ public final class RuleEvaluator {
         && !watch.state.isUnrestored()) {
       return reply.writeString(description + " is restored already");
     }
+    Reason refusal = gate.findRefusal(watch.state, action, CommandGate.Origin.OPERATOR);
     if (action == Action.SHED && (!watch.state.rule.armed() || watch.state.isDisarmed())) {
       return reply.writeString(description + " is not armed, so it cannot shed");
     }
-    if (outcome == Outcome.PENDING && watch.state.isSuspended(context.getClusterId())) {
+    if (outcome == Outcome.PENDING && refusal != Reason.NONE) {
       return reply.writeString(
           description
               + " comes from a backup, and sends no commands until 'tieline rules apply' arms it");
@@ -274,7 +291,7 @@ public final class RuleEvaluator {
       RuleWatch watch = filter.includesState(state) ? updateWatch(state.getKey()) : null;
       if (watch != null
           && (filter.selection() == null || filter.selection().includesWatch(watch))) {
-        statuses.add(watch.getStatus(describeCommand(state)));
+        statuses.add(watch.getStatus(restoreDueMs -> describeCommand(state, restoreDueMs)));
         if (++ownCount > limit) {
           break;
         }
@@ -319,7 +336,7 @@ public final class RuleEvaluator {
           new RuleStatus(
               state.rule.withoutWebhook(),
               context.replica().getGroupId(),
-              describeCommand(state),
+              describeCommand(state, RestoreSpread.NEVER),
               Phase.BLOCKED,
               Reason.VIEW_MOVING,
               context.replica().getMedianWallClockMs(),
@@ -332,7 +349,7 @@ public final class RuleEvaluator {
     return statuses;
   }
 
-  private CommandStatus describeCommand(RuleState state) {
+  private CommandStatus describeCommand(RuleState state, long restoreDueMs) {
     boolean pending = state.pendingSequence != 0;
     Delivery delivery = pending ? dispatcher.getDelivery(state) : state.delivery;
     return new CommandStatus(
@@ -345,10 +362,8 @@ public final class RuleEvaluator {
             : delivery,
         state.removed,
         state.isDisarmed(),
-        book.policy.isInhibited(state.rule),
+        book.isInhibited(state),
         state.isAwaitingRestore(),
-        state.isAwaitingRestore() && !state.needsOperator() && !book.policy.isInhibited(state.rule)
-            ? context.convertToUnixMs(state.getRestoreDueMs())
-            : 0);
+        restoreDueMs == RestoreSpread.NEVER ? 0 : context.convertToUnixMs(restoreDueMs));
   }
 }

@@ -9,6 +9,7 @@ import io.tieline.engine.rule.book.Decision.Outcome;
 import io.tieline.engine.rule.book.DecisionFilter;
 import io.tieline.engine.rule.book.DecisionProposal;
 import io.tieline.engine.rule.book.Inhibit;
+import io.tieline.engine.rule.book.RestoreRequest;
 import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.engine.rule.book.RulePolicy;
 import io.tieline.engine.rule.book.RuleStatus;
@@ -114,14 +115,30 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
    * Returns the sites that may not have the request, and do not get it later.
    */
   public CompletableFuture<List<String>> restoreViews(OperatorRequest request) {
-    byte[] entry =
-        RuleEntries.encodeViewRestores(
-            request.name(), Justification.createForOperator(request.operator(), request.reason()));
     return findRules(request)
-        .thenAccept(list -> requireRule(request, list))
-        .thenCompose(ignored -> submitEntries(entry, request.encodeActionEvent("restore")))
+        .thenApply(list -> encodeViewRestores(request, list))
+        .thenCompose(entry -> submitEntries(entry, request.encodeActionEvent("restore")))
         .thenCompose(partitionIds ->
             listUnconfirmedSites(page -> partitionIds.contains(page.partitionId())));
+  }
+
+  private byte[] encodeViewRestores(OperatorRequest request, RuleList list) {
+    requireRule(request, list);
+    if (Stream.concat(list.rules().stream(), list.removedRules().stream())
+        .anyMatch(status -> status.reason() == RuleStatus.Reason.RESTORED_FROM_BACKUP)) {
+      throw new IllegalArgumentException(
+          "rule %s comes from a backup, and sends no commands until 'tieline rules apply' arms it"
+              .formatted(request.name()));
+    }
+    return RuleEntries.encodeViewRestores(
+        request.name(),
+        new RestoreRequest(
+            Justification.createForOperator(request.operator(), request.reason()),
+            list.inhibits().stream()
+                .filter(inhibit -> inhibit.view() == null)
+                .map(Inhibit::id)
+                .toList()),
+        map.getSettings().clusterId());
   }
 
   /**

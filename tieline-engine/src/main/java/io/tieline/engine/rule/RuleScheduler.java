@@ -48,7 +48,6 @@ final class RuleScheduler implements RowTable.Listener {
   private static final int SWEEP_COUNT = 32;
 
   final ChangeFilter filter;
-  final PolicyReplicator replicator;
 
   private final RuleContext context;
   private final HoldLogger holdLogger;
@@ -80,8 +79,7 @@ final class RuleScheduler implements RowTable.Listener {
 
   private boolean passRequested;
 
-  RuleScheduler(RuleContext context, PolicyReplicator replicator) {
-    this.replicator = replicator;
+  RuleScheduler(RuleContext context) {
     this.context = context;
     filter = new ChangeFilter(context.owner().getTable(), this::onWatchTriggered);
     manyHoldCount = getManyHoldCount(context.loop());

@@ -4,9 +4,11 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.ActorType;
 import io.tieline.api.CarriedField;
 import io.tieline.api.SourceType;
+import io.tieline.engine.rule.CommandGate.Origin;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.CommandStatus;
 import io.tieline.engine.rule.book.Condition;
+import io.tieline.engine.rule.book.Decision.Cause;
 import io.tieline.engine.rule.book.Decision.Justification;
 import io.tieline.engine.rule.book.Decision.Outcome;
 import io.tieline.engine.rule.book.DecisionProposal;
@@ -24,6 +26,7 @@ import io.tieline.engine.rule.book.ScanResult;
 import io.tieline.engine.rule.book.ShedBaseline;
 import io.tieline.protocol.link.RowLayout;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +62,7 @@ final class RuleWatch {
 
   private final RuleContext context;
   private final RuleScheduler scheduler;
-  private final boolean inhibited;
-  private final long createdMs;
+  private final CommandGate gate;
   private final boolean hasPercentField;
   private final Rule rule;
   private final WatchedView view;
@@ -84,8 +86,14 @@ final class RuleWatch {
   private boolean finished;
   private boolean closed;
 
-  /** The owner time from which the delay of {@code Restoration.spreadMs} counts. */
-  private long spreadStartMs;
+  /** What the gate had against both actions at the last evaluation. */
+  private Reason refusal = Reason.NONE;
+
+  /** The delay before the hold of a restore, and that of a timed or requested restore. */
+  private final RestoreSpread holdSpread;
+
+  private final RestoreSpread timerSpread;
+  private final ReportWindow reportWindow;
 
   private boolean blockRecorded;
   private long nextBlockRecordMs;
@@ -97,11 +105,11 @@ final class RuleWatch {
   RuleWatch(
       RuleContext context,
       RuleScheduler scheduler,
+      CommandGate gate,
       RuleState state,
-      boolean inhibited,
       @Nullable RuleWatch predecessor) {
     this.scheduler = scheduler;
-    this.inhibited = inhibited;
+    this.gate = gate;
     key = state.getKey();
     this.context = context;
     this.state = state;
@@ -126,9 +134,11 @@ final class RuleWatch {
                 .toList()
             : List.of();
     phaseStartMs = context.owner().getTimeMs();
-    createdMs = continued == null ? phaseStartMs : continued.createdMs;
     deliveryEndMs = continued == null ? phaseStartMs : continued.deliveryEndMs;
-    spreadStartMs = continued == null ? phaseStartMs : continued.spreadStartMs;
+    long delayMs = rule.restoration().computeDelayMs(rule.view());
+    holdSpread = continued == null ? new RestoreSpread(delayMs) : continued.holdSpread;
+    timerSpread = continued == null ? new RestoreSpread(delayMs) : continued.timerSpread;
+    reportWindow = predecessor == null ? new ReportWindow(phaseStartMs) : predecessor.reportWindow;
     if (continued != null) {
       action = continued.action;
       scanReason = continued.scanReason;
@@ -157,7 +167,7 @@ final class RuleWatch {
   }
 
   boolean isInhibited() {
-    return inhibited;
+    return gate.book().isInhibited(state);
   }
 
   boolean isClosed() {
@@ -236,17 +246,20 @@ final class RuleWatch {
   void observeRow() {
     long nowMs = context.owner().getTimeMs();
     recordSkippedVersions();
+    boolean hadHold = tracker.hold != null;
     tracker.readView(shedCondition, restoreCondition, nowMs);
+    reportWindow.recordStaleness(view.isStale(), nowMs, context.getSettings().silentAfterMs());
     scheduler.filter.setRange(this, findUnchangedRange());
-    selectAction(nowMs);
+    selectAction();
     // A row of mixed topology may count a source twice or not at all, so it ends no hold.
     if (tracker.hold != null
         && tracker.hold.action != action
         && !RowLayout.hasMixedTopology(view.row)) {
       tracker.hold = null;
     }
+    refusal = gate.findRefusal(state, Action.NONE, Origin.RULE);
     rowReason = findRowReason();
-    if (rowReason == Reason.NONE && action == Action.RESTORE && isRestoreDelayed(nowMs)) {
+    if (action == Action.RESTORE && isRestoreDelayed(hadHold, nowMs)) {
       rowReason = Reason.RESTORE_DELAYED;
     }
     if (action != Action.NONE && getBlockReason() == Reason.NONE) {
@@ -266,15 +279,23 @@ final class RuleWatch {
     }
   }
 
-  /** Returns whether it is too early to start the hold of a restore. */
-  private boolean isRestoreDelayed(long nowMs) {
-    long delayMs = rule.restoration().computeDelayMs(rule.view());
-    long earliestMs = state.getEarliestRestoreMs() - rule.restoration().holdMs();
-    if (scanReason != Reason.NONE) {
-      spreadStartMs = nowMs;
+  /**
+   * Advances {@link #holdSpread}, and returns whether it alone delays the hold of a restore. Holds
+   * that were reset together would end together, so the spread starts anew with each.
+   */
+  private boolean isRestoreDelayed(boolean hadHold, long nowMs) {
+    boolean blocked = getBlockReason() != Reason.NONE;
+    if (tracker.hold != null && (!blocked || rowReason == Reason.VIEW_STALE)) {
+      holdSpread.markElapsed();
       return false;
     }
-    return tracker.hold == null && nowMs < Math.max(spreadStartMs, earliestMs) + delayMs;
+    if (hadHold || scanReason != Reason.NONE) {
+      holdSpread.reset();
+    }
+    long earliestMs = blocked ? RestoreSpread.NEVER : gate.getEarliestRestoreMs(state, Origin.RULE);
+    long dueMs =
+        earliestMs == RestoreSpread.NEVER ? earliestMs : earliestMs - rule.restoration().holdMs();
+    return !holdSpread.advanceTime(dueMs, nowMs) && !blocked;
   }
 
   private Action findAction(long[] row) {
@@ -286,31 +307,26 @@ final class RuleWatch {
     return selected == state.lastAction ? Action.NONE : selected;
   }
 
-  private void selectAction(long nowMs) {
+  private void selectAction() {
     Action previousAction = action;
     action = findAction(view.row);
     if (action != previousAction) {
       blockRecorded = false;
       scanReason = Reason.NONE;
-      spreadStartMs = nowMs;
+      holdSpread.reset();
     }
   }
 
   private Reason findRowReason() {
     Condition condition = getCondition(action);
-    if (state.isSuspended(context.getClusterId())) {
-      return Reason.RESTORED_FROM_BACKUP;
-    }
-    if (state.isDisarmed()) {
-      return Reason.DISARMED;
-    }
-    if (inhibited) {
-      return Reason.INHIBITED;
+    if (isStopped()) {
+      return refusal;
     }
     if (hasPercentField && state.percentBase <= 0) {
       return Reason.NO_RATING;
     }
-    if (action == Action.RESTORE && state.needsOperator()) {
+    if (action == Action.RESTORE
+        && gate.findRefusal(state, action, Origin.RULE) == Reason.MANUAL_RESTORE) {
       return Reason.MANUAL_RESTORE;
     }
     if (view.isStale()) {
@@ -330,6 +346,11 @@ final class RuleWatch {
         : Reason.DEPENDS_ON_HELD;
   }
 
+  /** A hold continues while the inhibits are being confirmed, which is usually brief. */
+  private boolean isStopped() {
+    return refusal != Reason.NONE && refusal != Reason.INHIBITS_UNCONFIRMED;
+  }
+
   private Reason getBlockReason() {
     return rowReason == Reason.NONE ? scanReason : rowReason;
   }
@@ -343,9 +364,14 @@ final class RuleWatch {
     long nowMs = updateStatus();
 
     if (state.requestedRestore != null) {
-      sendRequestedRestore(state.requestedRestore, nowMs);
+      timerSpread.advanceTime(gate.getEarliestRestoreMs(state, Origin.STORED_REQUEST), nowMs);
+      proposeCommand(
+          Action.RESTORE, state.requestedRestore.justification(), view.freshness.ageMs(), null);
     } else if (mayDecide()) {
       advanceRule(inspects, nowMs);
+    } else if (refusal == Reason.DISARMED && inspects) {
+      // restore_after_ms starts anew when the rule is armed again.
+      logAwaitingRestore(false, nowMs);
     }
     scheduler.onWatchEvaluated(this);
   }
@@ -360,16 +386,6 @@ final class RuleWatch {
     return nowMs;
   }
 
-  private void sendRequestedRestore(Justification justification, long nowMs) {
-    if (!finished
-        && rowReason != Reason.RESTORED_FROM_BACKUP
-        && nowMs >= createdMs + rule.restoration().computeDelayMs(rule.view())) {
-      finished =
-          proposeDecision(
-              Action.RESTORE, justification, Outcome.PENDING, view.freshness.ageMs(), null);
-    }
-  }
-
   private void advanceRule(boolean inspects, long nowMs) {
     if (action != Action.NONE
         && tracker.hold == null
@@ -377,9 +393,12 @@ final class RuleWatch {
         && !blockRecorded
         && nowMs >= nextBlockRecordMs) {
       ScanResult scan = scanReason == Reason.NONE ? null : scanner.lastResult;
+      DecisionProposal proposal =
+          createProposal(
+              action, createJustification(scan), Outcome.BLOCKED, view.freshness.ageMs());
       blockRecorded =
-          proposeDecision(
-              action, createJustification(scan), Outcome.BLOCKED, view.freshness.ageMs(), null);
+          refusal == Reason.NONE
+              && context.replica().propose(RuleEntries.encodeDecision(proposal, null)) >= 0;
       nextBlockRecordMs = nowMs + MIN_BLOCKED_INTERVAL_MS;
     }
     if (tracker.hold != null && getBlockReason() == Reason.NONE) {
@@ -394,10 +413,8 @@ final class RuleWatch {
         && !state.moving
         && !view.withheld
         && revision == state.revision
-        && !inhibited
-        && rowReason != Reason.NO_RATING
-        && rowReason != Reason.RESTORED_FROM_BACKUP
-        && rowReason != Reason.DISARMED;
+        && !isStopped()
+        && rowReason != Reason.NO_RATING;
   }
 
   private void evaluateHold(Hold hold, long nowMs) {
@@ -408,10 +425,10 @@ final class RuleWatch {
       long ageMs = Math.max(view.freshness.ageMs(), scanAgeMs);
       if (ageMs <= context.getSettings().staleAfterMs()) {
         ShedBaseline baseline = action == Action.SHED ? createBaseline(confirming) : null;
-        finished =
-            proposeDecision(
-                action, createJustification(confirming), Outcome.PENDING, ageMs, baseline);
-        return;
+        // A scan that waited for a closed gate would be outdated.
+        if (proposeCommand(action, createJustification(confirming), ageMs, baseline)) {
+          return;
+        }
       }
     }
     boolean urgent =
@@ -477,7 +494,7 @@ final class RuleWatch {
     }
     evaluateRule(false);
     if (scan.request().action() == Action.RESTORE && mayDecide()) {
-      updateAwaitingRestore(scan.awaitsRestore(shedCondition), scan.endMs());
+      updateAwaitingRestore(scan);
       settleBaseline(scan);
     }
   }
@@ -502,24 +519,47 @@ final class RuleWatch {
     }
   }
 
-  private void updateAwaitingRestore(boolean awaiting, long nowMs) {
-    if (awaiting == (state.awaitingSinceMs == RuleState.NOT_AWAITING)) {
+  /** Returns whether the state had to be changed. */
+  private boolean logAwaitingRestore(boolean awaiting, long nowMs) {
+    boolean changed = awaiting == (state.awaitingSinceMs == RuleState.NOT_AWAITING);
+    if (changed) {
+      timerSpread.reset();
       context
           .replica()
           .propose(
               RuleEntries.encodeAwaitingRestore(state, awaiting ? nowMs : RuleState.NOT_AWAITING));
-    } else if (awaiting
-        && !state.needsOperator()
-        && nowMs >= state.getRestoreDueMs()
-        && !view.isStale()) {
-      finished =
-          proposeDecision(
-              Action.RESTORE,
-              Justification.RESTORE_AFTER,
-              Outcome.PENDING,
-              view.freshness.ageMs(),
-              null);
     }
+    return changed;
+  }
+
+  /** The scan must have started after the timer's end, when its sources had time to report. */
+  private void updateAwaitingRestore(ScanResult scan) {
+    if (!logAwaitingRestore(scan.awaitsRestore(shedCondition), scan.endMs())
+        && timerSpread.advanceTime(getTimerEndMs(), scan.startMs())) {
+      proposeCommand(Action.RESTORE, Justification.RESTORE_AFTER, view.freshness.ageMs(), null);
+    }
+  }
+
+  /** Returns the owner time at which {@code restore_after_ms} ends and its spread starts. */
+  private long getTimerEndMs() {
+    if (!state.isAwaitingRestore() || state.awaitingSinceMs == RuleState.NOT_AWAITING) {
+      return RestoreSpread.NEVER;
+    }
+    long reportMs =
+        scanner.lastResult == null ? 0 : scanner.lastResult.reply().proven().maxReportMs;
+    return Math.max(
+        state.awaitingSinceMs + Math.max(rule.restoreAfterMs(), reportMs),
+        Math.max(
+            gate.getEarliestRestoreMs(state, Origin.RULE),
+            reportWindow.getEndMs(reportMs, context.getSettings().silentAfterMs())));
+  }
+
+  /** Returns the owner time of the timed restore; {@link RestoreSpread#NEVER} if none is due. */
+  private long getRestoreDueMs() {
+    long endMs = getTimerEndMs();
+    return endMs == RestoreSpread.NEVER
+        ? endMs
+        : Math.max(endMs, context.owner().getTimeMs()) + timerSpread.getRemainingMs();
   }
 
   /** The proven value never favors {@link #action} more than the row that the decision names. */
@@ -536,15 +576,16 @@ final class RuleWatch {
     return Justification.createForCondition(condition.threshold(), value);
   }
 
-  private boolean proposeDecision(
-      Action decided,
-      Justification justification,
-      Outcome outcome,
-      long ageMs,
-      @Nullable ShedBaseline baseline) {
-    DecisionProposal proposal = createProposal(decided, justification, outcome, ageMs);
-    return scheduler.replicator.isPolicyCurrent()
-        && context.replica().propose(RuleEntries.encodeDecision(proposal, baseline)) >= 0;
+  /** Proposes a command if the gate permits it, and returns whether this watch has proposed one. */
+  private boolean proposeCommand(
+      Action decided, Justification justification, long ageMs, @Nullable ShedBaseline baseline) {
+    Origin origin = justification.cause() == Cause.OPERATOR ? Origin.STORED_REQUEST : Origin.RULE;
+    RestoreSpread spread = justification.cause() == Cause.CONDITION ? holdSpread : timerSpread;
+    if (!finished && !state.moving && gate.permitsDecision(state, decided, origin, spread)) {
+      DecisionProposal proposal = createProposal(decided, justification, Outcome.PENDING, ageMs);
+      finished = context.replica().propose(RuleEntries.encodeDecision(proposal, baseline)) >= 0;
+    }
+    return finished;
   }
 
   /** Returns an operator's decision, with the view as it is now. */
@@ -576,6 +617,9 @@ final class RuleWatch {
     if (getBlockReason() != Reason.NONE) {
       return getBlockReason();
     }
+    if (refusal != Reason.NONE) {
+      return refusal;
+    }
     if (!tracker.hasElapsed()) {
       return tracker.hold == null && state.isAwaitingRestore()
           ? (state.needsOperator() ? Reason.MANUAL_RESTORE : Reason.DEPENDS_ON_SHED)
@@ -605,7 +649,8 @@ final class RuleWatch {
     }
   }
 
-  RuleStatus getStatus(CommandStatus command) {
+  /** {@code describeCommand} gets the result of {@link #getRestoreDueMs}. */
+  RuleStatus getStatus(LongFunction<CommandStatus> describeCommand) {
     updateStatus();
     scheduler.onWatchEvaluated(this);
     long value = shedCondition.getValue(view.row);
@@ -618,7 +663,7 @@ final class RuleWatch {
     return new RuleStatus(
         rule.withoutWebhook(),
         context.replica().getGroupId(),
-        command,
+        describeCommand.apply(getRestoreDueMs()),
         phase,
         getReason(),
         context.convertToUnixMs(phaseStartMs),

@@ -65,6 +65,12 @@ final class SourceAssessor {
     return (SourceType) graph.getType(graph.getSources().getTypeIndex(handle));
   }
 
+  /** Returns the time within which an event of a source that keeps its interval arrives. */
+  long getReportMs(int handle) {
+    return graph.getExtendedTimeoutMs(handle) / ReportIntervals.TIMEOUT_INTERVAL_COUNT
+        + graph.getSettings().silentAfterMs();
+  }
+
   /** Sets all fields. {@code nowMs} is the owner time. */
   void assessSource(int handle, SourceWeigher weigher, long nowMs) {
     SourceTable sources = graph.getSources();

@@ -1,8 +1,10 @@
 package io.tieline.testkit.rule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.Decision;
 import io.tieline.engine.rule.book.Rule;
@@ -109,6 +111,11 @@ final class CommandDeliveryTest {
         .map(status -> status.reason().name())
         .containsExactly("RESTORED_FROM_BACKUP");
     assertThat(fixture.listStatusProblems()).singleElement().asString().contains("rules apply");
+    OperatorRequest request =
+        new OperatorRequest("rule", ActorAddress.parse("transformer/*"), "alice", "test");
+    assertThatThrownBy(
+            () -> cluster.waitForResult(fixture.createOperations("a").restoreViews(request)))
+        .hasMessageContaining("comes from a backup");
 
     fixture.webhookFailure = "";
     fixture.applyPowerRule("transformer/T2", 0);

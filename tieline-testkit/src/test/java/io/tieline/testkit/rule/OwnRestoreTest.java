@@ -228,7 +228,8 @@ final class OwnRestoreTest {
     fixture.runFor(20_000);
     assertAwaitingRestore(true);
     gateway.running = true;
-    assertThat(fixture.waitForCommand()).isLessThan(2_500);
+    // The supply may be back, which the meters have one silence timeout to report.
+    assertThat(fixture.waitForCommand()).isBetween(6_000L, 8_500L);
   }
 
   @Test

@@ -56,6 +56,7 @@ final class RuleFixture {
   final List<Long> attemptTimesMs = new ArrayList<>();
   final SimulatedCluster cluster;
   String name = "rule";
+  boolean armed = true;
   int transformerCount = 4;
   int criticalIndex = -1;
   Map<String, Integer> reportIntervalsS = Map.of();
@@ -263,27 +264,33 @@ final class RuleFixture {
   /** Applies an armed rule, once the gateways have reported. */
   void applyRule(String view, String field, long threshold, long restoreThreshold, long holdMs) {
     runFor(2_000);
-    Rule rule =
-        new Rule(
-            name,
-            ActorAddress.parse(view),
-            field,
-            threshold,
-            restoreThreshold,
-            holdMs,
-            true,
-            "http://receiver",
-            expiryMs,
-            maxHeldPercent,
-            maxClockLagMs,
-            "",
-            acceptUnproven,
-            restoreAfterMs,
-            shedEffectMs,
-            restoration == null ? Restoration.createDefault(holdMs) : restoration,
-            "",
-            below);
-    cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
+    applyRules(createRule(view, field, threshold, restoreThreshold, holdMs));
+  }
+
+  void applyRules(Rule... rules) {
+    cluster.waitForResult(createAdministration().replaceRules(List.of(rules)));
+  }
+
+  Rule createRule(String view, String field, long threshold, long restoreThreshold, long holdMs) {
+    return new Rule(
+        name,
+        ActorAddress.parse(view),
+        field,
+        threshold,
+        restoreThreshold,
+        holdMs,
+        armed,
+        "http://receiver",
+        expiryMs,
+        maxHeldPercent,
+        maxClockLagMs,
+        "",
+        acceptUnproven,
+        restoreAfterMs,
+        shedEffectMs,
+        restoration == null ? Restoration.createDefault(holdMs) : restoration,
+        "",
+        below);
   }
 
   Decision restoreRule(String name, boolean sendsCommand) {

@@ -40,6 +40,10 @@ public final class ProvenValue {
   public long unverifiedCount;
 
   public long unverifiedWeight;
+
+  /** The longest time that a held or unverified source may need to report; 0 without one. */
+  public long maxReportMs;
+
   private Aggregation aggregation = Aggregation.SUM;
 
   public void addValue(Aggregation partAggregation, long part) {
@@ -62,7 +66,7 @@ public final class ProvenValue {
     output.writeVarLong(aggregation.ordinal()).writeSignedVarLong(value).writeBoolean(decomposable);
     output.writeVarLong(sourceCount).writeVarLong(heldCount).writeVarLong(unprovenCount);
     output.writeVarLong(oldCount).writeVarLong(oldWeight).writeBoolean(hasOldValues);
-    output.writeVarLong(unverifiedCount).writeVarLong(unverifiedWeight);
+    output.writeVarLong(unverifiedCount).writeVarLong(unverifiedWeight).writeVarLong(maxReportMs);
   }
 
   /** Adds the result that another partition encoded with {@link #write}. */
@@ -77,5 +81,6 @@ public final class ProvenValue {
     hasOldValues |= input.readBoolean();
     unverifiedCount += input.readVarLong();
     unverifiedWeight = FrozenValues.addWeights(unverifiedWeight, input.readVarLong());
+    maxReportMs = Math.max(maxReportMs, input.readVarLong());
   }
 }

@@ -38,6 +38,12 @@ public final class RuleBook {
   public final AuditLog audit = new AuditLog();
   public RulePolicy policy = RulePolicy.EMPTY;
 
+  /**
+   * Whether an owner has logged that the following entries are of disk format 5. Earlier ones keep
+   * their former effects, because replicas must agree wherever their snapshots end.
+   */
+  public boolean format5;
+
   /** That of the partitions of {@link #arrivals}, which is merged at their activation. */
   private RulePolicy arrivingPolicy = RulePolicy.EMPTY;
 
@@ -115,20 +121,38 @@ public final class RuleBook {
               RuleKey.readOptionalView(input),
               input.readString(),
               input.readString());
-      case RESTORE_VIEWS -> requestRestores(index, input.readString(), Justification.read(input));
+      case RESTORE_VIEWS ->
+          requestRestores(
+              index,
+              input.readString(),
+              new RestoreRequest(Justification.read(input), List.of()),
+              _ -> true);
+      case REQUEST_RESTORES -> {
+        String name = input.readString();
+        RestoreRequest request = RestoreRequest.read(input);
+        long clusterId = input.readLong();
+        // A request that is refused now must not be sent when the refusal ends.
+        requestRestores(
+            index,
+            name,
+            request,
+            state -> !state.isSuspended(clusterId) && !state.isRequestBlocked(request, policy));
+      }
     }
   }
 
-  private void requestRestores(long index, String name, Justification justification) {
+  private void requestRestores(
+      long index, String name, RestoreRequest request, Predicate<RuleState> isPermitted) {
     markAllChanged();
     boolean moving = false;
     for (RuleState state : getRules()) {
       if (state.rule.name().equals(name)
           && state.lastAction != Action.RESTORE
-          && state.requestedRestore == null) {
+          && state.requestedRestore == null
+          && isPermitted.test(state)) {
         moving |= state.moving;
         if (!state.moving) {
-          state.requestedRestore = justification;
+          state.requestedRestore = request;
           state.startRevision(index);
         }
       }
@@ -182,6 +206,7 @@ public final class RuleBook {
           state.shedTimeMs = graph.getTimeMs();
         }
       }
+      case UPGRADE -> format5 = true;
       case AWAITING_RESTORE -> {
         RuleState state = readUnchangedState(input);
         if (state != null) {
@@ -250,6 +275,10 @@ public final class RuleBook {
     });
   }
 
+  public boolean isInhibited(RuleState state) {
+    return state.isInhibited(policy);
+  }
+
   /** Returns false if the decision is dropped. */
   private boolean applyDecision(
       long index, DecisionProposal proposal, @Nullable ShedBaseline baseline, ActorGraph graph) {
@@ -258,7 +287,7 @@ public final class RuleBook {
     if (state == null
         || state.revision != proposal.revision()
         || state.moving
-        || (!byOperator && policy.isInhibited(state.rule))) {
+        || (!byOperator && isInhibited(state))) {
       return false;
     }
     if (proposal.outcome() != Outcome.BLOCKED && proposal.action() == Action.SHED) {
@@ -266,7 +295,8 @@ public final class RuleBook {
       state.baselineLost |= byOperator;
     }
     if (byOperator) {
-      state.shedByOperator = proposal.action() == Action.SHED;
+      // The receiver may yet reject a restore, so only completeRestore ends a manual shed.
+      state.shedByOperator = proposal.action() == Action.SHED || (format5 && state.shedByOperator);
       state.requestedRestore = null;
     } else {
       audit.removeRepetition(proposal);
@@ -361,6 +391,8 @@ public final class RuleBook {
     if (state.lastAction == Action.RESTORE && state.pendingSequence == 0) {
       state.forgetShed();
       state.formerRule = null;
+      state.shedByOperator &= !format5;
+      state.retainFormerNames(state.formerNames, policy);
       // The rules of an export must keep their positions.
       if (state.removed && !state.moving) {
         rules.remove(state.getKey());
@@ -378,6 +410,10 @@ public final class RuleBook {
       if (state.historyId != historyId) {
         state.forgetShed();
         state.baselineLost = true;
+        if (format5 && state.requestedRestore != null) {
+          // It may have been sent, or cancelled by an inhibit.
+          state.cancelRequest(index);
+        }
         if (state.lastAction != Action.NONE) {
           state.forgetAction(index, wallClockMs);
         }
@@ -549,6 +585,7 @@ public final class RuleBook {
         });
     audit.writeSnapshot(output);
     output.writeList(arrivals.values(), (writer, arrival) -> arrival.write(writer, 0));
+    output.writeBoolean(format5);
   }
 
   public void restoreSnapshot(WireReader input, int formatVersion) {
@@ -575,5 +612,6 @@ public final class RuleBook {
           .readList(reader -> RuleArrival.read(reader, 0))
           .forEach(arrival -> arrivals.put(arrival.state().getKey(), arrival));
     }
+    format5 = formatVersion >= 5 && input.readBoolean();
   }
 }

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A wildcard rule has one state for each of the partition's views that it covers. A view that it
  * ceases to cover counts as a removal.
+ *
+ * <p>Nor does an edit end an inhibit: each renaming of a removed state gets that state's
+ * {@linkplain RuleState#formerNames names}.
  */
 public final class RuleEditor {
   private final RuleBook book;
@@ -45,6 +48,10 @@ public final class RuleEditor {
   private final Map<ActorAddress, List<Rule>> addedRules = new HashMap<>();
 
   private final Map<ActorAddress, List<RuleState>> removedStates = new HashMap<>();
+
+  private record InhibitedRemoval(Rule rule, List<String> names) {}
+
+  private final Map<ActorAddress, List<InhibitedRemoval>> inhibitedRemovals = new HashMap<>();
 
   /** {@code keepsSheds} is false for the entries of formats 1 to 3, which discard the state. */
   RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsSheds) {
@@ -127,17 +134,26 @@ public final class RuleEditor {
     rules.forEach(this::recordAddition);
     Set<RuleKey> keys = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
     for (RuleState state : List.copyOf(book.getRules())) {
-      if (state.moving || unchangedStates.contains(state)) {
+      if (state.moving) {
+        continue;
+      }
+      // An inhibit that arrived while the state was moving is in the former policy.
+      if (book.format5 && (state.isRequestBlocked(former) || state.isRequestBlocked(book.policy))) {
+        state.cancelRequest(index);
+      }
+      if (unchangedStates.contains(state)) {
         continue;
       }
       long percentBase = findPercentBase(state.rule);
       if (percentBase != state.percentBase
-          || former.isInhibited(state.rule) != book.policy.isInhibited(state.rule)) {
+          || state.isInhibited(former) != book.isInhibited(state)) {
         state.percentBase = percentBase;
         state.startRevision(index);
-        state.requestedRestore =
-            book.policy.isInhibited(state.rule) ? null : state.requestedRestore;
+        if (!book.format5 && book.isInhibited(state)) {
+          state.cancelRequest(index);
+        }
       }
+      state.retainFormerNames(state.formerNames, book.policy);
       if (state.wildcard
           && !state.removed
           && !keys.contains(state.getKey())
@@ -225,6 +241,22 @@ public final class RuleEditor {
               && (!state.wildcard || (state.rule.equals(rule) && state.clusterId == clusterId));
       if (!unchanged && !movingActors.contains(rule.view()) && (state == null || !state.moving)) {
         putRule(rule, state == null ? takeRenamedState(rule) : state, clusterId, true);
+      }
+    }
+    transferInhibits();
+  }
+
+  /** Covers the renamings that continue no shed, and those that had a state before the edit. */
+  private void transferInhibits() {
+    for (RuleState state : inhibitedRemovals.isEmpty() ? List.<RuleState>of() : book.getRules()) {
+      for (InhibitedRemoval removal :
+          inhibitedRemovals.getOrDefault(state.rule.view(), List.of())) {
+        if (!state.removed && !state.moving && isRenaming(state.rule, removal.rule)) {
+          state.retainFormerNames(
+              Stream.concat(state.formerNames.stream(), removal.names.stream()).toList(),
+              book.policy);
+          state.startRevision(index);
+        }
       }
     }
   }
@@ -332,6 +364,11 @@ public final class RuleEditor {
 
   /** Marks {@code state} as removed, and returns whether it must be kept. */
   private boolean retainState(RuleState state, @Nullable Decision command) {
+    if (book.format5 && book.isInhibited(state)) {
+      inhibitedRemovals
+          .computeIfAbsent(state.rule.view(), _ -> new ArrayList<>())
+          .add(new InhibitedRemoval(state.getCommandRule(), state.listNames()));
+    }
     supersedeCommand(state, command);
     state.startRevision(index);
     state.removed = true;
@@ -340,7 +377,9 @@ public final class RuleEditor {
   }
 
   private void putRule(Rule rule, @Nullable RuleState former, long clusterId, boolean wildcard) {
+    List<String> names = former == null || !book.format5 ? List.of() : former.listNames();
     RuleState state = continueState(rule, former, clusterId);
+    state.retainFormerNames(names, book.policy);
     state.wildcard = wildcard;
     state.knownWildcard = null;
     state.percentBase = findPercentBase(rule);
@@ -362,6 +401,10 @@ public final class RuleEditor {
     state.formerRule = unrestored && !rule.armed() ? state.getCommandRule() : null;
     state.rule = rule;
     state.removed = false;
+    if (book.format5 && state.isSuspended(clusterId)) {
+      // The request comes from a backup.
+      state.cancelRequest(index);
+    }
     // A webhook from a backup stays suspended until an operator applies it in this cluster.
     state.clusterId = state.formerRule == null ? clusterId : state.clusterId;
     state.startRevision(index);
@@ -412,6 +455,9 @@ public final class RuleEditor {
       state.forgetAction(index, graph.getWallClockMs());
       state.unconfirmedAction = command.action();
       state.delivery = Delivery.NOT_CONFIRMED;
+      if (book.format5 && command.action() == Action.SHED) {
+        state.shedTimeMs = graph.getTimeMs();
+      }
     }
   }
 }

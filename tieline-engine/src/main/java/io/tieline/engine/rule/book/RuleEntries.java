@@ -2,7 +2,6 @@ package io.tieline.engine.rule.book;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.entry.EntryType;
-import io.tieline.engine.rule.book.Decision.Justification;
 import io.tieline.runtime.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +13,12 @@ public final class RuleEntries {
     DECISION,
     /** Merges a {@link RulePolicy}. */
     POLICY,
-    /** Sets {@link RuleState#requestedRestore} on each unrestored view of a rule. */
+    /** Format 4's {@link #REQUEST_RESTORES}, with only a name and a justification. */
     RESTORE_VIEWS,
     /** Logs an action on several partitions as an event, in one of them. */
-    ACTION_EVENT
+    ACTION_EVENT,
+    /** Sets {@link RuleState#requestedRestore} on each unrestored view of a rule. */
+    REQUEST_RESTORES
   }
 
   /** What an owner records in an {@link EntryType#RULE_EVENT}. Ordinals are stored. */
@@ -25,7 +26,9 @@ public final class RuleEntries {
     DECISION,
     DELIVERY,
     AWAITING_RESTORE,
-    REDUCTIONS
+    REDUCTIONS,
+    /** Sets {@link RuleBook#format5}. */
+    UPGRADE
   }
 
   private RuleEntries() {}
@@ -42,10 +45,16 @@ public final class RuleEntries {
     return policy.write(startCommand(Command.POLICY)).toByteArray();
   }
 
-  public static byte[] encodeViewRestores(String name, Justification justification) {
-    WireWriter output = startCommand(Command.RESTORE_VIEWS).writeString(name);
-    justification.write(output);
-    return output.toByteArray();
+  /** {@code clusterId} is that of the running cluster. */
+  public static byte[] encodeViewRestores(String name, RestoreRequest request, long clusterId) {
+    return request
+        .write(startCommand(Command.REQUEST_RESTORES).writeString(name))
+        .writeLong(clusterId)
+        .toByteArray();
+  }
+
+  public static byte[] encodeUpgrade() {
+    return startEvent(Event.UPGRADE).toByteArray();
   }
 
   public static byte[] encodeActionEvent(

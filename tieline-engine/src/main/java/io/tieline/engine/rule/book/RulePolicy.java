@@ -1,5 +1,6 @@
 package io.tieline.engine.rule.book;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
@@ -144,11 +145,16 @@ public final class RulePolicy {
     return inhibits.values().stream().filter(inhibit -> !inhibit.released()).toList();
   }
 
-  public boolean isInhibited(Rule rule) {
+  /** {@link RuleBook#isInhibited} also considers a state's former names. */
+  boolean isInhibited(String name, ActorAddress view) {
+    return hasInhibitOf("", view) || hasInhibitOf(name, view);
+  }
+
+  /** Returns whether an inhibit with exactly {@code name} covers {@code view}. */
+  boolean hasInhibitOf(String name, ActorAddress view) {
     return !activeInhibits.isEmpty()
-        && (activeInhibits.containsKey(new Inhibit.Target("", null))
-            || activeInhibits.containsKey(new Inhibit.Target(rule.name(), null))
-            || activeInhibits.containsKey(new Inhibit.Target(rule.name(), rule.view())));
+        && (activeInhibits.containsKey(new Inhibit.Target(name, null))
+            || (!name.isEmpty() && activeInhibits.containsKey(new Inhibit.Target(name, view))));
   }
 
   private WireWriter writeWildcards() {

@@ -3,6 +3,8 @@ package io.tieline.engine.rule.book;
 import io.tieline.engine.rule.book.Decision.Justification;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +20,16 @@ public final class RuleState {
   static final long NO_CLUSTER = 0;
   public static final long NOT_AWAITING = Long.MIN_VALUE;
 
-  /** The stored flags. Format version 2 has only the first, and version 3 lacks the last. */
+  /** The stored flags. Format version 2 has the first, version 3 three, and version 4 four. */
   private static final int MOVING = 1;
 
   private static final int HAS_CLUSTER_ID = 2;
   private static final int HAS_UNCONFIRMED_ACTION = 4;
   private static final int HAS_SHED = 8;
+  private static final int HAS_FORMER_NAMES = 16;
+
+  /** Bounds the {@link #formerNames} that no inhibit names. */
+  private static final int MAX_FORMER_NAME_COUNT = 8;
 
   public Rule rule;
 
@@ -88,7 +94,10 @@ public final class RuleState {
   boolean shedByOperator;
 
   /** An operator's restore of all views of the rule, which this view has yet to send. */
-  public @Nullable Justification requestedRestore;
+  public @Nullable RestoreRequest requestedRestore;
+
+  /** The rules that this state continues on its view, oldest first. Their inhibits apply to it. */
+  List<String> formerNames = List.of();
 
   /** The owner time since which the sources cannot show whether the shed is still needed. */
   public long awaitingSinceMs = NOT_AWAITING;
@@ -133,16 +142,58 @@ public final class RuleState {
     return isDisarmed() || shedByOperator || rule.restoration().manual();
   }
 
+  boolean isInhibited(RulePolicy policy) {
+    for (String name : formerNames) {
+      if (policy.isInhibited(name, rule.view())) {
+        return true;
+      }
+    }
+    return policy.isInhibited(rule.name(), rule.view());
+  }
+
+  /** Returns whether an inhibit applies that {@link #requestedRestore} does not override. */
+  public boolean isRequestBlocked(RulePolicy policy) {
+    return requestedRestore != null && isRequestBlocked(requestedRestore, policy);
+  }
+
+  boolean isRequestBlocked(RestoreRequest request, RulePolicy policy) {
+    return isInhibited(policy)
+        && policy.listInhibits().stream()
+            .anyMatch(inhibit ->
+                (inhibit.view() == null || inhibit.view().equals(rule.view()))
+                    && (inhibit.rule().isEmpty()
+                        || inhibit.rule().equals(rule.name())
+                        || formerNames.contains(inhibit.rule()))
+                    && request.isBlockedBy(inhibit));
+  }
+
+  /** Returns {@link #formerNames}, and then the present one. */
+  List<String> listNames() {
+    return Stream.concat(formerNames.stream(), Stream.of(rule.name())).toList();
+  }
+
+  /**
+   * Sets {@link #formerNames} to those of {@code names} that an inhibit names. A standing shed also
+   * keeps the last ones, because an inhibit from a disconnected site can arrive after the renaming.
+   */
+  void retainFormerNames(List<String> names, RulePolicy policy) {
+    if (names.isEmpty()) {
+      return;
+    }
+    List<String> others =
+        names.stream().distinct().filter(name -> !name.equals(rule.name())).toList();
+    int firstRecentIndex = others.size() - (isUnrestored() ? MAX_FORMER_NAME_COUNT : 0);
+    formerNames =
+        others.stream()
+            .filter(name ->
+                others.indexOf(name) >= firstRecentIndex || policy.hasInhibitOf(name, rule.view()))
+            .toList();
+  }
+
   /** Returns the owner time before which the rule decides no restore. */
   public long getEarliestRestoreMs() {
     long minShedMs = rule.restoration().minShedMs();
     return shedTimeMs == 0 || minShedMs == 0 ? 0 : shedTimeMs + minShedMs + MAX_OWNER_TIME_LAG_MS;
-  }
-
-  /** Returns the owner time of the restore that ends a wait since {@link #awaitingSinceMs}. */
-  public long getRestoreDueMs() {
-    return Math.max(awaitingSinceMs + rule.restoreAfterMs(), getEarliestRestoreMs())
-        + rule.restoration().computeDelayMs(rule.view());
   }
 
   /** Returns whether the rule was armed in another cluster, from whose backup it has come. */
@@ -161,6 +212,11 @@ public final class RuleState {
   void startRevision(long index) {
     revision = index;
     hold = null;
+  }
+
+  void cancelRequest(long index) {
+    startRevision(index);
+    requestedRestore = null;
   }
 
   /** Lets either action follow. */
@@ -188,7 +244,12 @@ public final class RuleState {
     output
         .writeLong(historyId)
         .writeVarLong(lastActionUnixMs)
-        .writeByte((moving ? MOVING : 0) | HAS_CLUSTER_ID | HAS_UNCONFIRMED_ACTION | HAS_SHED)
+        .writeByte(
+            (moving ? MOVING : 0)
+                | HAS_CLUSTER_ID
+                | HAS_UNCONFIRMED_ACTION
+                | HAS_SHED
+                | HAS_FORMER_NAMES)
         .writeLong(clusterId)
         .writeVarLong(unconfirmedAction.ordinal())
         .writeBoolean(hold != null);
@@ -196,6 +257,7 @@ public final class RuleState {
       hold.decodeHold().write(output, baseMs);
     }
     writeShed(output, baseMs);
+    output.writeList(formerNames, WireWriter::writeString);
   }
 
   private void writeShed(WireWriter output, long baseMs) {
@@ -226,7 +288,7 @@ public final class RuleState {
     if (formatVersion > 1) {
       state.historyId = input.readLong();
       state.lastActionUnixMs = input.readVarLong();
-      int flags = input.readIndex(2 * HAS_SHED);
+      int flags = input.readIndex(2 * HAS_FORMER_NAMES);
       state.moving = (flags & MOVING) != 0;
       state.clusterId = (flags & HAS_CLUSTER_ID) == 0 ? NO_CLUSTER : input.readLong();
       state.unconfirmedAction =
@@ -234,6 +296,12 @@ public final class RuleState {
       state.hold = input.readBoolean() ? LoggedHold.read(input, baseMs) : null;
       if ((flags & HAS_SHED) != 0) {
         state.readShed(input, baseMs);
+      }
+      if ((flags & HAS_FORMER_NAMES) != 0) {
+        state.requestedRestore = input.readBoolean() ? RestoreRequest.read(input) : null;
+        state.formerNames = input.readList(WireReader::readString);
+      } else if ((flags & HAS_SHED) != 0 && input.readBoolean()) {
+        state.requestedRestore = new RestoreRequest(Justification.read(input), List.of());
       }
     }
     return state;
@@ -250,6 +318,5 @@ public final class RuleState {
     percentBase = input.readSignedVarLong();
     shedTimeMs = input.readBoolean() ? baseMs - input.readSignedVarLong() : 0;
     shedByOperator = input.readBoolean();
-    requestedRestore = input.readBoolean() ? Justification.read(input) : null;
   }
 }

@@ -63,7 +63,9 @@ public record RuleStatus(
     /** Only an operator restores: the rule says so, or an operator sent the shed. */
     MANUAL_RESTORE,
     /** The restore waits for {@link Restoration#minShedMs} or {@link Restoration#spreadMs}. */
-    RESTORE_DELAYED
+    RESTORE_DELAYED,
+    /** The partition may have lost an inhibit that another site has. */
+    INHIBITS_UNCONFIRMED
   }
 
   public void write(WireWriter output) {

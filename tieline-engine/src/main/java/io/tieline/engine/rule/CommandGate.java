@@ -1,0 +1,86 @@
+package io.tieline.engine.rule;
+
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.Decision;
+import io.tieline.engine.rule.book.Decision.Cause;
+import io.tieline.engine.rule.book.RuleBook;
+import io.tieline.engine.rule.book.RuleState;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
+
+/**
+ * The conditions that every command must meet at the moment of its decision, whatever has made it
+ * due. Holds, timers and stored requests check none of their own.
+ *
+ * <p>Each replicated condition that closes the gate starts a new {@link RuleState#revision}, so the
+ * book drops a proposal that it has overtaken.
+ */
+record CommandGate(RuleContext context, RuleBook book, PolicyReplicator replicator) {
+  /** Who asks for a command. */
+  enum Origin {
+    /** The rule's condition or timer. */
+    RULE,
+    /** {@link RuleState#requestedRestore}. */
+    STORED_REQUEST,
+    /** An operator's present action on one view. */
+    OPERATOR
+  }
+
+  /** Returns whether a decision may be proposed now. */
+  boolean permitsDecision(RuleState state, Action action, Origin origin, RestoreSpread spread) {
+    return action == Action.RESTORE
+        ? spread.hasElapsed() && context.owner().getTimeMs() >= getEarliestRestoreMs(state, origin)
+        : findRefusal(state, action, origin) == Reason.NONE;
+  }
+
+  /** Returns whether a decided command may be sent now. */
+  boolean permitsAttempt(RuleState state, Decision command) {
+    Origin origin =
+        command.justification().cause() == Cause.OPERATOR ? Origin.OPERATOR : Origin.RULE;
+    return findRefusal(state, Action.NONE, origin) == Reason.NONE;
+  }
+
+  /**
+   * Returns the owner time at which a restore's spread may start; {@link RestoreSpread#NEVER} while
+   * the restore is refused.
+   */
+  long getEarliestRestoreMs(RuleState state, Origin origin) {
+    if (findRefusal(state, Action.RESTORE, origin) != Reason.NONE) {
+      return RestoreSpread.NEVER;
+    }
+    if (origin != Origin.RULE) {
+      return 0;
+    }
+    // The minimum counts from the end of the delivery, which is not yet known.
+    return state.pendingSequence != 0 && state.rule.restoration().minShedMs() > 0
+        ? RestoreSpread.NEVER
+        : state.getEarliestRestoreMs();
+  }
+
+  /**
+   * Returns what refuses {@code action} until an operator or another site intervenes.
+   *
+   * @param action {@link Action#NONE} for what refuses both actions
+   */
+  Reason findRefusal(RuleState state, Action action, Origin origin) {
+    if (state.isSuspended(context.getClusterId())) {
+      return Reason.RESTORED_FROM_BACKUP;
+    }
+    if (state.isDisarmed() && (origin == Origin.RULE || action == Action.SHED)) {
+      return Reason.DISARMED;
+    }
+    if (origin == Origin.OPERATOR) {
+      return Reason.NONE;
+    }
+    if (origin == Origin.RULE ? book.isInhibited(state) : state.isRequestBlocked(book.policy)) {
+      return Reason.INHIBITED;
+    }
+    if (origin == Origin.RULE && action == Action.RESTORE && state.needsOperator()) {
+      return Reason.MANUAL_RESTORE;
+    }
+    return mayLackInhibits() ? Reason.INHIBITS_UNCONFIRMED : Reason.NONE;
+  }
+
+  private boolean mayLackInhibits() {
+    return !replicator.isPolicyCurrent();
+  }
+}
