@@ -101,7 +101,8 @@ export declare class Client {
     followEvents(query?: Omit<EventQuery, "order">, signal?: AbortSignal): AsyncGenerator<EventPage>;
     /**
      * Sends a GET request, or a POST with `body`, and tries each node at most once until one serves or refuses it.
-     * Throws on a problem reply, with the HTTP status as the error's cause.
+     * Throws on a problem reply, with the HTTP status as the error's cause and the body as its `problem`.
+     * A dispatcher's action goes to the next node only if it has had no effect.
      */
     request<T>(path: string, body?: string): Promise<T>;
     private sendRequest;

@@ -280,7 +280,8 @@ export class Client {
 
   /**
    * Sends a GET request, or a POST with `body`, and tries each node at most once until one serves or refuses it.
-   * Throws on a problem reply, with the HTTP status as the error's cause.
+   * Throws on a problem reply, with the HTTP status as the error's cause and the body as its `problem`.
+   * A dispatcher's action goes to the next node only if it has had no effect.
    */
   async request<T>(path: string, body?: string): Promise<T> {
     const lastIndex = this.requestUrlIndex + this.urls.length - 1;
@@ -290,7 +291,9 @@ export class Client {
         this.requestUrlIndex = index;
         return content;
       } catch (error) {
-        if (isRefusal(error) || index === lastIndex) throw error;
+        const isAction = body !== undefined && path.startsWith("/v1/rules/");
+        const mayHaveEffect = isAction && (error as { problem?: { result?: string } }).problem?.result !== "refused";
+        if (isRefusal(error) || mayHaveEffect || index === lastIndex) throw error;
       }
     }
   }
@@ -311,9 +314,8 @@ export class Client {
     const content = await response.json().catch(() => null);
     // An ingest reply has its results with the statuses 422 and 503 too.
     if (content !== null && (response.ok || content.saved_count !== undefined)) return content;
-    throw new Error(content?.detail ?? `${url} answered with status ${response.status} and no Tieline reply`, {
-      cause: response.status,
-    });
+    const message = content?.detail ?? `${url} answered with status ${response.status} and no Tieline reply`;
+    throw Object.assign(new Error(message, { cause: response.status }), { problem: content });
   }
 
   /** Ends all subscriptions. Their copies stay readable and turn stale. */

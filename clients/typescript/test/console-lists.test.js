@@ -222,7 +222,14 @@ test("a known shed stays on the page while its site is unreachable", async () =>
 });
 
 test("a wildcard rule's shed stays on the page while its site is unreachable, and a restored one does not", async () => {
-  const wildcard = { ...SHED_RULE, view: "region_local/*", shed_above: 1, view_count: 2, shed_count: 2 };
+  const wildcard = {
+    ...SHED_RULE,
+    view: "region_local/*",
+    shed_above: 1,
+    view_count: 2,
+    shed_count: 2,
+    pending_count: 0,
+  };
   node.valuesByView["region_local/R1@b"] = { meter_count: 10 };
   node.wildcardRules = [wildcard];
   node.wildcardStates = ["a", "b"].map((site) => ({ ...SHED_RULE, view: `region_local/R1@${site}` }));

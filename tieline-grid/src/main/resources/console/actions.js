@@ -1,5 +1,8 @@
 // A dispatcher's actions on rules. Each needs a reason and a confirmation, and reports its result.
-/** `rule` is null for all rules. @typedef {{ action: string, rule: string | null, view: string | null }} Action */
+/**
+ * `rule` is null for all rules. A release has the `inhibit` of its row.
+ * @typedef {{ action: string, rule: string | null, view: string | null, inhibit?: { id: string, operator: string | null, reason: string } }} Action
+ */
 /** @import { Widget } from "./widgets.js" */
 
 import { cluster } from "./cluster.js";
@@ -13,6 +16,9 @@ const EFFECTS = {
   shed: "This disconnects load now, whatever the view shows, until a dispatcher restores it.",
   restore: "This reconnects load, whatever the view shows.",
 };
+
+/** An action expires before the client's timeout of 10 s. */
+const EXPIRY_MS = 6000;
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("action"));
 const form = /** @type {HTMLFormElement} */ (getElement("action-form"));
@@ -42,22 +48,42 @@ function openDialog(action) {
   openAction = action;
   form.reset();
   setText(getElement("action-title"), `${formatAction(action.action)} ${describeTarget(action)}?`);
-  setText(getElement("action-effect"), EFFECTS[action.action]);
+  const { inhibit } = action;
+  const subject = inhibit
+    ? `This ends only the inhibit by ${inhibit.operator ?? "an operator"}: "${inhibit.reason}". `
+    : "";
+  setText(getElement("action-effect"), subject + EFFECTS[action.action]);
   showResult("", true);
   dialog.showModal();
 }
 
+/** Only a node's own statement shows that an action has had no effect. @param {unknown} error */
+function describeFailure(error) {
+  const { cause, message, problem } = /** @type {Error & { problem?: { result?: string } }} */ (error);
+  if (problem?.result === "committed") return `■ Partly done: ${message}`;
+  if (problem?.result === "refused" || (typeof cause === "number" && cause >= 400 && cause < 500))
+    return `■ Refused: ${message}`;
+  const detail = typeof cause === "number" ? message : "the server does not answer";
+  return `■ The result is unknown. Check the rule's state before you repeat the action. Cause: ${detail}`;
+}
+
 /** Resolves to a description of the result. @param {Action} action @param {string} reason */
-async function sendAction({ action, rule, view }, reason) {
+async function sendAction({ action, rule, view, inhibit }, reason) {
   const path = `/v1/rules/${rule === null ? "" : `${encodeURIComponent(rule)}/`}${action}`;
+  // The node's own clock dates the expiry, so no delay of the request and no wrong clock of the browser extends it.
+  /** @type {{ now_unix_ms: number } | Error} */
+  const clock = await client.request("/v1/cluster").catch((error) => error);
+  if (!("now_unix_ms" in clock))
+    return `■ Not sent: ${typeof clock.cause === "number" ? clock.message : "the server does not answer"}. Nothing was changed.`;
+  const body = { reason, view, inhibit_ids: inhibit && [inhibit.id], expires_unix_ms: clock.now_unix_ms + EXPIRY_MS };
   try {
-    /** @type {{ outcome?: string }} */
-    const { outcome } = await client.request(path, JSON.stringify({ reason, view }));
+    /** @type {{ outcome?: string, remaining_inhibits?: object[] }} */
+    const { outcome, remaining_inhibits } = await client.request(path, JSON.stringify(body));
     if (outcome) return `● The ${action} is decided. The rule's state shows whether its receiver confirms it.`;
-    return action === "restore" ? "● The restores have started." : `● The ${action} is in force in every site.`;
+    if (action === "restore") return "● The restores have started.";
+    return `● The ${action} is in force in every site.${remaining_inhibits?.length ? " Another inhibit still applies." : ""}`;
   } catch (error) {
-    const { cause, message } = /** @type {Error} */ (error);
-    return `■ ${typeof cause === "number" ? message : "The server does not answer, so the result is unknown."}`;
+    return describeFailure(error);
   }
 }
 

@@ -9,10 +9,14 @@
  */
 /**
  * @typedef {Pick<Rule, "name" | "view" | "field" | "mode" | "shed_above" | "shed_below"> & { below: string | null }
- *   & Record<`${"view" | "shed" | "unknown" | "awaiting_restore" | "holding" | "blocked" | "inhibited"}_count`, number>} Wildcard
+ *   & Record<`${"view" | "shed" | "unknown" | "awaiting_restore" | "holding" | "blocked" | "inhibited" | "pending" | "undelivered"}_count`, number>} Wildcard
  */
-/** @typedef {{ rule: string | null, view: string | null, operator: string | null, reason: string, since_unix_ms: number }} Inhibit */
-/** @typedef {{ rules: Rule[], removed_rules: Rule[], wildcard_rules: Wildcard[], inhibits: Inhibit[], unreachable_sites: string[] }} RuleList */
+/** @typedef {{ id: string, rule: string | null, view: string | null, operator: string | null, reason: string, since_unix_ms: number }} Inhibit */
+/**
+ * `problemStates` are those of wildcard rules that are undelivered or unknown.
+ * @typedef {{ rules: Rule[], removed_rules: Rule[], wildcard_rules: Wildcard[], inhibits: Inhibit[], unreachable_sites: string[],
+ *   problemStates?: Rule[] }} RuleList
+ */
 /** @typedef {{ id: string, decided_unix_ms: number, rule: string, action: string, outcome: string, operator: string | null, reason: string | null,
  *   view: string, field: string, value: number }} Decision */
 
@@ -58,12 +62,31 @@ function addUnreachableRules(reply, formerRules) {
   return { ...reply, rules: [...reply.rules, ...unreachableRules] };
 }
 
+/** Resolves to some of the states of wildcard rules that are undelivered or unknown. @param {RuleList} reply */
+async function loadProblemStates({ wildcard_rules }) {
+  const filters = /** @type {const} */ (["undelivered", "unknown"]).filter((state) =>
+    wildcard_rules.some((rule) => rule[`${state}_count`] > 0),
+  );
+  /** @type {RuleList[]} */
+  const pages = await Promise.all(
+    filters.map((state) => requestJson(`/v1/rules?state=${state}&limit=${MAX_WILDCARD_STATE_COUNT}`)),
+  );
+  const states = pages
+    .flatMap((page) => page.rules)
+    .filter((rule) => wildcard_rules.some(({ name }) => name === rule.name));
+  return [...new Map(states.map((rule) => [getRuleKey(rule), rule])).values()];
+}
+
 /** Adds the removed rules that have shed load, and the last known rules of unreachable sites. @param {string} path @returns {Promise<RuleList>} */
 async function loadRules(path) {
   /** @type {RuleList} */
   const reply = await requestJson(path);
   if (reply.unreachable_sites.length === 0) completeWildcards = reply.wildcard_rules;
-  return addUnreachableRules({ ...reply, rules: [...reply.rules, ...reply.removed_rules] }, rules.reply?.rules ?? []);
+  const problemStates = await loadProblemStates(reply);
+  return addUnreachableRules(
+    { ...reply, rules: [...reply.rules, ...reply.removed_rules], problemStates },
+    rules.reply?.rules ?? [],
+  );
 }
 
 /** Returns whether the rule's state describes a breaker. A disarmed rule's does until its load is restored. @param {Rule} rule */
@@ -213,7 +236,7 @@ function getShownView(view) {
 
 /**
  * The rules that watch `view`, or all rules. Shed and blocked ones come first. Of wildcard rules it has the states on `view`,
- * or else some that are shed.
+ * or else some that are shed, undelivered or unknown.
  * @param {string} [view]
  */
 function createStatePanel(view) {
@@ -232,9 +255,8 @@ function createStatePanel(view) {
     const wildcardStates = (hasWildcards() ? listStates() : []).map((rule) =>
       states.isStale() ? { ...rule, isUnreachable: true } : rule,
     );
-    return [
-      ...new Map([...wildcardStates, ...(rules.reply?.rules ?? [])].map((rule) => [getRuleKey(rule), rule])).values(),
-    ]
+    const allStates = [...wildcardStates, ...(rules.reply?.problemStates ?? []), ...(rules.reply?.rules ?? [])];
+    return [...new Map(allStates.map((rule) => [getRuleKey(rule), rule])).values()]
       .filter((rule) => view === undefined || getShownView(rule.view) === getShownView(view))
       .sort((first, second) => computeSeverity(second) - computeSeverity(first));
   };
@@ -265,9 +287,11 @@ export function createRulePanels(view) {
   return [
     createOptionalPanel(
       "Inhibits",
-      addActionColumn(INHIBIT_COLUMNS, (inhibit) => [{ action: "release", rule: inhibit.rule, view: inhibit.view }]),
+      addActionColumn(INHIBIT_COLUMNS, (inhibit) => [
+        { action: "release", rule: inhibit.rule, view: inhibit.view, inhibit },
+      ]),
       () => rules.reply?.inhibits ?? [],
-      (inhibit) => JSON.stringify(inhibit),
+      (inhibit) => inhibit.id,
     ),
     createOptionalPanel(
       "Wildcard rules",
@@ -285,6 +309,34 @@ function describeNames(label, names) {
   return names.length ? `${label}: ${names.slice(0, MAX_BANNER_NAME_COUNT).join(", ")}${remainder}. ` : "";
 }
 
+/** Names each kind of failed delivery, with its rules and the views of wildcard rules. */
+function describeDeliveryProblems() {
+  const states = (rules.reply?.problemStates ?? []).filter((rule) => rule.undelivered_action);
+  const namedStates = [
+    ...(rules.reply?.rules ?? []).filter(controlsLoad).map((rule) => ({ rule, name: describeRule(rule) })),
+    ...states.map((rule) => ({ rule, name: `${rule.name} on ${rule.view}` })),
+  ];
+  /** @param {string} problem */
+  const listNames = (problem) =>
+    namedStates.filter(({ rule }) => describeDelivery(rule) === problem).map(({ name }) => name);
+  const problems = [...new Set(namedStates.map(({ rule }) => describeDelivery(rule)))]
+    .filter(Boolean)
+    .map((problem) => describeNames(problem, listNames(problem)));
+  const wildcards = rules.reply?.wildcard_rules ?? [];
+  const hasUnlistedStates = wildcards.reduce((sum, rule) => sum + rule.undelivered_count, 0) > states.length;
+  const total = describeArmedRules(
+    "■ COMMAND NOT CONFIRMED",
+    () => false,
+    (rule) => rule.undelivered_count,
+  );
+  return problems.join("") + (hasUnlistedStates || rules.reply?.unreachable_sites.length ? total : "");
+}
+
+/** @param {Rule} rule */
+function describeRule({ name, isUnreachable }) {
+  return name + (isUnreachable ? " (last known)" : "");
+}
+
 /** @param {string} label @param {(rule: Rule) => boolean} filter @param {(rule: Wildcard) => number} countViews */
 function describeArmedRules(label, filter, countViews = () => 0) {
   /** @param {Wildcard[]} wildcards @param {string} suffix */
@@ -299,9 +351,7 @@ function describeArmedRules(label, filter, countViews = () => 0) {
         ...describeWildcards(completeWildcards, "views (last known)"),
       ]
     : describeWildcards(wildcards, "views");
-  const names = (rules.reply?.rules ?? [])
-    .filter((rule) => controlsLoad(rule) && filter(rule))
-    .map((rule) => rule.name + (rule.isUnreachable ? " (last known)" : ""));
+  const names = (rules.reply?.rules ?? []).filter((rule) => controlsLoad(rule) && filter(rule)).map(describeRule);
   return describeNames(label, [...wildcardNames, ...names]);
 }
 
@@ -309,21 +359,18 @@ function describeArmedRules(label, filter, countViews = () => 0) {
 export function createRuleBanner() {
   const describeRules = () => {
     const sites = rules.reply?.unreachable_sites ?? [];
-    const deliveryProblems = [...new Set(rules.reply?.rules.map(describeDelivery))].filter(Boolean);
     const text =
       describeNames("■ INHIBITED", [...new Set(rules.reply?.inhibits.map(describeTarget))]) +
-      deliveryProblems
-        .map((problem) => describeArmedRules(problem, (rule) => describeDelivery(rule) === problem))
-        .join("") +
+      describeDeliveryProblems() +
       describeArmedRules(
         "■ Load is shed by",
         (rule) => rule.state === "shed" && !rule.undelivered_action,
-        (rule) => rule.shed_count,
+        (rule) => rule.shed_count - rule.pending_count,
       ) +
       describeArmedRules(
         "▲ Shed state unknown",
         (rule) => rule.state === "unknown" && !rule.undelivered_action,
-        (rule) => rule.unknown_count,
+        (rule) => rule.unknown_count - (rule.undelivered_count - rule.pending_count),
       ) +
       describeArmedRules(
         "▲ Awaiting restore",

@@ -54,7 +54,6 @@ public final class JsonClient {
             connection,
             "GET",
             "/v1/cluster",
-            "",
             body ->
                 body.hasNonNull("cluster_id")
                     ? ""
@@ -85,13 +84,7 @@ public final class JsonClient {
   /** Like {@link #fetchJson}, with any idempotent {@code method} that takes no body. */
   public static JsonNode sendRequest(ConnectionOptions connection, String method, String path)
       throws IOException, InterruptedException {
-    return sendRequest(connection, method, path, "", body -> "");
-  }
-
-  /** Like {@link #fetchJson}, for a request that a node refuses if it was already executed. */
-  public static JsonNode postJson(ConnectionOptions connection, String path, JsonNode requestBody)
-      throws IOException, InterruptedException {
-    return sendRequest(connection, "POST", path, requestBody.toString(), body -> "");
+    return sendRequest(connection, method, path, body -> "");
   }
 
   /** {@code problemFinder} returns why the next node must be asked instead, or an empty string. */
@@ -99,7 +92,6 @@ public final class JsonClient {
       ConnectionOptions connection,
       String method,
       String path,
-      String requestBody,
       Function<JsonNode, String> problemFinder)
       throws IOException, InterruptedException {
     Credentials credentials = connection.getCredentials();
@@ -111,11 +103,7 @@ public final class JsonClient {
               http.send(
                   credentials
                       .createRequest(URI.create(url + path))
-                      .method(
-                          method,
-                          requestBody.isEmpty()
-                              ? HttpRequest.BodyPublishers.noBody()
-                              : HttpRequest.BodyPublishers.ofString(requestBody))
+                      .method(method, HttpRequest.BodyPublishers.noBody())
                       .timeout(TIMEOUT)
                       .build(),
                   HttpResponse.BodyHandlers.ofString());

@@ -323,7 +323,7 @@ paths:
         - {name: rule, in: query, schema: {type: string}}
         - {name: view, in: query, schema: {type: string}}
         - {name: cursor, in: query, schema: {type: string}, description: The next_cursor of the previous page.}
-        - {name: state, in: query, schema: {type: string, enum: [all, shed, unknown, awaiting_restore, holding, blocked, inhibited]}}
+        - {name: state, in: query, schema: {type: string, enum: [all, shed, unknown, awaiting_restore, holding, blocked, inhibited, pending, undelivered]}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 10000}, description: "At most 10,000 are listed."}
       responses:
         "200":
@@ -356,7 +356,7 @@ paths:
   /v1/rules/release:
     post:
       operationId: releaseAllRules
-      summary: End the inhibit of all rules. Needs the role dispatcher.
+      summary: End an inhibit of all rules. Needs the role dispatcher.
       requestBody: {$ref: "#/components/requestBodies/RuleAction"}
       responses:
         "200":
@@ -382,7 +382,7 @@ paths:
   /v1/rules/{name}/release:
     post:
       operationId: releaseRule
-      summary: End the inhibit with this name and view. Needs the role dispatcher.
+      summary: End an inhibit with this name and view. Needs the role dispatcher.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/RuleAction"}
@@ -535,6 +535,8 @@ components:
               reason: {type: string, minLength: 1, maxLength: 500}
               view: {type: string, description: "One view of the rule; see docs/dispatching.md."}
               send_command: {type: boolean, default: true, description: "False only records a shed or restore that was done by other means."}
+              inhibit_ids: {type: array, minItems: 1, items: {type: string}, description: "The inhibits that a release ends. Default: the caller's own."}
+              expires_unix_ms: {type: integer, format: int64, minimum: 0, description: "The action is dropped after this time of the node's clock; see now_unix_ms of /v1/cluster."}
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
@@ -699,6 +701,7 @@ components:
       required: [role, cluster_id, node, nodes, sites]
       properties:
         role: {type: string, enum: [ingest, viewer, dispatcher, admin], description: The caller's role.}
+        now_unix_ms: {type: integer, format: int64, description: The node's clock.}
         cluster_id: {type: [string, "null"]}
         node: {$ref: "#/components/schemas/Node"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
@@ -749,4 +752,5 @@ components:
         title: {type: string}
         status: {type: integer}
         reason: {type: string, description: A stable code.}
+        result: {type: string, enum: [refused, unknown, committed], description: Whether a dispatcher's action has had an effect.}
         detail: {type: string}

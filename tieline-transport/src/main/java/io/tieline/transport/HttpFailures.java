@@ -17,7 +17,7 @@ public final class HttpFailures {
     return url + ": " + describeCause(failure);
   }
 
-  private static String describeCause(Throwable failure) {
+  public static String describeCause(Throwable failure) {
     Throwable cause = failure;
     for (int count = 0; cause != null && count < MAX_CAUSE_COUNT; count++) {
       if (cause instanceof ConnectException) {

@@ -6,7 +6,10 @@ import io.tieline.cli.OutputOptions;
 import java.io.Console;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,10 +60,11 @@ abstract class RuleActionCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           describeAction(name) + " was not confirmed; nothing was changed");
     }
-    return JsonClient.postJson(
-        connection,
-        "/v1/rules/" + (name == null ? "" : JsonClient.encodeSegment(name) + "/") + action,
-        body.put("reason", reason).put("view", view));
+    return new ActionClient(connection)
+        .postAction(
+            "/v1/rules/" + (name == null ? "" : JsonClient.encodeSegment(name) + "/") + action,
+            body.put("reason", reason).put("view", view),
+            action.equals("inhibit"));
   }
 
   /** Changes whether rules may decide. */
@@ -80,11 +84,17 @@ abstract class RuleActionCommand implements Callable<Integer> {
       if (allRules == (name != null)) {
         throw new IllegalArgumentException("expected either NAME or --all");
       }
+      JsonNode reply = postAction(name, createBody());
       output.printResult(
-          postAction(name, JsonNodeFactory.instance.objectNode()),
-          describeAction(name) + " is in force in every site");
+          reply, describeAction(name) + " is in force in every site" + describeInhibits(reply));
       return 0;
     }
+
+    ObjectNode createBody() {
+      return JsonNodeFactory.instance.objectNode();
+    }
+
+    abstract String describeInhibits(JsonNode reply);
   }
 
   @Command(
@@ -94,14 +104,43 @@ abstract class RuleActionCommand implements Callable<Integer> {
     InhibitRules() {
       super("inhibit");
     }
+
+    @Override
+    String describeInhibits(JsonNode reply) {
+      return "; its id is " + reply.path("inhibit_ids").path(0).asString();
+    }
   }
 
   @Command(
       name = "release",
-      description = "End the inhibit that has the same NAME and --view, or --all.")
+      description = "End an inhibit that has the same NAME and --view, or --all.")
   static final class ReleaseRules extends InhibitChange {
+    @Option(
+        names = "--id",
+        paramLabel = "ID",
+        description = "The inhibit's id, from 'rules list'; repeatable. Default: your own inhibit.")
+    private List<String> inhibitIds = new ArrayList<>();
+
     ReleaseRules() {
       super("release");
+    }
+
+    @Override
+    ObjectNode createBody() {
+      ObjectNode body = super.createBody();
+      inhibitIds.forEach(id -> body.withArrayProperty("inhibit_ids").add(id));
+      return body;
+    }
+
+    @Override
+    String describeInhibits(JsonNode reply) {
+      return reply
+          .path("remaining_inhibits")
+          .valueStream()
+          .map(inhibit ->
+              "\ninhibit %s stays in force, with the reason: %s"
+                  .formatted(inhibit.path("id").asString(), inhibit.path("reason").asString()))
+          .collect(Collectors.joining());
     }
   }
 
@@ -156,7 +195,7 @@ abstract class RuleActionCommand implements Callable<Integer> {
           && System.nanoTime() < deadlineNs) {
         Thread.sleep(POLL_INTERVAL);
         decision =
-            JsonClient.fetchJson(connection, path)
+            fetchDecisions(path)
                 .path("decisions")
                 .valueStream()
                 .filter(other -> other.path("id").equals(submitted.path("id")))
@@ -164,6 +203,15 @@ abstract class RuleActionCommand implements Callable<Integer> {
                 .orElse(decision);
       }
       return decision;
+    }
+
+    /** The decision is committed, so a failure to read its outcome must not hide that. */
+    private JsonNode fetchDecisions(String path) throws InterruptedException {
+      try {
+        return JsonClient.fetchJson(connection, path);
+      } catch (IOException exception) {
+        return JsonNodeFactory.instance.objectNode();
+      }
     }
   }
 

@@ -141,7 +141,7 @@ public final class RulesCommand {
         names = "--state",
         paramLabel = "STATE",
         description =
-            "all, shed, unknown, awaiting_restore, holding, blocked or inhibited. Any filter also lists the views of wildcard rules.")
+            "all, shed, unknown, awaiting_restore, holding, blocked, inhibited, pending or undelivered. Any filter also lists the views of wildcard rules.")
     private @Nullable String state;
 
     @Option(names = "--limit", paramLabel = "N", description = "Default and maximum: 10000.")

@@ -1,8 +1,8 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.rule.book.OperatorAction;
 import io.tieline.engine.rule.book.Rule;
-import io.tieline.engine.rule.book.RuleEntries;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,7 @@ public record OperatorRequest(
     return name.isEmpty() ? "all rules" : "rule " + name + (view == null ? "" : " on " + view);
   }
 
-  byte[] encodeActionEvent(String action) {
-    return RuleEntries.encodeActionEvent(action, name, getSingleView(), operator, reason);
+  OperatorAction createAction(String action) {
+    return new OperatorAction(action, name, getSingleView(), operator, reason);
   }
 }

@@ -31,7 +31,11 @@ public record RuleFilter(
     AWAITING_RESTORE,
     HOLDING,
     BLOCKED,
-    INHIBITED;
+    INHIBITED,
+    /** The last command is being sent. Such a state counts as {@link #SHED}. */
+    PENDING,
+    /** The last command is pending, or has ended unconfirmed. */
+    UNDELIVERED;
 
     boolean includesWatch(RuleWatch watch) {
       RuleState state = watch.state;
@@ -45,6 +49,8 @@ public record RuleFilter(
             phase == Phase.HOLDING || phase == Phase.CONFIRMING || phase == Phase.PAUSED;
         case BLOCKED -> phase == Phase.BLOCKED && !state.isAwaitingRestore();
         case INHIBITED -> watch.isInhibited();
+        case PENDING -> state.pendingSequence != 0;
+        case UNDELIVERED -> state.pendingSequence != 0 || state.unconfirmedAction != Action.NONE;
       };
     }
   }

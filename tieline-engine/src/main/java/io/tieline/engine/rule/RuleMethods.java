@@ -2,6 +2,7 @@ package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.explain.PartitionCoverage;
+import io.tieline.engine.rule.book.OperatorAction;
 import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.runtime.Role;
@@ -38,6 +39,7 @@ public final class RuleMethods {
 
   public static void registerMethods(ControlServer server, Host host) {
     RuleMethods methods = new RuleMethods(server, host);
+    new ActionMethods(host).registerMethods(server);
     methods.registerMethod(
         RuleAdministration.AUDIT_METHOD,
         Role.VIEWER,
@@ -68,7 +70,12 @@ public final class RuleMethods {
             host.submitCommand(
                 request.readVarInt(),
                 RuleEntries.encodeActionEvent(
-                    request.readString(), "", null, reply.getTokenName(), request.readString()),
+                    new OperatorAction(
+                        request.readString(),
+                        "",
+                        null,
+                        reply.getTokenName(),
+                        request.readString())),
                 reply));
     methods.registerMethod(
         PolicyReplicator.READ_METHOD,

@@ -1,14 +1,13 @@
 package io.tieline.engine.rule;
 
-import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.Decision;
 import io.tieline.engine.rule.book.Decision.Justification;
 import io.tieline.engine.rule.book.Decision.Outcome;
-import io.tieline.engine.rule.book.DecisionFilter;
 import io.tieline.engine.rule.book.DecisionProposal;
 import io.tieline.engine.rule.book.Inhibit;
+import io.tieline.engine.rule.book.OperatorAction;
 import io.tieline.engine.rule.book.RestoreRequest;
 import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.engine.rule.book.RulePolicy;
@@ -20,38 +19,60 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Executes a dispatcher's actions. Use it on the client's loop.
  *
- * <p>Each fails with {@link NoSuchElementException} if there is no such rule, and with {@link
- * IllegalArgumentException} if the rule's state does not permit the action.
+ * <p>Each fails without effect with {@link NoSuchElementException} if there is no such rule, and
+ * with {@link IllegalArgumentException} if the rule's state does not permit the action. It fails
+ * with {@link ActionFailure} if no partition has confirmed it.
  */
-public record RuleOperations(AdminClient admin, ClusterMap map) {
+public record RuleOperations(AdminClient admin, ClusterMap map, ActionCaller caller) {
   /** The control method for {@link RuleEvaluator#prepareDecision}, after a partition id. */
   static final String PREPARE_METHOD = "rule.prepare-decision";
 
   /** The arguments are a partition id, an action and a reason. */
   static final String LOG_METHOD = "rule.log-change";
 
-  /** How long an action on all partitions waits for each. It covers an election. */
-  private static final long BROADCAST_TIMEOUT_NS = 2_500_000_000L;
+  /** How long a listing is repeated while it lacks the action's target. It covers an election. */
+  private static final long LISTING_TIMEOUT_NS = 2_000_000_000L;
+
+  private static final long LISTING_RETRY_DELAY_NS = 50_000_000;
 
   /**
-   * Returns the sites in which the inhibit may not be in force yet. They get it when they return.
+   * The result of a release.
+   *
+   * @param remainingInhibits those with the same name and view that the release did not end
+   * @param unreachableSites the sites that may keep the released inhibits for now
    */
+  public record Release(
+      List<Long> inhibitIds, List<Inhibit> remainingInhibits, List<String> unreachableSites) {}
+
+  public RuleOperations(AdminClient admin, ClusterMap map) {
+    this(admin, map, ActionCaller.DEFAULT);
+  }
+
+  /** Like {@link #inhibitRules(OperatorRequest, long)}, with a random id. */
   public CompletableFuture<List<String>> inhibitRules(OperatorRequest request) {
+    return inhibitRules(request, admin.getLoop().getRandom().nextLong());
+  }
+
+  /**
+   * Returns the sites in which the inhibit may not be in force yet. A partition has committed it,
+   * so they get it when they return.
+   */
+  public CompletableFuture<List<String>> inhibitRules(OperatorRequest request, long inhibitId) {
+    ActionSubmitter submitter = createSubmitter();
     Inhibit inhibit =
         new Inhibit(
-            admin.getLoop().getRandom().nextLong(),
+            inhibitId,
             request.name(),
             request.getSingleView(),
             request.operator(),
@@ -61,12 +82,12 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
     CompletableFuture<?> check =
         request.name().isEmpty()
             ? CompletableFuture.completedFuture(true)
-            : findRules(request).thenAccept(list -> checkInhibit(request, list));
-    return check.thenCompose(ignored ->
-        broadcastEntry(
-            RuleEntries.encodePolicy(RulePolicy.createInhibits(List.of(inhibit))),
-            request.encodeActionEvent("inhibit"),
-            page -> page.inhibits().contains(inhibit)));
+            : findRules(request, list -> true).thenAccept(list -> checkInhibit(request, list));
+    byte[] command = RuleEntries.encodePolicy(RulePolicy.createInhibits(List.of(inhibit)));
+    return check
+        .thenCompose(ignored -> submitToAll(submitter, request.createAction("inhibit"), command))
+        .thenCompose(
+            ignored -> listUnconfirmedSites(page -> hasAnyInhibit(page, List.of(inhibitId))));
   }
 
   /** A rule that may be in an unreachable site can be inhibited. */
@@ -81,32 +102,42 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
     }
   }
 
-  /**
-   * Ends the inhibits with exactly the request's name and view. Returns the sites that may keep
-   * them for now.
-   */
+  private static boolean hasAnyInhibit(RulePage page, List<Long> inhibitIds) {
+    return page.inhibits().stream().anyMatch(inhibit -> inhibitIds.contains(inhibit.id()));
+  }
+
+  /** Returns the unreachable sites of a {@link #releaseInhibits} without ids. */
   public CompletableFuture<List<String>> releaseRules(OperatorRequest request) {
-    Inhibit.Target target = new Inhibit.Target(request.name(), request.getSingleView());
-    return findRules(request)
+    return releaseInhibits(request, List.of()).thenApply(Release::unreachableSites);
+  }
+
+  /** Ends the inhibits that {@link InhibitSelection} selects, and no other. */
+  public CompletableFuture<Release> releaseInhibits(
+      OperatorRequest request, List<Long> inhibitIds) {
+    ActionSubmitter submitter = createSubmitter();
+    InhibitSelection selection = new InhibitSelection(request, inhibitIds);
+    return findRules(request, list -> !selection.listCandidates(list).isEmpty())
         .thenCompose(list -> {
-          long nowUnixMs = admin.getLoop().getWallClockMs();
-          List<Inhibit> inhibits =
-              list.inhibits().stream()
-                  .filter(inhibit -> inhibit.getTarget().equals(target))
-                  .toList();
-          if (inhibits.isEmpty()) {
+          if (list.unreachableSites().isEmpty() && selection.listMatches(list).isEmpty()) {
             requireRule(request, list);
-            throw new IllegalArgumentException(
-                "no inhibit names exactly "
-                    + request.describeTarget()
-                    + "; 'tieline rules list' shows the inhibits");
           }
+          List<Long> releasedIds = selection.selectIds(list);
+          long nowUnixMs = admin.getLoop().getWallClockMs();
           List<Inhibit> releases =
-              inhibits.stream().map(inhibit -> inhibit.createRelease(nowUnixMs)).toList();
-          return broadcastEntry(
-              RuleEntries.encodePolicy(RulePolicy.createInhibits(releases)),
-              request.encodeActionEvent("release"),
-              page -> Collections.disjoint(page.inhibits(), inhibits));
+              releasedIds.stream()
+                  .map(id ->
+                      new Inhibit(
+                          id, request.name(), request.getSingleView(), "", "", nowUnixMs, true))
+                  .toList();
+          List<Inhibit> remainingInhibits =
+              selection.listMatches(list).stream()
+                  .filter(inhibit -> !releasedIds.contains(inhibit.id()))
+                  .toList();
+          byte[] command = RuleEntries.encodePolicy(RulePolicy.createInhibits(releases));
+          return submitToAll(submitter, request.createAction("release"), command)
+              .thenCompose(
+                  ignored -> listUnconfirmedSites(page -> !hasAnyInhibit(page, releasedIds)))
+              .thenApply(sites -> new Release(releasedIds, remainingInhibits, sites));
         });
   }
 
@@ -115,9 +146,10 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
    * Returns the sites that may not have the request, and do not get it later.
    */
   public CompletableFuture<List<String>> restoreViews(OperatorRequest request) {
-    return findRules(request)
+    ActionSubmitter submitter = createSubmitter();
+    return findRules(request, list -> hasRule(request, list))
         .thenApply(list -> encodeViewRestores(request, list))
-        .thenCompose(entry -> submitEntries(entry, request.encodeActionEvent("restore")))
+        .thenCompose(command -> submitToAll(submitter, request.createAction("restore"), command))
         .thenCompose(partitionIds ->
             listUnconfirmedSites(page -> partitionIds.contains(page.partitionId())));
   }
@@ -164,36 +196,20 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
     return result;
   }
 
-  private CompletableFuture<List<String>> broadcastEntry(
-      byte[] entry, byte[] event, Predicate<RulePage> confirms) {
-    return submitEntries(entry, event).thenCompose(ignored -> listUnconfirmedSites(confirms));
+  private ActionSubmitter createSubmitter() {
+    return new ActionSubmitter(admin, map, caller);
   }
 
-  /**
-   * Returns the ids of the partitions that have applied {@code entry} in time. The first to do so
-   * also gets {@code event}.
-   */
-  private CompletableFuture<List<Integer>> submitEntries(byte[] entry, byte[] event) {
-    AtomicBoolean logged = new AtomicBoolean();
-    PartitionClient partitions =
-        new PartitionClient(admin.withRetryTimeout(BROADCAST_TIMEOUT_NS), () -> map);
-    return AdminClient.collectResults(
+  private CompletableFuture<Set<Integer>> submitToAll(
+      ActionSubmitter submitter, OperatorAction action, byte[] command) {
+    return submitter.submitCommand(
         map.getSites().stream()
             .flatMap(site -> site.partitions().stream())
             .map(PartitionInfo::id)
             .toList(),
-        id -> {
-          CompletableFuture<Integer> result =
-              partitions
-                  .submitCommand(id, entry)
-                  .thenCompose(applied ->
-                      logged.getAndSet(true)
-                          ? CompletableFuture.completedFuture(true)
-                          : partitions.submitCommand(id, event))
-                  .thenApply(applied -> id);
-          admin.waitForDuration(BROADCAST_TIMEOUT_NS).thenRun(() -> result.cancel(false));
-          return result;
-        });
+        command,
+        RuleEntries.encodeAction(action, command),
+        action.action().equals("inhibit"));
   }
 
   /**
@@ -213,25 +229,42 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
                 .toList());
   }
 
-  private CompletableFuture<RuleList> findRules(OperatorRequest request) {
-    return new RuleAdministration(admin, map).listRules(request.createFilter(), 2);
+  /** Lists again while a site is unreachable and the list fails {@code suffices}. */
+  private CompletableFuture<RuleList> findRules(
+      OperatorRequest request, Predicate<RuleList> suffices) {
+    return findRules(request, suffices, admin.getLoop().getNowNs() + LISTING_TIMEOUT_NS);
+  }
+
+  private CompletableFuture<RuleList> findRules(
+      OperatorRequest request, Predicate<RuleList> suffices, long deadlineNs) {
+    return new RuleAdministration(admin, map)
+        .listRules(request.createFilter(), 2)
+        .thenCompose(list ->
+            list.unreachableSites().isEmpty()
+                    || suffices.test(list)
+                    || admin.getLoop().getNowNs() >= deadlineNs
+                ? CompletableFuture.completedFuture(list)
+                : admin
+                    .waitForDuration(LISTING_RETRY_DELAY_NS)
+                    .thenCompose(ignored -> findRules(request, suffices, deadlineNs)));
+  }
+
+  private static boolean hasRule(OperatorRequest request, RuleList list) {
+    return request.name().isEmpty()
+        || !list.rules().isEmpty()
+        || !list.removedRules().isEmpty()
+        || (request.getSingleView() == null
+            && list.wildcards().stream()
+                .anyMatch(status -> status.rule().name().equals(request.name())));
   }
 
   private static void requireRule(OperatorRequest request, RuleList list) {
-    boolean exists =
-        request.name().isEmpty()
-            || !list.rules().isEmpty()
-            || !list.removedRules().isEmpty()
-            || (request.getSingleView() == null
-                && list.wildcards().stream()
-                    .anyMatch(status -> status.rule().name().equals(request.name())));
-    if (!exists && list.unreachableSites().isEmpty()) {
-      throw new NoSuchElementException("there is no " + request.describeTarget());
-    }
-    if (!exists) {
-      throw new AdminException(
-          "%s is in no reachable site; the sites %s did not answer"
-              .formatted(request.describeTarget(), list.unreachableSites()));
+    if (!hasRule(request, list)) {
+      throw list.unreachableSites().isEmpty()
+          ? new NoSuchElementException("there is no " + request.describeTarget())
+          : ActionFailure.createRefused(
+              "%s is in no reachable site; the sites %s did not answer"
+                  .formatted(request.describeTarget(), list.unreachableSites()));
     }
   }
 
@@ -243,8 +276,9 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
    */
   public CompletableFuture<Decision> decideAction(
       OperatorRequest request, Action action, boolean sendsCommand) {
+    ActionSubmitter submitter = createSubmitter();
     PartitionClient partitions = new PartitionClient(admin, () -> map);
-    return findRules(request)
+    return findRules(request, list -> hasRule(request, list))
         .thenCompose(list -> {
           requireRule(request, list);
           WireWriter arguments = new WireWriter();
@@ -255,10 +289,12 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
           return partitions.callOwner(
               status.partitionId(), PREPARE_METHOD, arguments, RuleOperations::readProposal);
         })
-        .thenCompose(proposal ->
-            partitions
-                .submitCommand(proposal.partitionId(), RuleEntries.encodeOperatorDecision(proposal))
-                .thenCompose(applied -> readDecision(partitions, proposal)));
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                AdminClient.unwrapFailure(failure) instanceof AdminException exception
+                    ? ActionFailure.createRefused(String.valueOf(exception.getMessage()))
+                    : failure))
+        .thenCompose(submitter::submitDecision);
   }
 
   private static RuleStatus selectRule(RuleList list, OperatorRequest request, Action action) {
@@ -293,25 +329,5 @@ public record RuleOperations(AdminClient admin, ClusterMap map) {
       throw new IllegalArgumentException(refusal);
     }
     return DecisionProposal.read(reply);
-  }
-
-  private static CompletableFuture<Decision> readDecision(
-      PartitionClient partitions, DecisionProposal proposal) {
-    DecisionFilter filter =
-        new DecisionFilter(
-            proposal.rule(), proposal.evidence().view(), proposal.wallClockMs(), null, 1_000);
-    return partitions.callOwner(
-        proposal.partitionId(),
-        RuleAdministration.AUDIT_METHOD,
-        filter.write(new WireWriter()),
-        reply ->
-            RuleAdministration.AuditPage.read(new PartitionCoverage().addReply(reply))
-                .decisions()
-                .stream()
-                .filter(decision -> decision.id().endsWith(proposal.formatIdSuffix()))
-                .findFirst()
-                .orElseThrow(() ->
-                    new AdminException(
-                        "the audit log lacks the decision of rule " + proposal.rule())));
   }
 }

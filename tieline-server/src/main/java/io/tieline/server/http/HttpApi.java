@@ -81,7 +81,8 @@ public final class HttpApi {
     vertx = createVertx(limiter.createTransport(metrics.createTaskListener("http")));
     Router router = Router.router(vertx);
     Routes routes = new Routes(configuration.self(), node, bridge, metrics);
-    for (Route route : routes.createRoutes(guard)) {
+    ArrivalEstimator arrivals = new ArrivalEstimator(bridge::readElapsedNs);
+    for (Route route : routes.createRoutes(guard, arrivals)) {
       router
           .routeWithRegex(route.toRegex())
           .useNormalizedPath(false)
@@ -97,6 +98,8 @@ public final class HttpApi {
         .errorHandler(400, Failures::handleFailure)
         .errorHandler(404, Failures::handleFailure);
     HttpServerOptions options = createServerOptions(configuration);
+    // Vert.x has one event loop, so the timer runs on the HTTP thread.
+    vertx.setPeriodic(ArrivalEstimator.TICK_INTERVAL_MS, ignored -> arrivals.recordTick());
     warmUpRequests(options);
     server =
         vertx

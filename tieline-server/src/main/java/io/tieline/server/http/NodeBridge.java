@@ -26,6 +26,12 @@ public final class NodeBridge {
     return loop;
   }
 
+  /** Returns a monotonic time that includes any suspension of the machine. */
+  long readElapsedNs() {
+    long nowNs = NettyLoop.readClockNs();
+    return nowNs + loop.getSleepDetector().getSleptNs(nowNs, System.currentTimeMillis());
+  }
+
   public @Nullable ClusterMap findMap() {
     return map;
   }

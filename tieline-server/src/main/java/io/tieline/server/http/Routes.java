@@ -45,7 +45,7 @@ final class Routes {
   }
 
   /** Returns the routes; the first whose path matches a request gets it. */
-  List<Route> createRoutes(RequestGuard guard) {
+  List<Route> createRoutes(RequestGuard guard, ArrivalEstimator arrivals) {
     PagePacer pacer = new PagePacer(bridge, node.getControlClient());
     bridge.getLoop().execute(() -> pacer.registerControlMethod(node.getControlServer()));
     ViewHandler views =
@@ -79,7 +79,8 @@ final class Routes {
             new AdminClient(
                 bridge.getLoop(), node.getControlClient(), RuleActionHandler.RETRY_TIMEOUT_NS),
             guard,
-            ingest.getBodyReader());
+            ingest.getBodyReader(),
+            arrivals);
     SiteLinkProbe probe =
         new SiteLinkProbe(
             bridge.getLoop(), self.site(), node.getDirectory(), node.getControlClient());
@@ -139,8 +140,8 @@ final class Routes {
         request.response(),
         json ->
             ClusterJson.writeMembers(
-                json.writeStringProperty(
-                    "role", ViewJson.formatName(RequestGuard.getRole(request))),
+                json.writeStringProperty("role", ViewJson.formatName(RequestGuard.getRole(request)))
+                    .writeNumberProperty("now_unix_ms", System.currentTimeMillis()),
                 self,
                 bridge.findMap(),
                 node.getRecoveryService().getPublishedWaits()));

@@ -44,9 +44,10 @@ public final class RuleJson {
     return json;
   }
 
-  private static ObjectNode formatInhibit(Inhibit inhibit) {
+  public static ObjectNode formatInhibit(Inhibit inhibit) {
     return JsonNodeFactory.instance
         .objectNode()
+        .put("id", Inhibit.formatId(inhibit.id()))
         .put("rule", inhibit.rule().isEmpty() ? null : inhibit.rule())
         .put("view", Objects.toString(inhibit.view(), null))
         .put("operator", inhibit.operator().isEmpty() ? null : inhibit.operator())

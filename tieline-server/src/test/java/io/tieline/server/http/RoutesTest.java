@@ -68,7 +68,8 @@ class RoutesTest {
                         new NodeBridge(loop, node.getDirectory()),
                         new ServerMetrics(configuration, loop, node))
                     .createRoutes(
-                        new RequestGuard(ClientAdmission.OPEN.authenticator(), Set.of(), Set.of()));
+                        new RequestGuard(ClientAdmission.OPEN.authenticator(), Set.of(), Set.of()),
+                        new ArrivalEstimator(() -> 0));
               })
           .get();
     }

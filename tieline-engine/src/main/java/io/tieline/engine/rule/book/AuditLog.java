@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -130,8 +131,14 @@ public final class AuditLog {
   }
 
   boolean hasDecision(DecisionProposal proposal) {
-    String suffix = proposal.formatIdSuffix();
-    return decisions.values().stream().anyMatch(decision -> decision.id().endsWith(suffix));
+    return findDecision(proposal.formatIdSuffix()).isPresent();
+  }
+
+  /** {@code idSuffix} is a {@link DecisionProposal#formatIdSuffix}. */
+  public Optional<Decision> findDecision(String idSuffix) {
+    return decisions.descendingMap().values().stream()
+        .filter(decision -> decision.id().endsWith(idSuffix))
+        .findFirst();
   }
 
   public long getLastExpiryUnixMs() {

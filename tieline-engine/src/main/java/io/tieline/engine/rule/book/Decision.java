@@ -162,7 +162,7 @@ public record Decision(
         newDelivery);
   }
 
-  void write(WireWriter output) {
+  public void write(WireWriter output) {
     output.writeString(id).writeVarLong(sequence).writeString(rule).writeVarLong(action.ordinal());
     evidence.write(output);
     output.writeVarLong(decidedUnixMs).writeVarLong(ownerTimeMs).writeVarLong(expiryMs);

@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -50,12 +51,21 @@ public record Inhibit(
     }
   }
 
-  public Target getTarget() {
-    return new Target(rule, view);
+  public static String formatId(long id) {
+    return HexFormat.of().toHexDigits(id);
   }
 
-  public Inhibit createRelease(long releaseUnixMs) {
-    return new Inhibit(id, rule, view, "", "", releaseUnixMs, true);
+  /** Throws {@link IllegalArgumentException} unless {@code text} is a {@link #formatId}. */
+  public static long parseId(String text) {
+    if (!text.matches("[0-9a-f]{16}")) {
+      throw new IllegalArgumentException(
+          "the id of an inhibit has 16 hexadecimal digits; 'tieline rules list' shows the ids");
+    }
+    return HexFormat.fromHexDigitsToLong(text);
+  }
+
+  public Target getTarget() {
+    return new Target(rule, view);
   }
 
   Inhibit selectNewer(Inhibit other) {

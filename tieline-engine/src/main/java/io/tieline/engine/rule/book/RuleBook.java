@@ -113,14 +113,14 @@ public final class RuleBook {
       case EDIT -> editor.applyEdit(RuleEdit.read(input), removedActors, movingActors);
       case DECISION -> applyOperatorDecision(index, DecisionProposal.read(input), graph);
       case POLICY -> editor.applyPolicy(RulePolicy.read(input), movingActors);
-      case ACTION_EVENT ->
-          RuleEvents.logAction(
-              graph,
-              input.readString(),
-              input.readString(),
-              RuleKey.readOptionalView(input),
-              input.readString(),
-              input.readString());
+      case ACTION_EVENT -> OperatorAction.read(input).logEvent(graph);
+      case ACTION ->
+          OperatorAction.read(input)
+              .applyCommand(
+                  input,
+                  policy,
+                  graph,
+                  () -> applyCommand(type, index, input, graph, removedActors, movingActors));
       case RESTORE_VIEWS ->
           requestRestores(
               index,

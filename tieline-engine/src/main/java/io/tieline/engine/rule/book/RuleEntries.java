@@ -1,6 +1,5 @@
 package io.tieline.engine.rule.book;
 
-import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.runtime.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +14,12 @@ public final class RuleEntries {
     POLICY,
     /** Format 4's {@link #REQUEST_RESTORES}, with only a name and a justification. */
     RESTORE_VIEWS,
-    /** Logs an action on several partitions as an event, in one of them. */
+    /** Logs the start of an administrator's change as an event. */
     ACTION_EVENT,
     /** Sets {@link RuleState#requestedRestore} on each unrestored view of a rule. */
-    REQUEST_RESTORES
+    REQUEST_RESTORES,
+    /** An {@link OperatorAction}, and the command that executes it. */
+    ACTION
   }
 
   /** What an owner records in an {@link EntryType#RULE_EVENT}. Ordinals are stored. */
@@ -57,12 +58,15 @@ public final class RuleEntries {
     return startEvent(Event.UPGRADE).toByteArray();
   }
 
-  public static byte[] encodeActionEvent(
-      String action, String rule, @Nullable ActorAddress view, String operator, String reason) {
-    WireWriter output = startCommand(Command.ACTION_EVENT).writeString(action).writeString(rule);
-    return RuleKey.writeOptionalView(output, view)
-        .writeString(operator)
-        .writeString(reason)
+  public static byte[] encodeActionEvent(OperatorAction action) {
+    return action.write(startCommand(Command.ACTION_EVENT)).toByteArray();
+  }
+
+  /** Returns an entry that applies the entry {@code command}, and logs {@code action} with it. */
+  public static byte[] encodeAction(OperatorAction action, byte[] command) {
+    return action
+        .write(startCommand(Command.ACTION))
+        .writeRaw(command, 1, command.length - 1)
         .toByteArray();
   }
 

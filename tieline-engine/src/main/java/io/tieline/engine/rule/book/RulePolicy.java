@@ -145,6 +145,11 @@ public final class RulePolicy {
     return inhibits.values().stream().filter(inhibit -> !inhibit.released()).toList();
   }
 
+  /** Returns whether this policy has each inhibit and release of {@code other}. */
+  boolean containsInhibitsOf(RulePolicy other) {
+    return other.inhibits.values().stream().allMatch(each -> each.equals(inhibits.get(each.id())));
+  }
+
   /** {@link RuleBook#isInhibited} also considers a state's former names. */
   boolean isInhibited(String name, ActorAddress view) {
     return hasInhibitOf("", view) || hasInhibitOf(name, view);
