@@ -89,12 +89,19 @@ public record Segment(
         newLost);
   }
 
+  /** Returns false for deleted ranges that do not record when their rows were saved. */
+  public boolean hasSavedTimes() {
+    return kind != Kind.DELETED_RANGES || maxSavedMs > 0;
+  }
+
   /**
-   * Returns a descriptor without a file: any row with one of {@code timestamps} may have been
-   * deleted.
+   * Returns a descriptor without a file: any row with one of {@code timestamps} that was saved by
+   * {@code maxSavedMs} may have been deleted.
    */
-  public static Segment createUnknownRanges(int groupId, long id, TimeRanges timestamps) {
-    return new Segment(groupId, id, Kind.DELETED_RANGES, 0, 0, 0, 0, 0, 0, 0, 0, timestamps, true);
+  public static Segment createUnknownRanges(
+      int groupId, long id, long maxSavedMs, TimeRanges timestamps) {
+    return new Segment(
+        groupId, id, Kind.DELETED_RANGES, 0, 0, 0, 0, 0, 0, 0, maxSavedMs, timestamps, true);
   }
 
   public WireWriter write(WireWriter output) {

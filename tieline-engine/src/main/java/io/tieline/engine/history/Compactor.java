@@ -54,6 +54,7 @@ final class Compactor {
   private final EditPublisher publisher;
   private final SegmentRepairer repairer;
   private final VoterReports reports;
+  private final SegmentRestorer restorer;
   private final Timer timer;
   private boolean running;
 
@@ -73,6 +74,7 @@ final class Compactor {
     this.repairer = repairer;
     this.reports = reports;
     files = service.getFiles();
+    restorer = new SegmentRestorer(files, stateSupplier, publisher, repairer, this::finishJob);
     timer = service.loop.createTimer(this::startNextJob);
     timer.scheduleBy(service.loop.getNowNs() + INTERVAL_NS);
   }
@@ -87,7 +89,7 @@ final class Compactor {
       reports.pollVoters();
       running =
           running
-              || restoreFoundSegment(catalog)
+              || restorer.restoreFoundSegment()
               || expireSegments(catalog)
               || mergeSegments(catalog);
     }
@@ -100,7 +102,7 @@ final class Compactor {
     }
   }
 
-  /** Logs that no node has the file. Look-ups in its range then stop waiting for it. */
+  /** Logs that no node has the file. Listings then stop waiting for it. */
   void recordLoss(Segment segment) {
     publisher.publishEdit(
         CatalogEdit.createReplacement(List.of(segment), segment.withLost(true)),
@@ -115,18 +117,6 @@ final class Compactor {
                             replica.getGroupId(), segment.getFileName(), segment.rowCount()));
           }
         });
-  }
-
-  private boolean restoreFoundSegment(SegmentCatalog catalog) {
-    for (Segment segment : catalog.segments()) {
-      if (segment.lost() && files.hasFile(segment)) {
-        publisher.publishEdit(
-            CatalogEdit.createReplacement(List.of(segment), segment.withLost(false)),
-            this::finishJob);
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean mergeSegments(SegmentCatalog catalog) {
@@ -172,7 +162,8 @@ final class Compactor {
           || inputs.size() == MAX_EXPIRING_COUNT) {
         continue;
       }
-      if (segment.lost() || files.hasFile(segment)) {
+      // A lost segment that may return stays listed, because its expiry would make the loss final.
+      if (segment.lost() ? stateSupplier.get().isLossFinal(segment) : files.hasFile(segment)) {
         inputs.add(segment);
       } else {
         repairer.demandSegment(segment);
@@ -184,12 +175,14 @@ final class Compactor {
     }
     expiring.forEach(segment -> files.getInventory().pinFile(segment.getName()));
     LongPredicate obsoleteSeries = stateSupplier.get().shareObsoleteSeries(hasSource);
+    long deletedBeforeMs = Math.max(catalog.expiredBeforeMs(), computeExpiredBeforeMs(expiring));
     files.buildSegment(
         Segment.Origin.createUnnumbered(replica.getGroupId(), Segment.Kind.DELETED_RANGES),
         opener ->
             new DeletedRangeBuilder(
                 opener.mergeRows(omitLost(ranges)),
                 opener.mergeRows(omitLost(expiring)),
+                deletedBeforeMs,
                 obsoleteSeries),
         built -> publishResult(built, segment -> createExpiryEdit(expiring, ranges, segment)));
     return true;
@@ -203,16 +196,27 @@ final class Compactor {
       List<Segment> expiring, List<Segment> formerRanges, Segment newRanges) {
     List<Segment> removed = Stream.concat(expiring.stream(), formerRanges.stream()).toList();
     List<Segment> added = new ArrayList<>(List.of(newRanges));
-    removed.stream()
-        .filter(Segment::lost)
-        .map(Segment::timestamps)
-        .reduce(TimeRanges::withRanges)
-        .ifPresent(timestamps ->
-            added.add(
-                Segment.createUnknownRanges(
-                    replica.getGroupId(), service.loop.getRandom().nextLong(), timestamps)));
-    long expiredBeforeMs = expiring.isEmpty() ? 0 : expiring.getLast().maxSavedMs() + 1;
-    return new CatalogEdit(removed.stream().map(Segment::id).toList(), added, expiredBeforeMs);
+    List<Segment> lost = removed.stream().filter(Segment::lost).toList();
+    if (!lost.isEmpty()) {
+      long expiredBeforeMs = stateSupplier.get().getCatalog().expiredBeforeMs();
+      added.add(
+          Segment.createUnknownRanges(
+              replica.getGroupId(),
+              service.loop.getRandom().nextLong(),
+              lost.stream()
+                  .mapToLong(
+                      segment -> segment.hasSavedTimes() ? segment.maxSavedMs() : expiredBeforeMs)
+                  .reduce(0, Math::max),
+              lost.stream()
+                  .map(Segment::timestamps)
+                  .reduce(TimeRanges.EMPTY, TimeRanges::withRanges)));
+    }
+    return new CatalogEdit(
+        removed.stream().map(Segment::id).toList(), added, computeExpiredBeforeMs(expiring));
+  }
+
+  private static long computeExpiredBeforeMs(List<Segment> expiring) {
+    return expiring.isEmpty() ? 0 : expiring.getLast().maxSavedMs() + 1;
   }
 
   private void publishResult(@Nullable Segment built, Function<Segment, CatalogEdit> editFactory) {

@@ -11,6 +11,9 @@ import java.util.function.LongPredicate;
  * Folds expiring readings into their sources' deleted ranges. A range ends at every missing
  * reading, so that the backfill of an old outage is still saved. Above a limit per source, the
  * shortest gaps are closed; that can only turn a new reading into an expired one.
+ *
+ * <p>A range also ends between a past timestamp and a future one. Otherwise one reading from a fast
+ * clock would make it cover the times of readings that the source has yet to send.
  */
 final class DeletedRangeBuilder implements RowSource {
   static final int MAX_RANGE_COUNT = 16;
@@ -48,13 +51,22 @@ final class DeletedRangeBuilder implements RowSource {
 
   private final Cursor formerRanges;
   private final Cursor readings;
+  private final long futureFromMs;
   private final LongPredicate endedSeriesCheck;
   private List<DeletedRange> ranges = new ArrayList<>();
 
-  /** The ranges of a series that {@code endedSeriesCheck} accepts are dropped. */
-  DeletedRangeBuilder(RowSource formerRanges, RowSource readings, LongPredicate endedSeriesCheck) {
+  /**
+   * Every row of the inputs was saved before {@code deletedBeforeMs}. The ranges of a series that
+   * {@code endedSeriesCheck} accepts are dropped.
+   */
+  DeletedRangeBuilder(
+      RowSource formerRanges,
+      RowSource readings,
+      long deletedBeforeMs,
+      LongPredicate endedSeriesCheck) {
     this.formerRanges = new Cursor(formerRanges);
     this.readings = new Cursor(readings);
+    futureFromMs = deletedBeforeMs + FastClocks.MAX_LEAD_MS;
     this.endedSeriesCheck = endedSeriesCheck;
   }
 
@@ -94,6 +106,7 @@ final class DeletedRangeBuilder implements RowSource {
       DeletedRange last = ranges.getLast();
       // A range that lies within the last one is a late reading in a gap that was closed.
       if (last.isContinuedBy(range, stepMs)
+          && isInFuture(last) == isInFuture(range)
           && (last.hasSequences() || range.minTimestampMs() >= last.minTimestampMs())) {
         ranges.set(
             ranges.size() - 1,
@@ -117,9 +130,19 @@ final class DeletedRangeBuilder implements RowSource {
     }
   }
 
+  private boolean isInFuture(DeletedRange range) {
+    return range.maxTimestampMs() >= futureFromMs;
+  }
+
+  /** Returns the cost of closing a gap. Only one between generations is closed later. */
+  private double computeGapMs(DeletedRange range, DeletedRange next) {
+    double gapMs = range.computeGapMs(next);
+    return isInFuture(range) == isInFuture(next) ? gapMs : Math.max(gapMs, Double.MAX_VALUE);
+  }
+
   private void closeShortestGaps(List<DeletedRange> sorted) {
     double[] gapsMs = new double[sorted.size() - 1];
-    Arrays.setAll(gapsMs, index -> sorted.get(index).computeGapMs(sorted.get(index + 1)));
+    Arrays.setAll(gapsMs, index -> computeGapMs(sorted.get(index), sorted.get(index + 1)));
     double[] sortedGapsMs = gapsMs.clone();
     Arrays.sort(sortedGapsMs);
     int closedCount = sorted.size() - MAX_RANGE_COUNT;

@@ -11,8 +11,8 @@ import java.util.function.LongPredicate;
  * <p>A few such sources make the timestamps of every old segment overlap the present. A look-up for
  * any other source still skips the segments that were saved well before its timestamp.
  */
-final class FastClocks {
-  static final long MAX_LEAD_MS = 120_000;
+public final class FastClocks {
+  public static final long MAX_LEAD_MS = 120_000;
 
   /** Never changed in place once a look-up holds it. */
   private BitSet handles = new BitSet(0);

@@ -8,8 +8,10 @@ import io.tieline.store.SeriesPage;
 import io.tieline.store.file.SegmentFiles;
 import io.tieline.store.file.SeriesRead;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Runs the look-ups and paged reads of one replica outside the loop. */
 final class HistoryReader {
@@ -94,6 +96,10 @@ final class HistoryReader {
     }
   }
 
+  private boolean isRecoverable(Segment lostSegment) {
+    return !stateSupplier.get().isLossFinal(lostSegment) || files.hasFile(lostSegment);
+  }
+
   /** Searches the state as it is now. */
   private final class LookupRun {
     private final ReadingLookup lookup;
@@ -102,6 +108,13 @@ final class HistoryReader {
     private final ReadingHistory state = stateSupplier.get();
     private final long importCount = state.getImportCount();
     private final int maxStepCost = service.loop.varyConstant(MAX_STEP_ROW_COUNT, 100, 1_000);
+    private final List<Segment> lostSegments =
+        state.getCatalog().segments().stream().filter(Segment::lost).toList();
+    private final Set<Long> recoverableIds =
+        lostSegments.stream()
+            .filter(HistoryReader.this::isRecoverable)
+            .map(Segment::id)
+            .collect(Collectors.toSet());
     private final SegmentSearch search;
 
     LookupRun(ReadingLookup lookup, Runnable startListener, Runnable callback) {
@@ -109,6 +122,7 @@ final class HistoryReader {
       this.lookup = lookup;
       this.callback = callback;
       lookup.setFastClockCheck(state.fastClocks.shareSeries());
+      lookup.setRecoverableIds(recoverableIds);
       lookup.setTakeoverBounds(state.takeoverBounds);
       search =
           new SegmentSearch(
@@ -137,13 +151,21 @@ final class HistoryReader {
           this::continueSearch);
     }
 
+    /** Returns whether the file of a segment whose loss this run takes for final has arrived. */
+    private boolean hasFoundSegment() {
+      return lostSegments.stream()
+          .anyMatch(segment -> !recoverableIds.contains(segment.id()) && isRecoverable(segment));
+    }
+
     private void continueSearch(boolean succeeded) {
       if (!succeeded) {
         missingSegmentListener.accept(search.skipUnreadableSegment());
       }
       if (!search.isComplete()) {
         files.runSearch(opener -> search.runStep(opener, maxStepCost), this::continueSearch);
-      } else if (stateSupplier.get() != state || state.getImportCount() != importCount) {
+      } else if (stateSupplier.get() != state
+          || state.getImportCount() != importCount
+          || hasFoundSegment()) {
         new LookupRun(lookup, startListener, callback).start();
       } else {
         lookup.addPendingImports(state.imports);

@@ -11,8 +11,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -44,7 +46,7 @@ public final class ReadingHistory {
   private SegmentCatalog catalog = SegmentCatalog.EMPTY;
   private Incarnations incarnations = new Incarnations();
   private @Nullable RowBatch lastLoggedBatch;
-  private List<Long> acknowledgedLostIds = List.of();
+  private final Set<Long> acknowledgedLostIds = new LinkedHashSet<>();
   private int catalogOffset;
   private long unsealedBytes;
   private long unsealedReadingCount;
@@ -215,11 +217,24 @@ public final class ReadingHistory {
     batchArray = Arrays.copyOfRange(batchArray, sealed.size(), batchCount);
     batchCount = batchArray.length;
     catalog = edited;
+    // A segment that has returned and is lost again is a new loss.
+    edit.addedSegments().stream()
+        .filter(Segment::lost)
+        .forEach(segment -> acknowledgedLostIds.remove(segment.id()));
   }
 
   /** Stops {@link #countUnacknowledgedLosses} from counting the segments that are lost now. */
   public void acknowledgeLosses() {
-    acknowledgedLostIds = catalog.listLostIds();
+    acknowledgedLostIds.clear();
+    acknowledgedLostIds.addAll(catalog.listLostIds());
+  }
+
+  /**
+   * Returns whether nothing waits for the lost {@code segment} any more. Only an operator knows
+   * that no backup or stopped node has a copy.
+   */
+  boolean isLossFinal(Segment segment) {
+    return segment.byteCount() == 0 || acknowledgedLostIds.contains(segment.id());
   }
 
   public long countUnacknowledgedLosses() {
@@ -304,7 +319,7 @@ public final class ReadingHistory {
     imports.writeSnapshot(output);
     fastClocks.writeSnapshot(output);
     takeoverBounds.write(output);
-    output.writeList(acknowledgedLostIds, WireWriter::writeLong);
+    output.writeList(List.copyOf(acknowledgedLostIds), WireWriter::writeLong);
   }
 
   /**
@@ -332,6 +347,6 @@ public final class ReadingHistory {
     imports.restoreSnapshot(input);
     fastClocks.restoreSnapshot(input);
     takeoverBounds = TakeoverBounds.read(input);
-    acknowledgedLostIds = input.readList(WireReader::readLong);
+    acknowledgedLostIds.addAll(input.readList(WireReader::readLong));
   }
 }

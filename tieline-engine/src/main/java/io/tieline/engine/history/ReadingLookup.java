@@ -42,6 +42,8 @@ public final class ReadingLookup {
      * With {@link #DELETED}: its segment was lost, so nothing shows whether it had that reading.
      */
     LOST,
+    /** With {@link #LOST}: a copy of that segment may still arrive. */
+    RECOVERABLE,
     /** An equal reading or a near copy may be in a segment that this node is fetching. */
     UNAVAILABLE
   }
@@ -84,6 +86,7 @@ public final class ReadingLookup {
   private final Long2ObjectHashMap<SeriesProbes> seriesMap = new Long2ObjectHashMap<>();
   private LongPredicate fastClockCheck = series -> true;
   private TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
+  private Set<Long> recoverableIds = Set.of();
   private boolean searchesAllKeys;
   private final LongHashSet fullySearchedSeries = new LongHashSet();
   private final LongHashSet gapSeries = new LongHashSet();
@@ -284,6 +287,16 @@ public final class ReadingLookup {
     fastClockCheck = check;
   }
 
+  /** Sets the ids of the lost segments that may return. */
+  void setRecoverableIds(Set<Long> segmentIds) {
+    recoverableIds = segmentIds;
+  }
+
+  /** Returns whether {@code series} is in {@link FastClocks}. */
+  public boolean hasFastClock(long series) {
+    return fastClockCheck.test(series);
+  }
+
   boolean searchesAllKeys(SeriesProbes group) {
     return searchesAllKeys || fullySearchedSeries.contains(group.series);
   }
@@ -337,7 +350,7 @@ public final class ReadingLookup {
   }
 
   private boolean mayHaveTimestamps(Segment segment, long series, long fromMs, long toMs) {
-    return (segment.kind() != Segment.Kind.ROWS
+    return (!segment.hasSavedTimes()
             || fromMs <= segment.maxSavedMs() + FastClocks.MAX_LEAD_MS
             || fastClockCheck.test(series))
         && segment.timestamps().overlaps(fromMs, toMs);
@@ -491,6 +504,9 @@ public final class ReadingLookup {
                   getTimestampMs(probe))) {
         if (segment.lost()) {
           addDeletion(probe, true);
+          if (recoverableIds.contains(segment.id())) {
+            addFact(probe, Fact.RECOVERABLE);
+          }
         } else {
           addFact(probe, Fact.UNAVAILABLE);
         }

@@ -10,7 +10,18 @@ public final class Timestamps {
 
   private static final long MIN_SET_CLOCK_MS = 900_000_000_000L;
 
+  /** 2022-01-01. A real-time clock without a battery restarts at an earlier date, such as 2000. */
+  private static final long MAX_DEFAULT_CLOCK_MS = 1_640_995_200_000L;
+
   private Timestamps() {}
+
+  /**
+   * Returns whether {@code timestampMs} may count from 0 or from a default date after each boot. No
+   * cluster has saved such a timestamp while it was current.
+   */
+  static boolean mayCountFromBoot(long timestampMs) {
+    return timestampMs < MAX_DEFAULT_CLOCK_MS;
+  }
 
   /** Returns whether {@code measuredMs}, which may be absent, is too late to prove anything. */
   static boolean isInFuture(long measuredMs, long wallClockMs) {

@@ -2,6 +2,8 @@ package io.tieline.engine.identity;
 
 import static io.tieline.api.ActorSchema.NULL;
 
+import io.tieline.engine.history.FastClocks;
+import io.tieline.engine.history.KeyBounds;
 import io.tieline.engine.history.ReadingLookup.Fact;
 import io.tieline.engine.identity.UndecidedEvents.Cursor;
 
@@ -29,7 +31,8 @@ public record VerdictRules(
     if (former == Verdict.DUPLICATE) {
       return former;
     }
-    if (hasFact(event, Fact.UNAVAILABLE)) {
+    if (hasFact(event, Fact.UNAVAILABLE)
+        || (hasFact(event, Fact.RECOVERABLE) && !followsDeletedEvents(event))) {
       return Verdict.UNDECIDED;
     }
     if (event.getVerdictIfNew() != Verdict.NEW) {
@@ -57,19 +60,49 @@ public record VerdictRules(
   private boolean mayBeDeleted(Cursor event) {
     if (allowsRestarts
         && !events.isBackfill()
-        && !Timestamps.isFromSetClock(event.getTimestampMs())
+        && Timestamps.mayCountFromBoot(event.getTimestampMs())
         && !isMeasuredBeforeRetention(event)) {
       // The source may have rebooted.
       return false;
     }
-    return (hasFact(event, Fact.DELETED)
-            && !isMeasuredAfter(event, retainedFromMs + Timestamps.MAX_SKEW_MS))
+    return (hasFact(event, Fact.DELETED) && !followsDeletedEvents(event))
         || (!isJustMeasured(event)
+            && !isCurrent(event)
             && identities.isInLostRange(
                 event.getHandle(),
                 event.getGeneration(),
                 event.getOptionalSequence(),
                 event.getTimestampMs()));
+  }
+
+  /**
+   * Returns whether the event is later than every deleted or lost event of its source. A range only
+   * bounds its events, and one wrong timestamp can stretch it across the present, so this overrules
+   * every range.
+   */
+  private boolean followsDeletedEvents(Cursor event) {
+    KeyBounds bounds = identities.getKeyBounds(event.getHandle());
+    return (event.getGeneration() >= bounds.generation()
+            && event.getTimestampMs() > bounds.timestampMs())
+        || isMeasuredAfter(event, retainedFromMs + Timestamps.MAX_SKEW_MS)
+        || (hasRetainedTimestamp(event) && !events.getLookup().hasFastClock(event.getSeries()))
+        || isCurrent(event);
+  }
+
+  /** Only a source in {@link FastClocks} can have a deleted event with such a timestamp. */
+  private boolean hasRetainedTimestamp(Cursor event) {
+    return event.getTimestampMs() > retainedFromMs + FastClocks.MAX_LEAD_MS;
+  }
+
+  /**
+   * A deleted event passes this only if it is resent, not as backfill, just when the cluster's time
+   * reaches its wrong timestamp.
+   */
+  private boolean isCurrent(Cursor event) {
+    return !events.isBackfill()
+        && hasRetainedTimestamp(event)
+        && Math.abs(event.getTimestampMs() - wallClockMs) <= Timestamps.MAX_SKEW_MS
+        && !isMeasuredBeforeRetention(event);
   }
 
   private boolean isMeasuredBeforeRetention(Cursor event) {

@@ -33,7 +33,7 @@ class DeletedRangeBuilderTest {
   private void expireReadings(Rows readings) {
     RowSource builder =
         new DeletedRangeBuilder(
-            new RowSorter(ranges), new RowSorter(readings), series -> series != SERIES);
+            new RowSorter(ranges), new RowSorter(readings), 1L << 40, series -> series != SERIES);
     ranges = new Rows();
     while (builder.readRows(ranges)) {
       assertThat(ranges.getCount()).isLessThanOrEqualTo(DeletedRangeBuilder.MAX_RANGE_COUNT);

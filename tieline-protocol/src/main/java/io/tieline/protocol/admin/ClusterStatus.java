@@ -319,7 +319,7 @@ public record ClusterStatus(
       problems.add(
           "no node has "
               + lostSegmentCount
-              + " of its segments of stored readings. Start a node that has the files, or run 'tieline cluster acknowledge-loss'");
+              + " of its segments of stored readings. Readings that they may have get retries. Start a node that has the files or repeat the restore; if no copy is left, run 'tieline cluster acknowledge-loss'");
     }
     SiteEpoch.Loss lateLoss =
         PartitionInfo.isCatalog(group.id()) ? site.epoch().unacknowledgedLoss() : null;

@@ -10,6 +10,7 @@ import io.tieline.engine.standby.StandbyService;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.HistoryWaiter;
 import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.EventResult;
@@ -256,6 +257,8 @@ final class HistoryTransferTest {
     topology.checksCounts = false;
     assertThat(gateway.sendBackfill(0, uncopiedSequence)).isEqualTo(EventResult.SAVED);
     fixture.checkExactAfterReplay(takeOverWithoutSegments());
+    cluster.waitForResult(
+        LossAcknowledgement.acknowledgeLosses(cluster.createAdminClient("c"), fixture.getMap()));
     if (movesMeter) {
       topology.draft.transformers[0] = 6;
       TopologyEditor editor = topology.createEditor("c");
