@@ -51,6 +51,7 @@ final class RaftGroup implements Replica {
   private JoinBarrier.State barrierState;
   private long joinIndex = Long.MAX_VALUE;
   private @Nullable Leader leader;
+  private long oversizedCommandTerm = -1;
   private long previousLeaderContactNs = NO_TIME;
   private List<String> votersBeforeRecovery = List.of();
   private long lastMessageNs;
@@ -523,8 +524,8 @@ final class RaftGroup implements Replica {
   long proposeEntry(int kind, WireWriter header, ByteBuffer body) {
     int length = header.getLength() + body.limit();
     if (length > MAX_COMMAND_BYTES) {
-      throw new IllegalArgumentException(
-          "command has " + length + " bytes; the limit is " + MAX_COMMAND_BYTES);
+      logOversizedCommand(length);
+      return -1;
     }
     if (leader == null || !leader.isServing() || leader.transfer.isActive()) {
       return -1;
@@ -532,6 +533,19 @@ final class RaftGroup implements Replica {
     log.append(header, new LogEntry(log.getLastIndex() + 1, getTerm(), kind, body));
     context.pacer.requestRound(leader, length);
     return log.getLastIndex();
+  }
+
+  /** Logs once per term, because the proposer may repeat the command in every cycle. */
+  private void logOversizedCommand(int length) {
+    if (oversizedCommandTerm != getTerm()) {
+      oversizedCommandTerm = getTerm();
+      context
+          .loop
+          .getLog()
+          .logWarning(
+              "group %d: refused a command of %d bytes; the limit is %d"
+                  .formatted(groupId, length, MAX_COMMAND_BYTES));
+    }
   }
 
   @Override

@@ -105,7 +105,7 @@ final class FeedInstances {
         && primaryKeys.getOrDefault(instance.adopterNames.getFirst(), key).compareTo(key) < 0;
   }
 
-  /** Writes a tick record for each adoption that is due. */
+  /** Writes a tick record for each adoption that is due, until the entry is full. */
   void writeAdoptions(WireWriter output) {
     Map<String, Instance> adopters = sweepInstances();
     Map<String, List<Feed>> lostFeedsByName = new LinkedHashMap<>();
@@ -163,16 +163,18 @@ final class FeedInstances {
   }
 
   /** The oldest instance has the oldest proof, so no age is understated. */
-  private static void mergeExcessInstances(WireWriter output, List<Feed> lostFeeds) {
+  private void mergeExcessInstances(WireWriter output, List<Feed> lostFeeds) {
     lostFeeds.sort(Comparator.comparingLong(Feed::getProofWallClockMs));
     for (int index = 1; index <= lostFeeds.size() - MAX_LOST_INSTANCE_COUNT; index++) {
       writeAdoption(output, lostFeeds.get(index), lostFeeds.getFirst().getKey());
     }
   }
 
-  private static void writeAdoption(WireWriter output, Feed orphan, String adopterKey) {
-    ActorGraph.writeFeedStatus(output, orphan.getKey(), FeedStatus.ADOPTED, 0);
-    output.writeString(adopterKey);
+  private void writeAdoption(WireWriter output, Feed orphan, String adopterKey) {
+    if (!log.isEntryFull(output)) {
+      ActorGraph.writeFeedStatus(output, orphan.getKey(), FeedStatus.ADOPTED, 0);
+      output.writeString(adopterKey);
+    }
   }
 
   private Instance findOrAddInstance(String key) {

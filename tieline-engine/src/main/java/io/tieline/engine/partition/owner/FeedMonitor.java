@@ -121,7 +121,7 @@ final class FeedMonitor {
   final FeedInstances instances;
   final PendingConfirmations pendingConfirmations;
 
-  /** Whether a confirmation has made {@link #writeStatusChanges} due. */
+  /** Whether a confirmation or a full entry has made {@link #writeStatusChanges} due. */
   boolean hasStatusChanges;
 
   /** The deadline for a feed whose proof was lost with the previous owner. */
@@ -383,13 +383,18 @@ final class FeedMonitor {
         new TreeMap<>(Map.of(feed.getWriterKey(), state)));
   }
 
-  /** Writes a tick record for each feed whose logged status is out of date. */
+  /**
+   * Writes a tick record for each feed whose logged status is out of date, until the entry is full.
+   * The records derive from the applied state, so the next tick continues with the others.
+   */
   void writeStatusChanges(WireWriter output) {
     proofs.entrySet().removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
-    hasStatusChanges = false;
     // A slow quorum is no fault of a feed.
     Set<String> waitingKeys = pendingConfirmations.listKeys(timeNs -> !log.isExpired(timeNs));
     for (Feed feed : feeds.listFeeds()) {
+      if (log.isEntryFull(output)) {
+        break;
+      }
       FeedProof proof = getFeedProof(feed);
       if (canMerge(feed)) {
         ActorGraph.writeFeedStatus(
@@ -417,6 +422,7 @@ final class FeedMonitor {
       }
     }
     instances.writeAdoptions(output);
+    hasStatusChanges = log.isEntryFull(output);
   }
 
   /**

@@ -11,6 +11,9 @@ import java.nio.ByteBuffer;
 final class OwnerLog {
   static final long NS_PER_MS = 1_000_000;
 
+  /** Leaves room below {@link Replica#MAX_COMMAND_BYTES} for the records that cross it. */
+  private static final int ENTRY_BUDGET_BYTES = 256 << 10;
+
   private final EventLoop loop;
   private final Replica replica;
   private final WireWriter header = new WireWriter();
@@ -72,6 +75,14 @@ final class OwnerLog {
 
   long convertToWallClockMs(long timeNs) {
     return replica.getMedianWallClockMs() - (loop.getNowNs() - timeNs) / NS_PER_MS;
+  }
+
+  /**
+   * Returns whether an entry with {@code records} takes no further record. Every entry whose size
+   * depends on the input asks this, and leaves the remaining records to the next entry.
+   */
+  boolean isEntryFull(WireWriter records) {
+    return records.getLength() >= loop.varyConstant(ENTRY_BUDGET_BYTES, 64, 512);
   }
 
   /** Returns a buffer with the header of an entry, valid until the next call. */

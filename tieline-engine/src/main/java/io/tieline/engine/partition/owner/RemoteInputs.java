@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * two.
  */
 final class RemoteInputs {
-  private static final int MAX_ENTRY_BYTES = 256 << 10;
   private static final int MAX_SWEEPS_IN_FLIGHT = 4;
 
   private final OwnerLog log;
@@ -188,7 +187,7 @@ final class RemoteInputs {
     records.reset();
     for (InputLink link : links) {
       link.writeChanges(records, row);
-      if (records.getLength() >= MAX_ENTRY_BYTES && !proposeRecords()) {
+      if (log.isEntryFull(records) && !proposeRecords()) {
         return false;
       }
     }
