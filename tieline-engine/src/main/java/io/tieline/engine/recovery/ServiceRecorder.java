@@ -111,14 +111,15 @@ final class ServiceRecorder {
       if (site.epoch().pendingMove() != null || site.epoch().number() == current.number()) {
         continue;
       }
-      if (isolatedUnixMs > current.departureUnixMs()
+      long departureUnixMs = current.getDepartureUnixMs(site.epoch().number());
+      if (isolatedUnixMs > departureUnixMs
           || site.partitions().stream()
               .map(partition -> partitions.findOwner(partition.id()))
               .anyMatch(owner -> owner != null && owner.hasCurrentProof())) {
         // Earlier processes may have served too.
         long lossStartUnixMs =
-            current.departureUnixMs() != 0
-                ? current.departureUnixMs()
+            departureUnixMs != 0
+                ? departureUnixMs
                 : saved ? Math.min(isolatedUnixMs, startUnixMs) : startUnixMs;
         scheduleReport(
             site.getIndex(), epoch -> epoch.withFormerOwnership(lossStartUnixMs, nowUnixMs));

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingMove the planned move for which the partitions are suspended, or null
  * @param unacknowledgedLoss when former nodes served after a takeover or move, until an operator
  *     has acknowledged that; otherwise null
- * @param departureUnixMs a time just before the site last moved off its own nodes; 0 if unknown
+ * @param departures the latest planned moves, oldest first
  * @param origin the backup of the last restore, or null
  */
 public record SiteEpoch(
@@ -33,18 +33,20 @@ public record SiteEpoch(
     List<Loss> losses,
     @Nullable Move pendingMove,
     @Nullable Loss unacknowledgedLoss,
-    long departureUnixMs,
+    List<Departure> departures,
     @Nullable Origin origin) {
   public static final SiteEpoch INITIAL =
-      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null, 0, null);
+      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null, List.of(), null);
 
   private static final int MAX_LOSS_COUNT = 8;
+  private static final int MAX_DEPARTURE_COUNT = 8;
 
   // The flags of the optional fields.
   private static final int HAS_MOVE = 1;
   private static final int HAS_UNACKNOWLEDGED_LOSS = 2;
-  private static final int HAS_DEPARTURE = 4;
+  private static final int HAS_FORMAT_4_DEPARTURE = 4;
   private static final int HAS_ORIGIN = 8;
+  private static final int HAS_DEPARTURES = 16;
 
   /** The site may lack the events that were acknowledged between these times. */
   public record Loss(long startUnixMs, long endUnixMs) {
@@ -56,6 +58,9 @@ public record SiteEpoch(
       return new Loss(input.readVarLong(), input.readVarLong());
     }
   }
+
+  /** The move that ended epoch {@code epochNumber} suspended its owners after {@code unixMs}. */
+  public record Departure(long epochNumber, long unixMs) {}
 
   /** A restored cluster shares the changes of {@code clusterId} up to {@code topologyVersion}. */
   public record Origin(long clusterId, long topologyVersion) {}
@@ -74,7 +79,7 @@ public record SiteEpoch(
         losses,
         null,
         unacknowledgedLoss,
-        departureUnixMs,
+        departures,
         origin);
   }
 
@@ -93,7 +98,7 @@ public record SiteEpoch(
         appendLoss(losses, loss),
         null,
         unacknowledgedLoss,
-        departureUnixMs,
+        departures,
         origin);
   }
 
@@ -148,7 +153,7 @@ public record SiteEpoch(
         appendLoss(others, loss),
         pendingMove,
         loss,
-        departureUnixMs,
+        departures,
         origin);
   }
 
@@ -176,7 +181,7 @@ public record SiteEpoch(
         losses,
         pendingMove,
         null,
-        departureUnixMs,
+        departures,
         origin);
   }
 
@@ -190,11 +195,22 @@ public record SiteEpoch(
         losses,
         move,
         unacknowledgedLoss,
-        departureUnixMs,
+        departures,
         origin);
   }
 
-  public SiteEpoch withDeparture(long unixMs) {
+  /**
+   * Returns the time of the move that ended epoch {@code epochNumber}. If that is unknown, returns
+   * an earlier time, which is 0 at least.
+   */
+  public long getDepartureUnixMs(long epochNumber) {
+    return departures.stream()
+        .filter(departure -> departure.epochNumber() <= epochNumber)
+        .mapToLong(Departure::unixMs)
+        .reduce(0, (first, second) -> second);
+  }
+
+  public SiteEpoch withDeparture(Departure departure) {
     return new SiteEpoch(
         number,
         seedId,
@@ -204,7 +220,10 @@ public record SiteEpoch(
         losses,
         pendingMove,
         unacknowledgedLoss,
-        unixMs,
+        Stream.concat(
+                departures.stream().skip(Math.max(0, departures.size() + 1 - MAX_DEPARTURE_COUNT)),
+                Stream.of(departure))
+            .toList(),
         origin);
   }
 
@@ -218,7 +237,7 @@ public record SiteEpoch(
         losses,
         pendingMove,
         unacknowledgedLoss,
-        departureUnixMs,
+        departures,
         origin);
   }
 
@@ -232,7 +251,7 @@ public record SiteEpoch(
         losses,
         pendingMove,
         unacknowledgedLoss,
-        departureUnixMs,
+        departures,
         newOrigin);
   }
 
@@ -253,13 +272,16 @@ public record SiteEpoch(
         .writeByte(
             (pendingMove == null ? 0 : HAS_MOVE)
                 | (unacknowledgedLoss == null ? 0 : HAS_UNACKNOWLEDGED_LOSS)
-                | (departureUnixMs == 0 ? 0 : HAS_DEPARTURE)
+                | (departures.isEmpty() ? 0 : HAS_DEPARTURES)
                 | (origin == null ? 0 : HAS_ORIGIN));
     if (origin != null) {
       output.writeLong(origin.clusterId()).writeVarLong(origin.topologyVersion());
     }
-    if (departureUnixMs != 0) {
-      output.writeLong(departureUnixMs);
+    if (!departures.isEmpty()) {
+      output.writeList(
+          departures,
+          (writer, departure) ->
+              writer.writeVarLong(departure.epochNumber()).writeLong(departure.unixMs()));
     }
     if (unacknowledgedLoss != null) {
       unacknowledgedLoss.write(output);
@@ -283,7 +305,12 @@ public record SiteEpoch(
     int flags = input.readByte();
     Origin origin =
         (flags & HAS_ORIGIN) == 0 ? null : new Origin(input.readLong(), input.readVarLong());
-    long departureUnixMs = (flags & HAS_DEPARTURE) == 0 ? 0 : input.readLong();
+    List<Departure> departures = List.of();
+    if ((flags & HAS_DEPARTURES) != 0) {
+      departures = input.readList(reader -> new Departure(reader.readVarLong(), reader.readLong()));
+    } else if ((flags & HAS_FORMAT_4_DEPARTURE) != 0) {
+      departures = List.of(new Departure(0, input.readLong()));
+    }
     Loss unacknowledgedLoss = (flags & HAS_UNACKNOWLEDGED_LOSS) == 0 ? null : Loss.read(input);
     Move move =
         (flags & HAS_MOVE) == 0
@@ -298,7 +325,7 @@ public record SiteEpoch(
         losses,
         move,
         unacknowledgedLoss,
-        departureUnixMs,
+        departures,
         origin);
   }
 }

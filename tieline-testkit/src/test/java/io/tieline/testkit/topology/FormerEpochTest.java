@@ -247,6 +247,23 @@ final class FormerEpochTest {
   }
 
   @Test
+  void aHostNodeThatServedInIsolationBeforeTheMoveBackReportsNothing() {
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    cluster.getNetwork().isolate("c");
+    fixture.world.runFor(6_000 * MS);
+    SimulatedNode hostNode = cluster.listNodes("b").getLast();
+    hostNode.losePower();
+    cluster.getNetwork().heal();
+    fixture.world.runFor(3_000 * MS);
+    cluster.waitForResult(fixture.startMove("a", "a"));
+
+    hostNode.start();
+    fixture.world.runFor(4_000 * MS);
+
+    assertThat(fixture.getMap().getSites().getFirst().epoch().losses()).isEmpty();
+  }
+
+  @Test
   void formerNodesThatServedOnlyBeforeTheTakeoverReportNothing() {
     cluster.getNetwork().isolate("a");
     fixture.world.runFor(6_000 * MS);

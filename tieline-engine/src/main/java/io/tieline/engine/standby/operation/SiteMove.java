@@ -247,7 +247,7 @@ public final class SiteMove {
     SiteMap placed =
         SiteSeeder.placeGroups(
             site,
-            site.isHosted() ? epoch : epoch.withDeparture(trialUnixMs),
+            epoch.withDeparture(new SiteEpoch.Departure(site.epoch().number(), trialUnixMs)),
             listDestinationNodes(),
             usableNodes);
     List<String> hostDrainingNodes = ClusterSurvey.getSite(map, destinationName).drainingNodes();
