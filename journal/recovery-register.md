@@ -43,16 +43,14 @@ Four voters start after a power loss that destroyed the fifth, or they start dis
 
 | Option | Result |
 |---|---|
-| **They serve, 1 s after their start unless the fifth has answered** | Chosen. In the second history they are a second owner, which can send commands. `SingleSiteForkTest` runs both: the fork is reported, and its salvage is exact |
+| They serve, 1 s after their start so that a reachable fifth speaks first | The first design. `SingleSiteForkTest` showed a second owner, which could send commands. A timeout opened the gate |
 | The site waits for all of its nodes | By reasoning: any idle node's absence stops every partition, and a group that restarts in a running site stays unfenced |
-| The group waits for all of its members, the standby's register or `confirm-site` | Built in the commit "Fence the restart of a group in a site without a standby", which the next one reverts |
+| **The group waits for all of its members, the standby's register or `confirm-site`** | Chosen, because the promise of one owner ranks above that of resuming unaided. A cluster of one site that loses power and a node now needs one command |
 
-The third option needed no 1 s gate, except for a log with one member. The four elected nobody for 60 s in both histories. Its Spin model was safe in 2.4M states, and had a violation without the rule.
-But a cluster of one site then needed a command after every power loss from which one node did not return, and `EverydayFaultTest.siteResumesAfterAPowerLossWithOneNodeAbsent` failed. That fault is far likelier than the fork, which needs a
-forced recovery, a network partition, and a start against the order that `force-recover` prints. So that order is part of the operator's attestation.
-The option also left two forks open, where the voters cannot name the node to ask: a recovery from a replica that they had replaced, and the image of a former sole member.
+The rule replaced the 1 s gate. It asks for the standby's own answer, since a peer's copy of the register can predate the recovery. The confirmation is not passed between processes, or it would outlast a later recovery.
 
-**The 1 s gate therefore stays.** No promise rests on it: it only lets a reachable recovered node speak first, which the register does where there is one.
+Three cases remain, because the voters cannot name the node to ask: a recovery from a replica that they had replaced, a recovery that `skip-verification` lets serve unregistered, and the image of a former sole member.
+The last one equals the restart of a cluster of one node, byte for byte. It keeps the 1 s delay: by reasoning, it would otherwise lead before the later members reach it, and two led histories without a recovery both stop.
 
 ## The identifiers
 
@@ -77,10 +75,31 @@ Versions keep their clock bound, and so does the index of a forced recovery; nei
 ## The model
 
 `model/recovery.pml` has atomic elections on three nodes, with forced recovery, takeover, old disks, and the loss and return of the standby. With three histories it is safe in 265,422 states with the changes of sites,
-and in 1.9M with two old disks. `model/check` removes each rule in turn. Four histories did not finish in 30 s.
+and in 1.9M with two old disks. Without a standby it is safe in 2.4M states, with four histories and one old disk. `model/check` removes each rule in turn. With a standby, four histories did not finish in 30 s.
 
 ## Two seeds of `rolled-back-commands`, on 0.2.0
 
 - 600989: a rollback removed the edit that a command had staged, and the refusal of its commit was final. It is now retryable, so the command plans again.
 - 505929: a site was rolled back during a one-way cut, and served its obsolete topology for 16 s. At the heal it learned of the lost change and stopped to reconcile, which put a healthy feed behind.
   The fence keeps such a site from serving until the heal. After `confirm-site` that pause remains.
+
+## The fence without a standby, restored
+
+The rule above was reverted for availability and shipped that way in 0.3.0, with the fork as a documented limit. It is back, because waiting is safe in both histories and the brief ranks one owner first.
+
+**Cost.** A cluster of one site that loses power and a node needs `cluster confirm-site`, and so does each later full restart until that node returns or is removed. A group whose voters all restart in a
+disconnected site needs all of them too. Sites with a reachable standby resume as before.
+
+`EverydayFaultTest.siteResumesAfterAPowerLossWithOneNodeAbsent` keeps its form with a standby, and runs the command without one. `SingleSiteForkTest` and the simulator's power loss with an absent node assert the wait first.
+
+## Second owners that remain
+
+Each has two histories in which the starting voters, and the standby, receive the same bytes at the same times.
+
+| One history | The other | Why the voters do not wait |
+|---|---|---|
+| Four of five voters start after a power loss that destroyed the fifth, and reach the standby | The fifth was force-recovered while disconnected, and serves after `skip-verification` | Waiting would need an operator after every power loss with a dead node, also in four healthy sites. The recovery serves only after the operator has overridden the register with `skip-verification` |
+| A site of one node restarts | An image of that node starts, after the group has grown without reaching a standby | Waiting would need a command at every restart of a one-node cluster. The other history needs an old image that is started beside its own site |
+| One forced recovery | Two independent ones, which both run | The second rests on a false attestation |
+
+These are choices, not proofs that no safe outcome exists: waiting is safe in all three.

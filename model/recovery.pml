@@ -1,7 +1,7 @@
 /*
  * The restart fence and the history register, for one group on the three nodes of site A.
  * B is the standby of A, and C is its standby while B is hosted. SITE_CHANGES enables the takeover
- * of A, and the takeover and return of B.
+ * of A, and the takeover and return of B. With NO_STANDBY, A is the only site and has no register.
  *
  * Elections are atomic, since replication.pml checks them. A majority of three stands for the
  * extended quorum of five: the voters that a forced recovery leaves out can elect a leader.
@@ -77,7 +77,7 @@ byte protected_history;
 #else
 #define ACCEPTS(candidate) CONTINUES(candidate, catalog[STANDBY])
 #endif
-#ifdef SERVE_BEFORE_REGISTRATION
+#if defined(SERVE_BEFORE_REGISTRATION) || defined(NO_STANDBY)
 #define IS_VERIFIED(candidate) true
 #else
 #define IS_VERIFIED(candidate) (!IS_RECOVERY(candidate) || site_copy.history == candidate)
@@ -89,6 +89,11 @@ byte protected_history;
 #define GRANTS(voter) true
 #else
 #define GRANTS(voter) (!HAS(quorum, voter) || disk[voter] == NONE || HAS(lineage[disk[node]], disk[voter]))
+#endif
+#if defined(NO_STANDBY) && !defined(SILENT_MEMBER)
+#define HAS_REQUIRED_ANSWERS (quorum == ALL_NODES)
+#else
+#define HAS_REQUIRED_ANSWERS true
 #endif
 #ifdef MAJORITY_REPLACES
 #define MAY_REPLACE IS_MAJORITY(quorum, site_copy.history)
@@ -192,7 +197,7 @@ inline run_election() {
   :: quorum = ALL_NODES & ~BIT((node + 2) % NODE_COUNT)
   fi;
   if
-  :: (quorum & ~running_nodes) == 0 && IS_MAJORITY(quorum, disk[node]) &&
+  :: (quorum & ~running_nodes) == 0 && IS_MAJORITY(quorum, disk[node]) && HAS_REQUIRED_ANSWERS &&
       GRANTS(0) && GRANTS(1) && GRANTS(2) && (MAY_LEAD(disk[node]) || MAY_REPLACE) ->
     if
     :: protected_history != NONE && !HAS(lineage[disk[node]], protected_history) ->
@@ -276,8 +281,10 @@ active proctype run_cluster() {
   d_step {
     lineage[1] = BIT(1);
     voters[1] = ALL_NODES;
+#ifndef NO_STANDBY
     catalog[B].history = 1;
     catalog[B].number = 1;
+#endif
     for (node : 0 .. NODE_COUNT - 1) {
       disk[node] = 1;
       old_disks[node] = BIT(1)
@@ -288,7 +295,11 @@ active proctype run_cluster() {
   :: atomic {
     select (node : 0 .. NODE_COUNT);
     if
+#ifndef NO_STANDBY
     :: node == NODE_COUNT -> run_other_sites()
+#else
+    :: node == NODE_COUNT
+#endif
     :: node < NODE_COUNT && !HAS(running_nodes, node) -> run_stopped_node()
     :: HAS(running_nodes & ~confirmed_nodes, node) -> run_unconfirmed_node()
     :: HAS(confirmed_nodes, node) -> run_confirmed_node()

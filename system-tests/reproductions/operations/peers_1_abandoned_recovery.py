@@ -1,7 +1,7 @@
 """P1, DUR-3: after a power loss, one disk of an abandoned forced recovery erases the logs of the other four nodes.
 
-Five nodes lose power. site-a-1 returns, is recovered, saves no reading and dies. The other four return, resume unaided
-and save readings. site-a-1 boots again and waits, as documented. Then the site loses power, and all five start.
+Five nodes lose power. site-a-1 returns, is recovered, saves no reading and dies. The other four return, wait for
+`confirm-site`, and save readings. site-a-1 boots again and waits, as documented. Then the site loses power, and all five start.
 --removed runs `cluster remove-node site-a-1` first, and the node boots only with the power's return.
 --control leaves out the forced recovery.
 """
@@ -28,6 +28,10 @@ def run_test(is_control):
     cluster.stop_node(recovered_name)
     cluster.start_nodes(other_names)
     load = Load(urls, topology.meters, 0.1)
+    if wait_until(lambda: any(load.acknowledged.values()), 10):
+        return ["four of five nodes acknowledged a reading without the fifth or a confirmation"]
+    log_message(cluster.run_command("cluster", "status", "--url", urls[0])[1])
+    cluster.run_command("cluster", "confirm-site", "site-a", "--url", urls[0], check=True)
     if not wait_until(lambda: min(load.acknowledged.values()) >= 30, 90):
         raise SetupError("four of five nodes saved no 30 readings per meter within 90 s")
     if "--removed" in sys.argv:

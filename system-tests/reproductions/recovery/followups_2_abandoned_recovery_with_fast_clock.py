@@ -24,6 +24,7 @@ def run_test(cluster, is_control):
     cluster.run_command("cluster", "force-recover", "--site", "a", "--confirm")
     cluster.kill_nodes("a1")
     cluster.start_nodes(*names[1:])
+    cluster.run_command("cluster", "confirm-site", "a", via=["a2"])
     gateway.send_rounds(30)
     cluster.kill_nodes(*names[1:])
     time.sleep(28 if "--elapsed" in sys.argv else 0)

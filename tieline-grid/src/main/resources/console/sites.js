@@ -112,7 +112,7 @@ export function describeAlarm() {
   const cutSites = sites.filter(isCutOff);
   const waits = (cluster.reply?.confirmation_waits ?? []).map(
     ({ site, awaited_sites, command }) =>
-      `Every node of ${site} has restarted. It serves nothing until it reaches ${awaited_sites.join(" and ")}. If it has not been taken over or moved, run '${command}'.`,
+      `Every node of ${site} has restarted. It serves nothing ${awaited_sites.length ? `until it reaches ${awaited_sites.join(" and ")}` : "because it has no standby to confirm it"}. If it has not been taken over or moved, run '${command}'.`,
   );
   if (waits.length && !cluster.hasFailed()) return waits.join(" ");
   if (!client.isConnected()) return "The server does not answer. Every value below is the last one received.";

@@ -41,8 +41,21 @@ final class BallotBox {
     return ballots.containsKey(group.context.nodeName);
   }
 
-  boolean hasBallotsOf(List<String> names) {
-    return ballots.keySet().containsAll(names);
+  /** Returns the members without a recent answer; none if a voter has kept running. */
+  List<String> listSilentMembersAfterRestart() {
+    List<Ballot> voters = getBallots(group.getVoters());
+    if (hasJoinedVoter(voters)) {
+      return List.of();
+    }
+    return (isAssignedToVotersOnly(voters) ? group.getVoters() : group.election.getElectors())
+        .stream()
+            .filter(name -> !name.equals(group.context.nodeName))
+            .filter(name -> findRecentBallot(name) == null && !group.arbiter.hasConflictWith(name))
+            .toList();
+  }
+
+  private static boolean hasJoinedVoter(List<Ballot> voters) {
+    return voters.stream().anyMatch(ballot -> ballot.barrierState() == JoinBarrier.State.JOINED);
   }
 
   /** Returns true at most once per phase for a member that has refused. */
@@ -122,7 +135,7 @@ final class BallotBox {
    * recovery.
    */
   private boolean excludesForcedRecovery(List<Ballot> voters) {
-    return voters.stream().anyMatch(ballot -> ballot.barrierState() == JoinBarrier.State.JOINED)
+    return hasJoinedVoter(voters)
         || isAssignedToVotersOnly(voters)
         || getBallots(group.election.getElectors()).stream().filter(Ballot::granted).count()
             >= getRestartQuorumSize();

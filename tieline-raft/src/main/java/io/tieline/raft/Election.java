@@ -40,8 +40,11 @@ final class Election {
   /** The uptime after which the JIT compiler has compiled a node's frequent code. */
   private static final long WARM_UP_S = 120;
 
-  /** The time in which a running member reaches a process that has started. */
-  private static final long FIRST_CONTACT_NS = 1_000_000_000;
+  /**
+   * A log with one member names nobody to ask whether it is an old copy, from before its group
+   * grew. The later members get this long to reach the process. No guarantee depends on it.
+   */
+  private static final long SOLE_MEMBER_DELAY_NS = 1_000_000_000;
 
   private static final int MIN_PREPARATION_UPTIME_S = 30;
   private static final int MAX_BACKOFF_SHIFT = 3;
@@ -62,7 +65,7 @@ final class Election {
 
   private final RaftGroup group;
   private final HostContext context;
-  private final long firstContactDeadlineNs;
+  private final boolean startedFromDisk;
   private @Nullable Rival rival;
   private Phase phase = Phase.IDLE;
   private @Nullable PeerChannel leader;
@@ -84,8 +87,11 @@ final class Election {
     context = group.context;
     ballots = new BallotBox(group);
     leaderContactNs = context.clock.getTimeNs();
-    firstContactDeadlineNs = leaderContactNs + (startedFromDisk ? FIRST_CONTACT_NS : 0);
+    this.startedFromDisk = startedFromDisk;
     nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_NS;
+    if (startedFromDisk && group.log.getConfiguration().members().size() == 1) {
+      nextAttemptNs += SOLE_MEMBER_DELAY_NS;
+    }
   }
 
   String getLeaderName() {
@@ -413,7 +419,7 @@ final class Election {
     }
     long term = group.getTerm() + 1;
     if (!ballots.hasJoinedMajority() || arbiter.lacksRegisteredHistory()) {
-      if (arbiter.forbidsNewHistory() || isFirstContactPending()) {
+      if (arbiter.forbidsNewHistory() || !listAwaitedMembers().isEmpty()) {
         return;
       }
       if (!group.log.getLastPosition().equals(forkEntry)
@@ -426,15 +432,11 @@ final class Election {
     startVote(term);
   }
 
-  /**
-   * Returns whether a running member with another history may not have reached this process yet.
-   * Without a standby, nothing else can reveal that history.
-   */
-  private boolean isFirstContactPending() {
-    return context.clock.getTimeNs() < firstContactDeadlineNs
-        && group.log.getLastIndex() > 0
-        && (group.log.getConfiguration().members().size() == 1
-            || !ballots.hasBallotsOf(getElectors()));
+  /** Returns the members that may be running a forced recovery, and must answer first. */
+  List<String> listAwaitedMembers() {
+    return startedFromDisk && context.epochPolicy.requiresAllMembers(group.getGroupId())
+        ? ballots.listSilentMembersAfterRestart()
+        : List.of();
   }
 
   private void startVote(long term) {

@@ -24,4 +24,12 @@ public interface EpochPolicy {
   default boolean isEpochConfirmed(int groupId) {
     return true;
   }
+
+  /**
+   * Returns whether an election in which no voter has kept running needs an answer from every
+   * member, because nothing else would show this process a {@link ForcedRecovery} on one of them.
+   */
+  default boolean requiresAllMembers(int groupId) {
+    return false;
+  }
 }

@@ -242,6 +242,11 @@ final class HistoryArbiter {
           peer, QuorumRound.NONE, new Message.HistoryConflict(header.incarnation(), isLed()));
     }
     if (isMember) {
+      Leader leader = group.findLeader();
+      if (leader != null && order > 0) {
+        // That member waits with its log, and may be emptied before it reports the loss itself.
+        leader.reportLostCommits(peer.getName(), header);
+      }
       boolean bothLed = order == 0 && ((peerIsLed && isLed()) || forbidsLeading());
       conflictsByName.put(
           peer.getName(),

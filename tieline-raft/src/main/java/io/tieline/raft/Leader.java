@@ -200,11 +200,20 @@ final class Leader {
         replicators.forEach(Replicator::requestHeartbeat);
       }
       replicator.onResponse(header, response);
-      if (header.lostCommits() && replicator.lossIncarnation != header.incarnation()) {
-        replicator.lossIncarnation = header.incarnation();
-        appendLoss();
+      if (header.lostCommits()) {
+        reportLostCommits(replicator.name, header);
       }
       membership.nameIncarnation(replicator);
+      group.requestCycle();
+    }
+  }
+
+  /** Logs, once per incarnation, that a member has committed entries which this log lacks. */
+  void reportLostCommits(String memberName, Header header) {
+    Replicator replicator = findReplicator(memberName);
+    if (replicator != null && replicator.lossIncarnation != header.incarnation()) {
+      replicator.lossIncarnation = header.incarnation();
+      appendLoss();
       group.requestCycle();
     }
   }

@@ -78,9 +78,9 @@ public interface Replica {
 
   /**
    * Copies {@code header} and {@code body}, up to its limit, into the log as one command. Returns
-   * its index, or -1 if this replica does not lead, is transferring leadership, or the command exceeds {@link #MAX_COMMAND_BYTES}. If {@link
-   * StateMachine#apply} gets that index before {@link StateMachine#onLeadershipLost}, it is this
-   * command.
+   * its index, or -1 if this replica does not lead, is transferring leadership, or the command
+   * exceeds {@link #MAX_COMMAND_BYTES}. If {@link StateMachine#apply} gets that index before {@link
+   * StateMachine#onLeadershipLost}, it is this command.
    */
   long propose(WireWriter header, ByteBuffer body);
 

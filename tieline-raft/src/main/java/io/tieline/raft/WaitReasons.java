@@ -134,6 +134,13 @@ final class WaitReasons {
           + " or 'tieline cluster force-recover'";
     }
     int quorumSize = JoinBarrier.getExtendedQuorumSize(voters.size());
+    List<String> awaitedNames = group.election.listAwaitedMembers();
+    if (!awaitedNames.isEmpty()
+        && voters.stream().filter(name -> !silentNames.contains(name)).count() >= quorumSize) {
+      return "no response from "
+          + awaitedNames
+          + "; all voters restarted, and no standby excludes a forced recovery on those nodes. Start them, or run 'tieline cluster confirm-site'";
+    }
     return "no response from "
         + silentNames
         + (restartedNames.isEmpty()

@@ -126,7 +126,7 @@ public final class RecoveryPlanner {
           List.copyOf(unreachable),
           "Enough of "
               + voters
-              + " are running to elect a leader, so a recovery could create a second owner. Repair the network between them.");
+              + " are running to elect a leader, so a recovery could create a second owner. Repair the network between them, or run 'tieline cluster confirm-site' if the status asks for it.");
     }
     String risk =
         best == null

@@ -11,13 +11,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "confirm-site",
     description = {
-      "Let a site whose nodes have all restarted serve without the confirmation of its standby.",
+      "Let a site whose nodes have all restarted serve without the confirmation of its standby or, if it has none, of its missing nodes.",
       "You attest that it was not taken over, moved or force-recovered on other nodes. Otherwise it becomes a second owner."
     })
 final class ConfirmSiteCommand extends ClusterSubcommand {
   @Parameters(
       paramLabel = "SITE",
-      description = "The site that 'cluster status' shows as unconfirmed.")
+      description =
+          "The site that 'cluster status' shows as unconfirmed, or as waiting for this command.")
   String siteName = "";
 
   @Override

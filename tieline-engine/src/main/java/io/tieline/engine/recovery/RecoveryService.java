@@ -9,6 +9,7 @@ import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.HistoryRegister;
@@ -52,7 +53,12 @@ public final class RecoveryService {
   private final ReplicationHost replication;
   private final NodeInfo self;
   private final RestartFence fence;
+  private final RegisterExchange registerExchange;
   private final Timer pollTimer;
+
+  /** The sites that an operator has confirmed on this process. Peers do not pass that on. */
+  private final Set<String> attestedSites = new HashSet<>();
+
   private final Set<String> busyPeers = new HashSet<>();
   private int pollCount;
   private boolean complete;
@@ -80,12 +86,14 @@ public final class RecoveryService {
             new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS),
             replication,
             partitions));
-    new RegisterExchange(loop, directory, server, control, catalogs, replication);
+    registerExchange =
+        new RegisterExchange(loop, directory, server, control, catalogs, replication);
     self = directory.getSelf();
     fence = new RestartFence(self.site());
     pollTimer = loop.createTimer(this::pollNodes);
     directory.addMapListener(this::onMapChanged);
     directory.setConfirmationCheck(this::findWait);
+    directory.setAllMembersCheck(this::requiresAllMembers);
     server.register(STATE_METHOD, Role.NODE, this::handleStateRequest);
     server.register(SiteConfirmation.METHOD, Role.ADMIN, this::handleOverride);
   }
@@ -115,6 +123,14 @@ public final class RecoveryService {
     return fence.isConfirmed(site.name())
         ? null
         : new ConfirmationWait(site.name(), fence.listAwaitedSites(getMap(), site));
+  }
+
+  /** A catalog with a standby does not wait for the register, or a cluster's restart deadlocks. */
+  private boolean requiresAllMembers(int groupId) {
+    SiteMap site = getMap().getHomeSite(groupId);
+    return !attestedSites.contains(site.name())
+        && (StandbyLayout.findStandbySite(getMap(), site).isEmpty()
+            || !(PartitionInfo.isCatalog(groupId) || registerExchange.hasReadRegister(site)));
   }
 
   private void onMapChanged() {
@@ -175,7 +191,7 @@ public final class RecoveryService {
     boolean proven = reply.readBoolean();
     replication.getRegisterCopy().mergeEntries(RegisteredHistory.readList(reply));
     if (peer.site().equals(self.site())) {
-      fence.confirmSites(confirmedSites);
+      fence.recordPeerAnswer(peer.name(), confirmedSites);
     } else {
       fence.recordNodeAnswer(peer.site());
       if (proven) {
@@ -229,6 +245,7 @@ public final class RecoveryService {
   private void handleOverride(WireReader request, ControlCallback reply) {
     String siteName = request.readString();
     long epoch = request.readVarLong();
+    boolean coversMissingVoters = request.readBoolean();
     SiteMap site = directory.findSite(siteName);
     if (site == null || site.epoch().number() != epoch) {
       reply.onFailure(
@@ -240,9 +257,9 @@ public final class RecoveryService {
               + siteName);
       return;
     }
-    if (!fence.isConfirmed(siteName)) {
+    if (coversMissingVoters ? attestedSites.add(siteName) : !fence.isConfirmed(siteName)) {
       loop.getLog().logWarning("an operator has confirmed epoch " + epoch + " of site " + siteName);
-      fence.confirmSites(List.of(siteName));
+      fence.confirmSite(siteName);
       evaluateAnswers();
     }
     reply.onSuccess(new WireWriter(0));

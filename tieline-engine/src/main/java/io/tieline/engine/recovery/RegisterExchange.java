@@ -130,6 +130,11 @@ final class RegisterExchange {
         });
   }
 
+  /** Returns whether the standby of {@code site} has itself answered this process. */
+  boolean hasReadRegister(SiteMap site) {
+    return exchangesBySite.containsKey(site.name());
+  }
+
   private static IntPredicate createGroupFilter(int siteIndex) {
     return groupId -> PartitionInfo.getSiteIndex(groupId) == siteIndex;
   }

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -26,12 +28,19 @@ import java.util.stream.Stream;
  *   <li>an operator.
  * </ul>
  *
+ * <p>No cached map confirms a site. One in which the site has no standby may predate the return of
+ * another site, which may since have taken this one over. Only a cluster of one site needs no
+ * confirmation, because its list of sites is fixed.
+ *
  * <p>The caller adopts the map of each answer before it records the answer. A confirmation lasts
  * until the process ends, and is never written to disk.
  */
 final class RestartFence {
   private final String ownSiteName;
   private final Set<String> confirmedSites = new TreeSet<>();
+
+  /** The other nodes of this site that have answered. */
+  private final Set<String> reachedPeers = new HashSet<>();
 
   /** The other sites of which any node has answered. */
   private final Set<String> reachedSites = new HashSet<>();
@@ -51,9 +60,15 @@ final class RestartFence {
     return List.copyOf(confirmedSites);
   }
 
-  /** Records the confirmation by an operator, or by a process of this node's site. */
-  void confirmSites(List<String> siteNames) {
-    confirmedSites.addAll(siteNames);
+  /** Records the confirmation by an operator. */
+  void confirmSite(String siteName) {
+    confirmedSites.add(siteName);
+  }
+
+  /** Records the answer of another process of this node's site. */
+  void recordPeerAnswer(String nodeName, List<String> peerConfirmedSites) {
+    reachedPeers.add(nodeName);
+    confirmedSites.addAll(peerConfirmedSites);
   }
 
   void recordNodeAnswer(String siteName) {
@@ -67,19 +82,31 @@ final class RestartFence {
   /** Confirms the sites for which the recorded answers suffice in {@code map}. */
   void evaluateAnswers(ClusterMap map) {
     for (SiteMap site : map.getSites()) {
-      if (isLocal(site) && listAwaitedSites(map, site).isEmpty()) {
+      if (isLocal(site)
+          && (map.getSites().size() == 1 || findConfirmer(map, site).isPresent())
+          && listAwaitedSites(map, site).isEmpty()) {
         confirmedSites.add(site.name());
       }
     }
     // A site that comes to these nodes later does so in an epoch that begins while they run.
-    if (isConfirmed(ownSiteName)) {
+    // This node's map alone may lack an arrival from before its start.
+    if (isConfirmed(ownSiteName) && hasMapsOfMajority(map)) {
       map.getSites().stream()
           .filter(site -> !isLocal(site))
           .forEach(site -> confirmedSites.add(site.name()));
     }
   }
 
-  /** Returns the sites whose answers the confirmation of {@code site} needs next. */
+  private boolean hasMapsOfMajority(ClusterMap map) {
+    SiteMap ownSite = Objects.requireNonNull(map.findSite(ownSiteName));
+    return 2 * (reachedPeers.size() + 1)
+        > (ownSite.isHosted() ? ownSite.epoch().idleNodes() : ownSite.nodes()).size();
+  }
+
+  /**
+   * Returns the sites whose answers the confirmation of {@code site} needs next. For an unconfirmed
+   * site, an empty list means that only a confirmed process or an operator can confirm it.
+   */
   List<String> listAwaitedSites(ClusterMap map, SiteMap site) {
     // The end of a pending move can relocate the site, or give it another standby.
     Stream<String> destinations =
@@ -91,11 +118,7 @@ final class RestartFence {
   }
 
   private Stream<String> streamAwaitedCatalogs(ClusterMap map, SiteMap site) {
-    // An idle node asks the host, which would have moved the site back to it.
-    String confirmer =
-        site.getHostName().equals(ownSiteName)
-            ? StandbyLayout.findStandbySite(map, site).map(SiteMap::name).orElse("")
-            : site.getHostName();
+    String confirmer = findConfirmer(map, site).orElse("");
     if (confirmer.isEmpty() || catalogAnswers.getOrDefault(confirmer, false)) {
       return Stream.empty();
     }
@@ -106,6 +129,13 @@ final class RestartFence {
         .filter(other -> !other.isHosted())
         .map(SiteMap::name)
         .filter(name -> !name.equals(ownSiteName) && !catalogAnswers.containsKey(name));
+  }
+
+  private Optional<String> findConfirmer(ClusterMap map, SiteMap site) {
+    // An idle node asks the host, which would have moved the site back to it.
+    return site.getHostName().equals(ownSiteName)
+        ? StandbyLayout.findStandbySite(map, site).map(SiteMap::name)
+        : Optional.of(site.getHostName());
   }
 
   private boolean isLocal(SiteMap site) {

@@ -2,7 +2,9 @@ package io.tieline.engine.recovery;
 
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
@@ -11,7 +13,10 @@ import java.util.stream.IntStream;
 
 /** The operator's override of the {@link RestartFence}. */
 public final class SiteConfirmation {
-  /** Request: a site's name and epoch. Reply: empty; a failure if the node knows another epoch. */
+  /**
+   * Request: a site's name and epoch, and whether the operator also attests that no missing voter
+   * was force-recovered. Reply: empty; a failure if the node knows another epoch.
+   */
   static final String METHOD = "recovery.confirm-site";
 
   /** Outlasts an election after a restart. */
@@ -26,9 +31,37 @@ public final class SiteConfirmation {
   public static CompletableFuture<List<String>> confirmSite(
       AdminClient admin, ClusterMap map, String siteName) {
     SiteMap site = getSite(map, siteName);
-    WireWriter request = new WireWriter().writeString(siteName).writeVarLong(site.epoch().number());
+    return sendConfirmation(admin, site.nodes(), site, true);
+  }
+
+  /**
+   * Confirms the sites that have no standby once {@code placed} is taken over. The operator has
+   * attested that the only other site with nodes is stopped, so nothing else can be running them.
+   *
+   * @param hostNodes the reachable nodes of the site that takes it over
+   */
+  public static CompletableFuture<List<List<String>>> confirmSitesForTakeover(
+      AdminClient admin, ClusterMap map, SiteMap placed, List<NodeInfo> hostNodes) {
+    ClusterMap placedMap = map.withSite(placed);
     return AdminClient.runForEach(
-            site.nodes(),
+        StandbyLayout.findStandbySite(placedMap, placed).isPresent()
+            ? List.<SiteMap>of()
+            : map.getSites().stream()
+                .filter(site ->
+                    getSite(placedMap, site.name()).getHostName().equals(placed.getHostName()))
+                .toList(),
+        site -> sendConfirmation(admin, hostNodes, site, false));
+  }
+
+  private static CompletableFuture<List<String>> sendConfirmation(
+      AdminClient admin, List<NodeInfo> nodes, SiteMap site, boolean coversMissingVoters) {
+    WireWriter request =
+        new WireWriter()
+            .writeString(site.name())
+            .writeVarLong(site.epoch().number())
+            .writeBoolean(coversMissingVoters);
+    return AdminClient.runForEach(
+            nodes,
             node ->
                 admin
                     .call(node.endpoint(), METHOD, request, reply -> "")
@@ -37,11 +70,11 @@ public final class SiteConfirmation {
         .thenApply(failures -> {
           if (!failures.contains("")) {
             throw new AdminException(
-                "no node of site " + siteName + " accepted the confirmation: " + failures);
+                "no node accepted the confirmation of site " + site.name() + ": " + failures);
           }
           return IntStream.range(0, failures.size())
               .filter(index -> failures.get(index).isEmpty())
-              .mapToObj(index -> site.nodes().get(index).name())
+              .mapToObj(index -> nodes.get(index).name())
               .toList();
         });
   }

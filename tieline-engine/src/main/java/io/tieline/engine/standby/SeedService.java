@@ -141,6 +141,11 @@ final class SeedService implements EpochPolicy {
     return site != null && (PartitionInfo.isCatalog(groupId) || directory.mayServe(site));
   }
 
+  @Override
+  public boolean requiresAllMembers(int groupId) {
+    return directory.requiresAllMembers(groupId);
+  }
+
   private @Nullable SiteMap findHomeSite(int groupId) {
     ClusterMap map = Objects.requireNonNull(directory.getMap());
     return PartitionInfo.getSiteIndex(groupId) < map.getSites().size()

@@ -8,7 +8,7 @@ import java.util.List;
  * A site that serves nothing, because none of its processes kept running and nobody has confirmed
  * its epoch since. See docs/recovery.md.
  *
- * @param awaitedSites the sites whose answers would end the wait
+ * @param awaitedSites the sites whose answers would end the wait; none if the site has no standby
  * @param command what ends the wait without them
  */
 public record ConfirmationWait(String site, List<String> awaitedSites, String command) {
@@ -20,8 +20,9 @@ public record ConfirmationWait(String site, List<String> awaitedSites, String co
   public String describeWait() {
     return "site "
         + site
-        + " has restarted, and serves nothing until the sites "
-        + awaitedSites
+        + (awaitedSites.isEmpty()
+            ? " has restarted, and serves nothing because no standby can"
+            : " has restarted, and serves nothing until the sites " + awaitedSites)
         + " confirm that it was not taken over, moved or force-recovered; if you know that it was not, run '"
         + command
         + "'";

@@ -116,18 +116,35 @@ final class SiteLossSimulation implements SeedRun {
 
   private void moveThereAndBack() {
     beginRecovery(List.of(site));
-    moveSite(operatorSite);
+    moveSite(site, operatorSite);
     world.runFor(random.nextLong(3 * SECOND_NS));
     if (random.nextBoolean()) {
-      moveSite(site);
+      moveSite(site, site);
     }
     waitForOtherFaults();
   }
 
-  private void moveSite(String destination) {
+  private void moveSite(String movedSite, String destination) {
+    simulation.getDisruptions().recordSiteRelocation(movedSite);
     runCommand(
-        "move " + site + " to " + destination,
-        () -> new SiteMove(createAdminClient(), getMap(), site, destination).moveSite());
+        "move " + movedSite + " to " + destination,
+        () ->
+            new SiteMove(
+                    createAdminClient(), cluster.getNewestMap(movedSite), movedSite, destination)
+                .moveSite());
+  }
+
+  /**
+   * Lets {@link #site} host the operator's site for a while. One of its nodes is down from then on,
+   * and so keeps a map in which the site may have no standby.
+   */
+  void leaveNodeWithOutdatedMap() {
+    beginRecovery(List.of(site, operatorSite));
+    moveSite(operatorSite, site);
+    world.runFor(random.nextLong(SECOND_NS));
+    List<SimulatedNode> nodes = cluster.listNodes(site);
+    nodes.get(random.nextInt(nodes.size())).disconnectPower();
+    moveSite(operatorSite, operatorSite);
   }
 
   private void takeOverSite(@Nullable Backup backup) {
@@ -148,7 +165,7 @@ final class SiteLossSimulation implements SeedRun {
                 new MembershipEditor(createAdminClient(), getMap(), message -> {})
                     .addNode(node.getInfo()));
       }
-      moveSite(site);
+      moveSite(site, site);
     }
   }
 

@@ -32,7 +32,7 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /**
- * The history workload with one of five schedules, whose faults follow a state of the protocol.
+ * The history workload with one of six schedules, whose faults follow a state of the protocol.
  * Independent random times rarely coincide with such a state, which lasts about 100 ms.
  */
 final class TriggeredFaultSimulation implements SeedRun {
@@ -64,10 +64,11 @@ final class TriggeredFaultSimulation implements SeedRun {
       restartVotersThatARecoveryLeftOut();
       return siteLoss.checkRecovery();
     }
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(5)) {
       case 0 -> destroySiteDuringChange();
       case 1 -> restoreCopyFromDuringChange();
       case 2 -> restartFormerNodesForOutdatedReaders();
+      case 3 -> restartFormerNodesWithOutdatedMap();
       default -> crashNodesAfterIsolatedRestart();
     }
     return siteLoss.checkRecovery();
@@ -130,6 +131,14 @@ final class TriggeredFaultSimulation implements SeedRun {
     }
     isolateNodes(formerNodes, random.nextLong(SECOND_NS / 4, SECOND_NS));
     world.schedule(SECOND_NS / 8, () -> readers.forEach(client -> client.getLoop().resume()));
+    siteLoss.restartFormerNodes(formerNodes);
+  }
+
+  private void restartFormerNodesWithOutdatedMap() {
+    List<SimulatedNode> formerNodes = cluster.listNodes(siteLoss.site);
+    siteLoss.leaveNodeWithOutdatedMap();
+    siteLoss.repairLoss(siteLoss.destroyAndTakeOverSite(copySite()));
+    isolateNodes(formerNodes, random.nextLong(SECOND_NS, 3 * SECOND_NS));
     siteLoss.restartFormerNodes(formerNodes);
   }
 

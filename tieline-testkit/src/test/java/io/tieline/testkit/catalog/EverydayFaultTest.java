@@ -68,14 +68,18 @@ final class EverydayFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 4})
-  void siteResumesAfterAPowerLossWithOneNodeAbsent(int absentIndex) {
-    GridFixture grid = new GridFixture(4, 1, 6, 60).initialize();
+  @CsvSource({"0, 2", "4, 2", "0, 1", "4, 1"})
+  void siteResumesAfterAPowerLossWithOneNodeAbsent(int absentIndex, int siteCount) {
+    GridFixture grid = new GridFixture(4, siteCount, 6, 60).initialize();
     GridTraffic traffic = startTraffic(grid);
-    List<SimulatedNode> nodes = new ArrayList<>(grid.cluster.listNodes());
+    List<SimulatedNode> nodes = new ArrayList<>(grid.cluster.listNodes(HOME));
     nodes.forEach(SimulatedNode::losePower);
     nodes.remove(absentIndex);
     nodes.forEach(SimulatedNode::start);
+    if (siteCount == 1) {
+      // No standby excludes a forced recovery on the absent node.
+      grid.cluster.confirmSite(nodes.getFirst());
+    }
     grid.world.runFor(12 * SECOND);
 
     assertThat(traffic.getMaxAcknowledgementNs()).isLessThan(3 * SECOND);

@@ -10,6 +10,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Who confirms a site that has restarted. The standby of site a is b, and that of b is c. */
@@ -127,6 +128,26 @@ final class RestartFenceTest {
 
     fixture.waitUntilFresh(15_000);
     fixture.checkExactAfterReplay(result.completeUnixMs());
+  }
+
+  @Test
+  void aMapThatLacksAHostedSiteDoesNotConfirmIt() {
+    SimulatedNode outdatedNode = nodes.getLast();
+    Map<String, byte[]> image = outdatedNode.getDisk().captureImage();
+    cluster.waitForResult(fixture.startMove("c", "a"));
+    nodes.forEach(SimulatedNode::losePower);
+    outdatedNode.getDisk().restoreImage(image);
+    cluster.getNetwork().isolate("a");
+    outdatedNode.start();
+    cluster.confirmSite(outdatedNode);
+
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    fixture.world.runFor(3 * SECOND);
+
+    for (SimulatedNode node : nodes) {
+      assertThat(node.getNode().getDirectory().listConfirmationWaits())
+          .containsExactly(new ConfirmationWait("c", List.of("b")));
+    }
   }
 
   private static void restartNodes(List<SimulatedNode> restarted) {

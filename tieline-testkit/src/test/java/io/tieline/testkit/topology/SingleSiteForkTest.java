@@ -24,12 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Four of five voters start without the fifth, in a site without a standby. They cannot tell
- * whether it is dead, or was force-recovered and is cut off.
+ * whether it is dead, or was force-recovered and is cut off, so they wait for an operator.
  */
 final class SingleSiteForkTest {
   private final SimulatedWorld world = new SimulatedWorld(1);
@@ -44,12 +45,7 @@ final class SingleSiteForkTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void everyAcknowledgedReadingCountsOnce(boolean fifthIsRecovered) {
-    Transformer transformer = new Transformer("T0", "S0", "R0", "a", 0, List.of("M0", "M1"));
-    cluster.initialize(
-        GridGraph.build(new Topology(List.of(transformer))), Map.of(), definition -> definition);
-    MeterGateway gateway = new MeterGateway(cluster, "a", "", true, () -> 0b11);
-    gateway.repeatsReadings = false;
-    world.runFor(10_000 * MS);
+    MeterGateway gateway = initializeCluster();
     SimulatedNode fifth = nodes.getLast();
     List<SimulatedNode> others = nodes.subList(0, 4);
     others.forEach(SimulatedNode::losePower);
@@ -63,6 +59,14 @@ final class SingleSiteForkTest {
     }
 
     others.forEach(SimulatedNode::start);
+    assertThat(world.runUntil(() -> hasLeader(others), 60_000 * MS)).isFalse();
+    for (SimulatedNode node : others) {
+      assertThat(node.getNode().getReplicationHost().getStatuses())
+          .allSatisfy(group -> assertThat(group.waitReason()).contains("[a-5]", "confirm-site"));
+    }
+
+    // The attestation is false if the fifth is recovered.
+    cluster.confirmSite(others.getFirst());
     world.runFor(3_000 * MS);
     waitForAcknowledgements(gateway);
     cluster.getNetwork().heal();
@@ -90,6 +94,69 @@ final class SingleSiteForkTest {
     world.runFor(3_000 * MS);
     assertThat(Objects.requireNonNull(view.getSnapshot()).getField("reading_count"))
         .isEqualTo(gateway.getSentCount(0) + gateway.getSentCount(1));
+  }
+
+  @Test
+  void theWritesOfARecoveredNodeThatIsEmptiedAreReportedAsLost() {
+    MeterGateway gateway = initializeCluster();
+    SimulatedNode fifth = nodes.getLast();
+    List<SimulatedNode> others = nodes.subList(0, 4);
+    others.forEach(SimulatedNode::losePower);
+    world.runFor(3_000 * MS);
+    forceRecovery(fifth);
+    waitForAcknowledgements(gateway);
+    fifth.losePower();
+    others.forEach(SimulatedNode::start);
+    cluster.confirmSite(others.getFirst());
+    waitForAcknowledgements(gateway);
+    fifth.start();
+    world.runFor(3_000 * MS);
+
+    fifth.losePower();
+    fifth.getDisk().erase();
+    fifth.start();
+    world.runFor(10_000 * MS);
+
+    assertThat(
+            cluster
+                .waitForResult(
+                    ClusterStatus.collect(
+                        cluster.createAdminClient("a"), cluster.getNewestMap("a")))
+                .listPartitionsWithLoss())
+        .contains(cluster.locatePartition(ActorAddress.parse("meter/M0")));
+  }
+
+  @Test
+  void allFiveRestartUnaided() {
+    initializeCluster();
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.forEach(SimulatedNode::start);
+    cluster.waitUntil(
+        "all nodes are ready", 3_000 * MS, () -> nodes.stream().allMatch(SimulatedNode::isReady));
+  }
+
+  @Test
+  void fourOfFiveContinueUnaidedWhileOneOfThemKeepsRunning() {
+    MeterGateway gateway = initializeCluster();
+    nodes.subList(1, 5).forEach(SimulatedNode::losePower);
+    nodes.subList(1, 4).forEach(SimulatedNode::start);
+    waitForAcknowledgements(gateway);
+  }
+
+  private MeterGateway initializeCluster() {
+    Transformer transformer = new Transformer("T0", "S0", "R0", "a", 0, List.of("M0", "M1"));
+    cluster.initialize(
+        GridGraph.build(new Topology(List.of(transformer))), Map.of(), definition -> definition);
+    MeterGateway gateway = new MeterGateway(cluster, "a", "", true, () -> 0b11);
+    gateway.repeatsReadings = false;
+    world.runFor(10_000 * MS);
+    return gateway;
+  }
+
+  private static boolean hasLeader(List<SimulatedNode> candidates) {
+    return candidates.stream()
+        .flatMap(node -> node.getNode().getReplicationHost().getStatuses().stream())
+        .anyMatch(status -> !status.leaderName().isEmpty());
   }
 
   private void forceRecovery(SimulatedNode node) {

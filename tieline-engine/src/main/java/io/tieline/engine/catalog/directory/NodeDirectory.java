@@ -28,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +58,7 @@ public final class NodeDirectory extends AbstractDirectory {
   private Predicate<ClusterMap> mapFilter = map -> true;
   private boolean obsolete;
 
+  private IntPredicate allMembersCheck = groupId -> true;
   private Function<SiteMap, @Nullable ConfirmationWait> confirmationCheck =
       site -> new ConfirmationWait(site.name(), List.of());
 
@@ -125,6 +127,15 @@ public final class NodeDirectory extends AbstractDirectory {
   /** {@code check} gives what this process waits for before it may own a site's partitions. */
   public void setConfirmationCheck(Function<SiteMap, @Nullable ConfirmationWait> check) {
     confirmationCheck = check;
+  }
+
+  /** See {@link io.tieline.raft.EpochPolicy#requiresAllMembers}. */
+  public boolean requiresAllMembers(int groupId) {
+    return allMembersCheck.test(groupId);
+  }
+
+  public void setAllMembersCheck(IntPredicate check) {
+    allMembersCheck = check;
   }
 
   /** Returns the waits of the sites that run on this node. */

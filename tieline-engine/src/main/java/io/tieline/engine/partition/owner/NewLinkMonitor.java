@@ -49,11 +49,12 @@ final class NewLinkMonitor {
     }
     recordReleases();
     WireWriter records = new WireWriter();
-    IntConsumer recordWriter = view -> {
-      if (!log.isEntryFull(records)) {
-        InputCodec.writeProven(records, view);
-      }
-    };
+    IntConsumer recordWriter =
+        view -> {
+          if (!log.isEntryFull(records)) {
+            InputCodec.writeProven(records, view);
+          }
+        };
     for (int view = views.findUnprovenView(0); view >= 0; view = views.findUnprovenView(view + 1)) {
       if (getProofNs(view) >= log.getGraphStartNs()) {
         recordWriter.accept(view);

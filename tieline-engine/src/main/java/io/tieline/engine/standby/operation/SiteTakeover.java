@@ -1,5 +1,6 @@
 package io.tieline.engine.standby.operation;
 
+import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.standby.StandbyService;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -347,6 +348,9 @@ public final class SiteTakeover {
     return new Plan(
         new Result(site.name(), host.name(), completeUnixMs, unreachableSites, map, false),
         placed,
-        () -> seeder.stageSeeds(placed, copy, false, source));
+        () ->
+            SiteConfirmation.confirmSitesForTakeover(
+                    admin, map, placed, survey.listReachableNodes(host.name()))
+                .thenCompose(ignored -> seeder.stageSeeds(placed, copy, false, source)));
   }
 }
