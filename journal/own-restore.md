@@ -39,6 +39,25 @@ A shed of release 0.2.0 has no record, and was first treated like a lost one, so
 The special case for meters that are off remains, because a meter can go dark at any time. Workloads whose webhook changes no load set `shed_effect_ms: 0`, so their oracles are unchanged.
 The `closed-loop` workload has the three kinds of receiver.
 
+## Falls below zero
+
+A sample by weight bounds a fall to 0 W, but not one below: a house at 0 W is never drawn, and can fall by 9 kW.
+
+| Option | Verdict |
+|---|---|
+| Give each source a least probability | The error has no bound, since one undrawn source can have any fall. Not built |
+| Count every present export as the shed's | Safe, but a region with solar panels would never restore by value. Not built |
+| Record the sum of the undrawn exports when they are settled | Needs to know which undrawn sources have reported, which is the list that the sample avoids. Not built |
+| **Count the present exports, less a sampled lower bound on their former part** | Chosen. The present ones are known exactly, and the former part is bounded by the sampled weight |
+
+Sources that the baseline has exactly, which are all in a view of up to 4,096, need none of this. In `ShedBaselineTest`, with 200,000 meters of which a third export,
+none of 60 estimates is too low. I guessed an excess below 5% of the absolute load, and measured 5.02% without any shed meter, from the two margins.
+
+## Slow meters
+
+Delaying the one record by the longest report interval would let one 15-minute meter make every fall of its neighbours the shed's, and would still miss a meter that is held then.
+So each source is settled by itself, in incremental entries.
+
 ## The timeout
 
 It counts from the start of the wait, which is logged, and not from the shed. Otherwise a gateway that stops for 7 s, an hour into a justified

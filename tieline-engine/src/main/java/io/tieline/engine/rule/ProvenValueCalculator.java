@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  * in one task.
  */
 final class ProvenValueCalculator {
-  /** {@code value} is the source's proven contribution, unless the field is read from its view. */
+  /**
+   * @param value the source's proven contribution, unless the field is read from its view
+   * @param reported whether its value was measured after the end of the shed's effect
+   */
   private record Term(
       int handle,
       long version,
@@ -36,6 +39,7 @@ final class ProvenValueCalculator {
       boolean unproven,
       long weight,
       long value,
+      boolean reported,
       ShedLoad.@Nullable Source shed) {}
 
   /** The sources of one view on one path. {@code view} is -1 for a rule on a source. */
@@ -74,17 +78,22 @@ final class ProvenValueCalculator {
     views.getLast().terms.add(term);
     if (request.scope() == Scope.HOLD && request.action() == Action.SHED) {
       long weight = computeBaselineWeight(term, weigher);
-      if (weight > 0) {
+      if (weight > 0 || isSigned()) {
         reply.baseline().addSource(hashId(handle), weight);
       }
     }
+  }
+
+  /** A shed can lower a contribution to a sum from any value, and to any value. */
+  private boolean isSigned() {
+    return condition.kind() == Condition.Kind.HELD_SUMS;
   }
 
   /** Where contributions cannot be added, each source that may favor the shed has the weight 1. */
   private long computeBaselineWeight(Term term, SourceWeigher weigher) {
     int handle = term.handle;
     if (weigher.isAdditive()) {
-      return condition.computeFavoringWeight(
+      return condition.computeSignedWeight(
           term.status == Status.PROVEN && !weigher.readsView()
               ? term.value
               : weigher.computeValue(graph.readSource(handle)));
@@ -105,11 +114,11 @@ final class ProvenValueCalculator {
     ShedLoad.Source shed = null;
     if (request.scope() != Scope.COUNTS) {
       value = weigher.readsView() ? 0 : weigher.computeValue(graph.readSource(handle));
-      shed = request.action() == Action.RESTORE ? findShedSource(handle, weigher, value) : null;
       if (assessor.status == Status.OLD
           || (assessor.status == Status.HELD && condition.kind() == Condition.Kind.HELD_SUMS)) {
         value = condition.removeWeight(weigher.getAggregation(), value, assessor.weight);
       }
+      shed = request.action() == Action.RESTORE ? findShedSource(handle, weigher, value) : null;
     }
     return new Term(
         handle,
@@ -118,6 +127,7 @@ final class ProvenValueCalculator {
         assessor.unproven,
         assessor.weight,
         value,
+        request.effectAgeMs() >= assessor.valueAgeMs,
         shed);
   }
 
@@ -129,26 +139,30 @@ final class ProvenValueCalculator {
     boolean hasLoad = sources.getActivityMs(handle) == 0 || weigher.hasLoad(type, assessor.row);
     boolean off = !hasLoad || (type.isHeldWhileSilent() && sources.isSilent(handle));
     ShedBaseline baseline = request.baseline();
-    if (!off && (baseline == null || !baseline.mayHaveReductions() || !weigher.isAdditive())) {
+    long weight = weigher.isAdditive() ? -condition.computeSignedWeight(value) : 0;
+    weight = isSigned() ? weight : Math.max(0, weight);
+    if (!off
+        && (baseline == null
+            || !weigher.isAdditive()
+            || (weight >= 0 && !baseline.mayHaveReductions()))) {
       return null;
     }
-    long hash = hashId(handle);
-    long weight = weigher.isAdditive() ? condition.computeOpposingWeight(value) : 0;
-    return new ShedLoad.Source(hash, weight, off, hasLoad, type.isKnownZero(assessor.fields));
+    return new ShedLoad.Source(
+        hashId(handle), weight, off, hasLoad, type.isKnownZero(assessor.fields));
   }
 
-  /** Also adds the reduction with which this scan would settle the baseline. */
-  private void addShedSource(ShedLoad.Source source, Status status, boolean additive) {
+  /** Adds the reduction with which this scan would settle {@code source}, if any. */
+  private void addSettlement(ShedLoad.Source source, boolean reported) {
     ShedBaseline baseline = request.baseline();
-    reply.shedLoad().addSource(baseline, source, additive);
-    // A known zero is off until its supply returns, which ends the shed's effect on it.
-    if (baseline != null && !baseline.isSettled() && !source.knownZero()) {
-      // A value that is not proven may be from before the shed's effect.
-      long provenWeight = status == Status.PROVEN ? source.weight() : 0;
-      long reduction = baseline.findReduction(source.hash(), provenWeight, source.off());
-      if (reduction > 0) {
-        reply.baseline().addSource(source.hash(), reduction);
-      }
+    if (baseline == null || request.effectAgeMs() == ScanRequest.NO_SETTLEMENT) {
+      return;
+    }
+    int index = baseline.findIndex(source.hash());
+    if (index >= 0 && !baseline.isSettled(index) && (reported || source.knownZero())) {
+      // A known zero is off until its supply returns, which ends the shed's effect on it.
+      long reduction =
+          source.knownZero() ? 0 : baseline.computeReduction(index, source.weight(), source.off());
+      reply.baseline().addSource(source.hash(), reduction);
     }
   }
 
@@ -204,8 +218,10 @@ final class ProvenValueCalculator {
         proven.addValue(weigher.getAggregation(), term.value);
       }
       if (term.shed != null) {
-        addShedSource(term.shed, term.status, weigher.isAdditive());
+        reply.shedLoad().addSource(request.baseline(), term.shed, weigher.isAdditive());
+        addSettlement(term.shed, term.status == Status.PROVEN && term.reported);
       }
+      reply.shedLoad().unreportedCount += term.status == Status.HELD || term.reported ? 0 : 1;
     }
     proven.hasOldValues |= oldCount > 0;
     if (weigher.readsView()) {

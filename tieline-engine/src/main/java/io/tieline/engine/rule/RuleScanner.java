@@ -129,7 +129,10 @@ final class RuleScanner {
   void renewRecording(Action action, Condition condition, long nowMs) {
     if (nowMs >= nextRecordingMs && running != null && condition.isOnSum()) {
       // A failure only leaves a later scan without the recorded margins.
-      var _ = sendRequest(new ScanRequest(Scope.RECORDING, action, condition, null), nowMs);
+      var _ =
+          sendRequest(
+              new ScanRequest(Scope.RECORDING, action, condition, null, ScanRequest.NO_SETTLEMENT),
+              nowMs);
     }
   }
 

@@ -101,6 +101,11 @@ final class RuleWatch {
   /** An owner time that is not before the end of the last command's delivery. */
   private long deliveryEndMs;
 
+  /** Whether the last evaluation found a command that was being delivered. */
+  private boolean wasDelivering = true;
+
+  private long nextSettlementMs;
+
   /** {@code predecessor} evaluated the rule in this process until a topology edit or a decision. */
   RuleWatch(
       RuleContext context,
@@ -140,6 +145,7 @@ final class RuleWatch {
     timerSpread = continued == null ? new RestoreSpread(delayMs) : continued.timerSpread;
     reportWindow = predecessor == null ? new ReportWindow(phaseStartMs) : predecessor.reportWindow;
     if (continued != null) {
+      wasDelivering = continued.wasDelivering;
       action = continued.action;
       scanReason = continued.scanReason;
       phase = continued.phase;
@@ -380,7 +386,9 @@ final class RuleWatch {
   private long updateStatus() {
     observeRow();
     long nowMs = context.owner().getTimeMs();
-    deliveryEndMs = state.pendingSequence == 0 ? deliveryEndMs : nowMs;
+    // The delivery can end at any time between two evaluations.
+    deliveryEndMs = wasDelivering ? nowMs : deliveryEndMs;
+    wasDelivering = state.pendingSequence != 0;
     tracker.recordProof(nowMs);
     updatePhase(nowMs);
     return nowMs;
@@ -481,11 +489,20 @@ final class RuleWatch {
   }
 
   private ScanRequest createRequest(Scope scope, Action scannedAction) {
+    ShedBaseline baseline = scannedAction == Action.RESTORE ? state.baseline : null;
+    long nowMs = context.owner().getTimeMs();
+    long effectAgeMs = nowMs - deliveryEndMs - rule.shedEffectMs();
+    // Most sources have reported after one silence timeout, so one entry settles them all.
+    boolean settles =
+        baseline != null
+            && effectAgeMs >= context.getSettings().silentAfterMs()
+            && nowMs >= nextSettlementMs;
     return new ScanRequest(
         scope,
         scannedAction,
         getCondition(scannedAction),
-        scannedAction == Action.RESTORE ? state.baseline : null);
+        baseline == null || rule.mayShedPartially() ? baseline : baseline.acceptFormerReductions(),
+        settles ? effectAgeMs : ScanRequest.NO_SETTLEMENT);
   }
 
   private void applyScan(ScanResult scan) {
@@ -501,21 +518,21 @@ final class RuleWatch {
 
   private ShedBaseline createBaseline(ScanResult scan) {
     ShedBaseline baseline = scan.reply().baseline().build();
-    return rule.mayShedPartially()
-        ? baseline
-        : baseline.withReductions(new ShedBaseline.Builder().build());
+    return rule.mayShedPartially() ? baseline : baseline.withoutEffect();
   }
 
-  /** Logs the reductions once each live source has reported since the end of the shed's effect. */
+  /** Logs the reductions of the sources that have reported since the end of the shed's effect. */
   private void settleBaseline(ScanResult scan) {
-    long dueMs = deliveryEndMs + rule.shedEffectMs() + context.getSettings().silentAfterMs();
-    if (state.baseline != null
-        && !state.baseline.isSettled()
-        && scan.startMs() >= dueMs
-        && scan.measuresShedEffect(shedCondition)) {
-      context
-          .replica()
-          .propose(RuleEntries.encodeReductions(state, scan.reply().baseline().build()));
+    ShedBaseline baseline = scan.request().baseline();
+    if (baseline == null
+        || scan.request().effectAgeMs() == ScanRequest.NO_SETTLEMENT
+        || !scan.measuresShedEffect(shedCondition)) {
+      return;
+    }
+    ShedBaseline reductions = scan.reply().baseline().build();
+    if (!baseline.isMeasured() || !reductions.isEmpty()) {
+      nextSettlementMs = scan.endMs() + context.getSettings().silentAfterMs();
+      context.replica().propose(RuleEntries.encodeReductions(state, reductions));
     }
   }
 

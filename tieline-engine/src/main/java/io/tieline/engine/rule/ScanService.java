@@ -161,7 +161,12 @@ public final class ScanService {
       int partitionId, GraphWalk walk, ScanRequest request, ScanReply result) {
     List<CompletableFuture<ScanReply>> replies = new ArrayList<>();
     ScanRequest probe =
-        new ScanRequest(ScanRequest.Scope.RECORDING, request.action(), request.condition(), null);
+        new ScanRequest(
+            ScanRequest.Scope.RECORDING,
+            request.action(),
+            request.condition(),
+            null,
+            ScanRequest.NO_SETTLEMENT);
     walk.forEachRemoteBatch((destination, actors) ->
         replies.add(
             router

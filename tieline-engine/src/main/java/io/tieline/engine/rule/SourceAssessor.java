@@ -50,6 +50,9 @@ final class SourceAssessor {
   /** The age of the oldest current {@link CarriedField} that the condition needs; 0 for none. */
   long carriedAgeMs;
 
+  /** How long ago the value was measured; 0 if it holds until the source's next event. */
+  long valueAgeMs;
+
   /** Whether the condition depends on a {@link CarriedField} that the last event omitted. */
   boolean hasCarriedValue;
 
@@ -103,6 +106,11 @@ final class SourceAssessor {
       weight = weigher.computeWeight(type, row, sources.isSilent(handle));
       old |= assessCarriedFields(type, weigher);
     }
+    long lagMs = Math.min(sources.getClockLagMs(handle), request.condition().maxClockLagMs());
+    valueAgeMs =
+        type.isHeldWhileSilent() && !knownZero
+            ? nowMs - sources.getActivityMs(handle) + lagMs + carriedAgeMs
+            : 0;
     old |=
         unproven
             && (outdated || !request.condition().acceptsUnproven())

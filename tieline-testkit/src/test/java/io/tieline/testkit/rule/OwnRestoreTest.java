@@ -12,6 +12,8 @@ import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,6 +141,93 @@ final class OwnRestoreTest {
     fixture.runFor(3_000);
     gateway.voltageMv = 230_000;
     assertThat(fixture.waitForCommand()).isLessThan(3_000);
+  }
+
+  /**
+   * The shed takes 500 W from five meters. {@code sign} -1 mirrors the rule, for a curtailment. A
+   * later fall of 500 W, also below 0 W, is not the shed's.
+   */
+  @ParameterizedTest
+  @CsvSource({"10, 1, none", "0, 1, failover", "-20, 1, move", "10, -1, none", "-20, -1, restart"})
+  void aFallBelowZeroDoesNotJustifyTheRestore(long switchedPowerW, int sign, String fault) {
+    fixture.shedEffectMs = 3_000;
+    fixture.startGateway(0, 30, 0, "");
+    Gateway others = fixture.startGateway(30, 35, sign * (220 - switchedPowerW), "");
+    Gateway switched = fixture.startGateway(35, 40, sign * switchedPowerW, "");
+    fixture.applyRule(REGION, "power_w", sign * 1_000L, sign * 800L, 1_000);
+    fixture.waitForCommand();
+    switched.powerW -= sign * 100L;
+    fixture.runFor(11_000);
+    injectFault(fault);
+    fixture.runFor(10_000);
+    assertAwaitingRestore(true);
+
+    switched.powerW -= sign * 50L;
+    others.powerW -= sign * 50L;
+    fixture.waitForCommand();
+    assertThat(fixture.commands.getLast().justification())
+        .isEqualTo(Justification.createForCondition(sign * 800L, sign * 600L));
+  }
+
+  private Gateway startSlowMeters(long powerW) {
+    fixture.shedEffectMs = 3_000;
+    fixture.maxClockLagMs = 40_000;
+    fixture.reportIntervalsS =
+        IntStream.range(0, 10).boxed().collect(Collectors.toMap(meter -> "M" + meter, _ -> 30));
+    fixture.cluster.waitForResult(fixture.startTopologyChange());
+    Gateway gateway = fixture.startGateway(0, 10, powerW, "");
+    fixture.runFor(1_000);
+    gateway.periodMs = 30_000;
+    return gateway;
+  }
+
+  /** The shed takes 700 W of 1,300 W, and the rest later falls to 50 W. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "failover"})
+  void theFirstReadingOfASlowMeterShowsTheEffectOfTheShed(String fault) {
+    Gateway gateway = startSlowMeters(130);
+    fixture.applyPowerRule("transformer/T0", 1_000);
+    fixture.waitForCommand();
+    gateway.powerW = 60;
+    fixture.runFor(15_000);
+    injectFault(fault);
+    fixture.runFor(55_000);
+    assertAwaitingRestore(true);
+    gateway.powerW = 5;
+    fixture.waitForCommand();
+    assertThat(fixture.commands.getLast().justification())
+        .isEqualTo(Justification.createForCondition(800, 750));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"transformer/T0, min_voltage_mv", "meter/M0, voltage_mv"})
+  void aSlowMetersOldVoltageDoesNotShowThatTheShedHadNoEffect(String view, String field) {
+    Gateway gateway = startSlowMeters(130);
+    gateway.voltageMv = 190_000;
+    fixture.applyRule(view, field, 207_000, 215_000, 1_000);
+    fixture.waitForCommand();
+    gateway.voltageMv = 230_000;
+    fixture.runFor(45_000);
+    assertAwaitingRestore(true);
+  }
+
+  @Test
+  void theTimeoutWaitsForSlowMetersAfterTheirFeedReturns() {
+    fixture.restoreAfterMs = 5_000;
+    Gateway slow = startSlowMeters(130);
+    slow.running = false;
+    Gateway gateway = fixture.startGateway(0, 10, 130, "feed");
+    gateway.sequence = 1_000;
+    fixture.applyPowerRule("transformer/T0", 1_000);
+    fixture.waitForCommand();
+    gateway.running = false;
+    fixture.runFor(100_000);
+    gateway.heartbeatsOnly = true;
+    gateway.running = true;
+    fixture.runFor(29_000);
+    gateway.heartbeatsOnly = false;
+    fixture.runFor(15_000);
+    assertAwaitingRestore(false);
   }
 
   private void injectFault(String fault) {

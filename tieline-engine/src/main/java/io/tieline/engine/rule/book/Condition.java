@@ -143,15 +143,12 @@ public record Condition(
     return (kind == Kind.BLOCKED_BY_HELD ? 0 : sourceCount * maxHeldPercent / 100) - heldCount;
   }
 
-  /** Returns how far {@code value}, as a part of a sum, favors the condition. */
-  public long computeFavoringWeight(long value) {
-    return value == ActorSchema.NULL
-        ? 0
-        : Math.max(0, FrozenValues.clampWeight(above ? value : -value));
-  }
-
-  public long computeOpposingWeight(long value) {
-    return value == ActorSchema.NULL ? 0 : computeFavoringWeight(-value);
+  /**
+   * Returns how far {@code value}, as a part of a sum, favors the condition; negative if it opposes
+   * it.
+   */
+  public long computeSignedWeight(long value) {
+    return value == ActorSchema.NULL ? 0 : FrozenValues.clampWeight(above ? value : -value);
   }
 
   /**

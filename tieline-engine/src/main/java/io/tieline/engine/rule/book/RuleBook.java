@@ -215,8 +215,14 @@ public final class RuleBook {
       }
       case REDUCTIONS -> {
         RuleState state = readUnchangedState(input);
-        if (state != null && state.baseline != null && !state.baseline.isSettled()) {
-          state.baseline = state.baseline.withReductions(ShedBaseline.read(input));
+        if (state != null && state.baseline != null) {
+          state.baseline = state.baseline.withFormerReductions(ShedBaseline.readFormat4(input));
+        }
+      }
+      case SETTLEMENTS -> {
+        RuleState state = readUnchangedState(input);
+        if (state != null && state.baseline != null) {
+          state.baseline = state.baseline.withSettlements(ShedBaseline.read(input));
         }
       }
     }

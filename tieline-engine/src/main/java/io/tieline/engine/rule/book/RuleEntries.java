@@ -27,9 +27,11 @@ public final class RuleEntries {
     DECISION,
     DELIVERY,
     AWAITING_RESTORE,
+    /** Format 4's {@link #SETTLEMENTS}. */
     REDUCTIONS,
     /** Sets {@link RuleBook#format5}. */
-    UPGRADE
+    UPGRADE,
+    SETTLEMENTS
   }
 
   private RuleEntries() {}
@@ -96,9 +98,9 @@ public final class RuleEntries {
         .toByteArray();
   }
 
-  /** Settles {@link RuleState#baseline}. */
+  /** Settles the sources of {@link RuleState#baseline} that {@code reductions} has. */
   public static byte[] encodeReductions(RuleState state, ShedBaseline reductions) {
-    WireWriter output = state.getKey().write(startEvent(Event.REDUCTIONS));
+    WireWriter output = state.getKey().write(startEvent(Event.SETTLEMENTS));
     reductions.write(output.writeVarLong(state.revision));
     return output.toByteArray();
   }

@@ -9,9 +9,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param action that of {@code condition}
  * @param baseline for a restore, that of the shed; null if it is unknown
+ * @param effectAgeMs the time since the end of the shed's effect, if the scan settles the sources
+ *     that have reported since; otherwise {@link #NO_SETTLEMENT}
  */
 public record ScanRequest(
-    Scope scope, Action action, Condition condition, @Nullable ShedBaseline baseline) {
+    Scope scope,
+    Action action,
+    Condition condition,
+    @Nullable ShedBaseline baseline,
+    long effectAgeMs) {
+  public static final long NO_SETTLEMENT = -1;
+
   /** Ordinals are sent on the wire. */
   public enum Scope {
     /** Visits no source, and only starts or prolongs a {@code WeightRecorder}. */
@@ -30,7 +38,7 @@ public record ScanRequest(
 
   public WireWriter write(WireWriter output) {
     condition.write(output.writeVarLong(scope.ordinal()).writeVarLong(action.ordinal()));
-    return ShedBaseline.writeOptional(output, baseline);
+    return ShedBaseline.writeOptional(output, baseline).writeSignedVarLong(effectAgeMs);
   }
 
   public static ScanRequest read(WireReader input) {
@@ -38,6 +46,7 @@ public record ScanRequest(
         input.readEnum(Scope.values()),
         input.readEnum(Action.values()),
         Condition.read(input),
-        ShedBaseline.readOptional(input));
+        ShedBaseline.readOptional(input),
+        input.readSignedVarLong());
   }
 }

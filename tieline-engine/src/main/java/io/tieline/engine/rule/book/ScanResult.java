@@ -90,12 +90,12 @@ public record ScanResult(
     ShedBaseline baseline = request.baseline();
     if (request.action() == Action.RESTORE
         && shedPartially
-        && (baseline == null || (!isAdditive() && !baseline.isSettled()))) {
+        && (baseline == null || (!isAdditive() && !baseline.isMeasured()))) {
       return FrozenValues.MAX_WEIGHT;
     }
     return reply
         .shedLoad()
-        .computeMissingWeight(baseline, isAdditive(), reply.proven().sourceCount);
+        .computeMissingWeight(baseline, isAdditive(), shedPartially, reply.proven().sourceCount);
   }
 
   /**
@@ -104,7 +104,10 @@ public record ScanResult(
    */
   public boolean measuresShedEffect(Condition shedCondition) {
     return computeCountMargin() >= 0
-        && (isAdditive() || (shedCondition.isMetBy(value) && !reply.proven().hasOldValues));
+        && (isAdditive()
+            || (shedCondition.isMetBy(value)
+                && !reply.proven().hasOldValues
+                && reply.shedLoad().unreportedCount == 0));
   }
 
   private boolean isAdditive() {

@@ -12,21 +12,40 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What each source contributed to a shed's condition, by the hash of its id. It is part of the
- * rule's replicated state, so it does not depend on the owners or partitions of the sources.
+ * rule's replicated state, so it does not depend on the owners or partitions of the sources. The
+ * weights in a sum are signed: a source that opposed the shed has a negative one.
  *
- * <p>Once the shed has had its effect, the baseline is <em>settled</em>: it also has the weight
- * that each source lost meanwhile, its <em>reduction</em>. Until then, every fall is the shed's.
+ * <p>A source is <em>settled</em> once it has reported after the shed's effect. The baseline then
+ * has the weight that it lost meanwhile, its <em>reduction</em>. Until then, each of its falls is
+ * the shed's.
  *
  * <p>It is exact for up to {@link #MAX_SOURCE_COUNT} sources. Of more it keeps a priority sample
- * (Duffield, Lund and Thorup): every source whose weight exceeds {@link #getSamplingWeight}, and
- * each other one with a probability proportional to its weight. Immutable.
+ * (Duffield, Lund and Thorup): every source whose absolute weight exceeds {@link
+ * #getSamplingWeight}, and each other one with a probability proportional to it. Immutable.
  */
 public final class ShedBaseline {
-  /** Limits the encoding to about 45 KB. */
+  /** Limits the encoding to about 55 KB. */
   static final int MAX_SOURCE_COUNT = 4_096;
 
   /** The standard deviations by which {@link #computeSamplingMargin} raises an estimate. */
   private static final int DEVIATION_COUNT = 4;
+
+  private static final long UNSETTLED = -1;
+
+  /** What precedes an optional baseline. Ordinals are stored. */
+  private enum Encoding {
+    ABSENT,
+    FORMAT_4,
+    FORMAT_5
+  }
+
+  /** Whether the shed's effect has been measured. Ordinals are stored. */
+  private enum Stage {
+    OPEN,
+    /** Format 4 ignored falls below 0 and slow sources, so its reductions are lower bounds. */
+    MEASURED_IN_FORMAT_4,
+    MEASURED
+  }
 
   /** Selects the sample. The result does not depend on the order or grouping of the sources. */
   public static final class Builder {
@@ -42,7 +61,7 @@ public final class ShedBaseline {
     private double minPriority;
 
     private static double computePriority(long hash, long weight) {
-      return weight / (((hash >>> 11) + 1) * 0x1p-53);
+      return Math.abs(weight) / (((hash >>> 11) + 1) * 0x1p-53);
     }
 
     public void addSource(long hash, long weight) {
@@ -105,11 +124,12 @@ public final class ShedBaseline {
         }
       }
       long[] weights = new long[count];
+      Arrays.fill(weights, Long.MIN_VALUE);
       for (int index = 0; index < sources.size(); index += 2) {
         int position = Arrays.binarySearch(hashes, 0, count, sources.getLong(index));
         weights[position] = Math.max(weights[position], sources.getLong(index + 1));
       }
-      return new ShedBaseline(Arrays.copyOf(hashes, count), weights, samplingWeight, null);
+      return new ShedBaseline(Arrays.copyOf(hashes, count), weights, samplingWeight);
     }
   }
 
@@ -119,15 +139,36 @@ public final class ShedBaseline {
   private final long[] weights;
   private final long samplingWeight;
 
-  /** Those of the sampled sources; null until the baseline is settled. */
-  private final @Nullable ShedBaseline reductions;
+  /** By the index in {@link #hashes}. An unsettled source has -1 minus a lower bound. */
+  private final long[] reductions;
+
+  private final Stage stage;
+  private final boolean mayHaveReductions;
+
+  private ShedBaseline(long[] hashes, long[] weights, long samplingWeight) {
+    this(hashes, weights, samplingWeight, new long[hashes.length], Stage.OPEN, true);
+    Arrays.fill(reductions, UNSETTLED);
+  }
 
   private ShedBaseline(
-      long[] hashes, long[] weights, long samplingWeight, @Nullable ShedBaseline reductions) {
-    this.reductions = reductions;
+      long[] hashes,
+      long[] weights,
+      long samplingWeight,
+      long[] reductions,
+      Stage stage,
+      boolean mayHaveReductions) {
     this.hashes = hashes;
     this.weights = weights;
     this.samplingWeight = samplingWeight;
+    this.reductions = reductions;
+    this.stage = stage;
+    this.mayHaveReductions = mayHaveReductions;
+  }
+
+  private ShedBaseline withReductions(long[] newReductions, Stage newStage) {
+    boolean hasAny =
+        newStage != Stage.MEASURED || Arrays.stream(newReductions).anyMatch(value -> value != 0);
+    return new ShedBaseline(hashes, weights, samplingWeight, newReductions, newStage, hasAny);
   }
 
   /** FNV-1a with the finalizer of MurmurHash3. Hashes are stored, so it must never change. */
@@ -146,29 +187,88 @@ public final class ShedBaseline {
     return samplingWeight;
   }
 
-  /** Returns 0 for a source that did not contribute, or is not in the sample. */
-  long findWeight(long hash) {
-    int index = Arrays.binarySearch(hashes, hash);
-    return index < 0 ? 0 : weights[index];
+  /** Returns a negative number for a source that is not in the sample. */
+  public int findIndex(long hash) {
+    return Arrays.binarySearch(hashes, hash);
   }
 
-  public boolean isSettled() {
-    return reductions != null;
+  long getWeight(int index) {
+    return weights[index];
   }
 
-  /** Returns whether a source that is not off may have lost weight to the shed. */
+  /** Returns for how many sources the one at {@code index} stands; at least 1. */
+  double computeScale(int index) {
+    return Math.max(1, (double) samplingWeight / Math.max(1, Math.abs(weights[index])));
+  }
+
+  public boolean isEmpty() {
+    return hashes.length == 0;
+  }
+
+  /** Returns whether the shed's effect has been measured, on the sources that had reported. */
+  public boolean isMeasured() {
+    return stage == Stage.MEASURED;
+  }
+
+  public boolean isSettled(int index) {
+    return reductions[index] >= 0;
+  }
+
+  /** Returns whether a source in the sample that is not off may have lost weight to the shed. */
   public boolean mayHaveReductions() {
-    return reductions == null || reductions.hashes.length > 0;
+    return mayHaveReductions;
   }
 
-  /** Returns the weight that the shed took from a source whose present weight is {@code weight}. */
-  public long findReduction(long hash, long weight, boolean off) {
-    long fall = Math.max(0, findWeight(hash) - weight);
-    return reductions == null ? fall : Math.max(reductions.findWeight(hash), off ? fall : 0);
+  /**
+   * Returns the weight that the shed took from a source whose present weight is {@code weight}. For
+   * one that stands for others, that is only the part above 0, which its weight bounds.
+   */
+  public long computeReduction(int index, long weight, boolean off) {
+    long fall =
+        Math.max(0, weights[index] - (computeScale(index) > 1 ? Math.max(0, weight) : weight));
+    return isSettled(index)
+        ? Math.max(reductions[index], off ? fall : 0)
+        : Math.max(UNSETTLED - reductions[index], fall);
   }
 
-  public ShedBaseline withReductions(@Nullable ShedBaseline newReductions) {
-    return new ShedBaseline(hashes, weights, samplingWeight, newReductions);
+  /** Settles each source of {@code settlements} that is not settled, with its weight there. */
+  ShedBaseline withSettlements(ShedBaseline settlements) {
+    long[] newReductions = reductions.clone();
+    for (int position = 0; position < settlements.hashes.length; position++) {
+      int index = findIndex(settlements.hashes[position]);
+      if (index >= 0 && !isSettled(index)) {
+        newReductions[index] = settlements.weights[position];
+      }
+    }
+    return withReductions(newReductions, Stage.MEASURED);
+  }
+
+  /** Applies the reductions of a log entry of format 4, of which only the first counts. */
+  ShedBaseline withFormerReductions(ShedBaseline former) {
+    if (stage != Stage.OPEN) {
+      return this;
+    }
+    long[] newReductions = new long[hashes.length];
+    Arrays.setAll(newReductions, index -> UNSETTLED - former.findPositiveWeight(hashes[index]));
+    return withReductions(newReductions, Stage.MEASURED_IN_FORMAT_4);
+  }
+
+  /** Returns the baseline of a shed that lowers no energized source. */
+  public ShedBaseline withoutEffect() {
+    return withReductions(new long[hashes.length], Stage.MEASURED);
+  }
+
+  /** For a shed that lowers no energized source, the reductions of format 4 are complete. */
+  public ShedBaseline acceptFormerReductions() {
+    return stage == Stage.MEASURED_IN_FORMAT_4
+        ? withReductions(
+            Arrays.stream(reductions).map(value -> UNSETTLED - value).toArray(), Stage.MEASURED)
+        : this;
+  }
+
+  private long findPositiveWeight(long hash) {
+    int index = findIndex(hash);
+    return index < 0 ? 0 : Math.max(0, weights[index]);
   }
 
   /** Returns the baseline of this shed and the later {@code other}, without a restore between. */
@@ -177,9 +277,20 @@ public final class ShedBaseline {
     builder.samplingWeight = Math.max(samplingWeight, other.samplingWeight);
     LongStream.concat(Arrays.stream(hashes), Arrays.stream(other.hashes))
         .distinct()
-        .forEach(
-            hash -> builder.addSource(hash, Math.max(findWeight(hash), other.findWeight(hash))));
-    return builder.build().withReductions(other.reductions);
+        .forEach(hash -> {
+          int index = findIndex(hash);
+          int otherIndex = other.findIndex(hash);
+          long weight = Math.max(findPositiveWeight(hash), other.findPositiveWeight(hash));
+          if (index >= 0 && otherIndex >= 0) {
+            builder.addSource(hash, Math.max(weights[index], other.weights[otherIndex]));
+          } else if (weight > 0) {
+            builder.addSource(hash, weight);
+          }
+        });
+    ShedBaseline merged = builder.build();
+    return other.isMeasured()
+        ? merged.withoutEffect()
+        : merged.withReductions(merged.reductions, other.stage);
   }
 
   /**
@@ -193,25 +304,41 @@ public final class ShedBaseline {
   }
 
   void write(WireWriter output) {
-    output.writeVarLong(hashes.length);
+    output.writeVarLong(hashes.length).writeVarLong(samplingWeight).writeVarLong(stage.ordinal());
     for (int index = 0; index < hashes.length; index++) {
-      output.writeLong(hashes[index]).writeVarLong(weights[index]);
+      output.writeLong(hashes[index]).writeSignedVarLong(weights[index]);
+      if (stage != Stage.OPEN) {
+        output.writeSignedVarLong(reductions[index]);
+      }
     }
-    writeOptional(output.writeVarLong(samplingWeight), reductions);
   }
 
   static ShedBaseline read(WireReader input) {
+    int count = input.readCount();
+    ShedBaseline baseline = new ShedBaseline(new long[count], new long[count], input.readVarLong());
+    Stage stage = input.readEnum(Stage.values());
+    for (int index = 0; index < count; index++) {
+      baseline.hashes[index] = input.readLong();
+      baseline.weights[index] = input.readSignedVarLong();
+      baseline.reductions[index] = stage == Stage.OPEN ? UNSETTLED : input.readSignedVarLong();
+    }
+    return baseline.withReductions(baseline.reductions, stage);
+  }
+
+  /** Format 4 has only the sources with positive weights. */
+  static ShedBaseline readFormat4(WireReader input) {
     long[] hashes = new long[input.readCount()];
     long[] weights = new long[hashes.length];
     for (int index = 0; index < hashes.length; index++) {
       hashes[index] = input.readLong();
       weights[index] = input.readVarLong();
     }
-    return new ShedBaseline(hashes, weights, input.readVarLong(), readOptional(input));
+    ShedBaseline baseline = new ShedBaseline(hashes, weights, input.readVarLong());
+    return input.readBoolean() ? baseline.withFormerReductions(readFormat4(input)) : baseline;
   }
 
   static WireWriter writeOptional(WireWriter output, @Nullable ShedBaseline baseline) {
-    output.writeBoolean(baseline != null);
+    output.writeVarLong((baseline == null ? Encoding.ABSENT : Encoding.FORMAT_5).ordinal());
     if (baseline != null) {
       baseline.write(output);
     }
@@ -219,6 +346,10 @@ public final class ShedBaseline {
   }
 
   static @Nullable ShedBaseline readOptional(WireReader input) {
-    return input.readBoolean() ? read(input) : null;
+    return switch (input.readEnum(Encoding.values())) {
+      case ABSENT -> null;
+      case FORMAT_4 -> readFormat4(input);
+      case FORMAT_5 -> read(input);
+    };
   }
 }

@@ -61,9 +61,61 @@ final class ShedBaselineTest {
           expectedW += powersW[meter];
         }
       }
-      assertThat(load.computeMissingWeight(baseline, true, load.offCount))
+      assertThat(load.computeMissingWeight(baseline, true, false, load.offCount))
           .isBetween(expectedW, expectedW + maxExcessW);
     }
+  }
+
+  /**
+   * A third of the meters export, and a tenth have 0 W. The shed takes 3 kW from each that it has.
+   */
+  @ParameterizedTest
+  @CsvSource({"4096, 0.05, 0", "200000, 0, 0.06", "200000, 0.0001, 0.06", "200000, 0.05, 0.07"})
+  void theMissingWeightIncludesFallsBelowZero(
+      int meterCount, double shedShare, double maxExcessShare) {
+    Random random = new Random(1);
+    long[] powersW = new long[meterCount];
+    Arrays.setAll(
+        powersW,
+        meter ->
+            meter % 10 == 0
+                ? 0
+                : (meter % 3 == 0 ? -1 : 1) * (long) Math.exp(random.nextGaussian(6.5, 1.5)));
+    ShedBaseline baseline = createBaseline(powersW);
+    long maxExcessW = (long) (maxExcessShare * Arrays.stream(powersW).map(Math::abs).sum());
+    for (int round = 0; round < 20; round++) {
+      ShedLoad load = new ShedLoad();
+      long expectedW = 0;
+      for (int meter = 0; meter < meterCount; meter++) {
+        long fallW = random.nextDouble() < shedShare ? 3_000 : 0;
+        load.addSource(
+            baseline,
+            new ShedLoad.Source(hashMeter(meter), powersW[meter] - fallW, false, true, false),
+            true);
+        expectedW += fallW;
+      }
+      assertThat(load.computeMissingWeight(baseline, true, true, meterCount))
+          .isBetween(expectedW, expectedW + maxExcessW);
+    }
+  }
+
+  /** Format 4 had M1 with 1,000 W and a reduction of 300 W, and omitted M2, which exported. */
+  @ParameterizedTest
+  @CsvSource({"900, 0, 300", "200, 0, 800", "-9000, -500, 10500"})
+  void theReductionsOfFormat4AreLowerBounds(long firstPowerW, long secondPowerW, long expectedW) {
+    WireWriter output = new WireWriter();
+    for (long weight : new long[] {1_000, 300}) {
+      output.writeBoolean(true).writeVarLong(1).writeLong(hashMeter(1));
+      output.writeVarLong(weight).writeVarLong(0);
+    }
+    ShedBaseline baseline =
+        ShedBaseline.readOptional(new WireReader(output.writeBoolean(false).toByteArray()));
+    ShedLoad load = new ShedLoad();
+    load.addSource(
+        baseline, new ShedLoad.Source(hashMeter(1), firstPowerW, false, true, false), true);
+    load.addSource(
+        baseline, new ShedLoad.Source(hashMeter(2), secondPowerW, false, true, false), true);
+    assertThat(load.computeMissingWeight(baseline, true, true, 2)).isEqualTo(expectedW);
   }
 
   @Test
