@@ -23,17 +23,44 @@ public final class DepartingReadings {
   private final long[] series;
   private final long afterMs;
   private final Map<Long, Extract> extractsBySegmentId = new HashMap<>();
+  private final ExportBudget budget;
   private int freeRowCount;
 
+  // Only the loop uses these.
+  private long lastFreezeId = -1;
+  private long freezeSeenNs;
+  private boolean hasOmission;
+
   /** Holds the readings of the ascending {@code series} that were saved after {@code afterMs}. */
-  DepartingReadings(HistoryService service, long[] series, long afterMs) {
+  DepartingReadings(HistoryService service, long[] series, long afterMs, int originCount) {
     this.series = series;
     this.afterMs = afterMs;
+    budget = new ExportBudget(service.loop, originCount, series.length);
     freeRowCount = service.loop.varyConstant(MAX_ROW_COUNT, 16, 256);
   }
 
   int getSourceCount() {
     return series.length;
+  }
+
+  ExportBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns the time since the first call with {@code freezeId}, which the freeze precedes. */
+  long measureFreezeAgeMs(long freezeId, long nowNs) {
+    if (freezeId != lastFreezeId) {
+      lastFreezeId = freezeId;
+      freezeSeenNs = nowNs;
+    }
+    return (nowNs - freezeSeenNs) / 1_000_000;
+  }
+
+  /** Records that readings have exceeded the budget, and returns whether they are the first. */
+  boolean markOmission() {
+    boolean isFirst = !hasOmission;
+    hasOmission = true;
+    return isFirst;
   }
 
   boolean isRecent(Segment segment) {

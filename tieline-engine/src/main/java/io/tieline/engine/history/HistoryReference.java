@@ -22,7 +22,7 @@ public final class HistoryReference {
   /** See {@link FastClocks}. */
   final boolean hasFastClock;
 
-  /** {@link #readings} has those that the exporting partition stores with later saved times. */
+  /** {@link #readings} has at least those that the exporting partition has saved later. */
   final long includedAfterMs;
 
   final MovedBatch readings;
@@ -67,21 +67,9 @@ public final class HistoryReference {
     return new HistoryReference(parts, hasFastClock, includedAfterMs, MovedBatch.EMPTY);
   }
 
-  HistoryReference withIncludedAfter(long timeMs) {
-    return new HistoryReference(parts, hasFastClock, timeMs, readings);
-  }
-
-  /** Drops the exporting partition's part, which has nothing up to {@code timeMs}. */
-  HistoryReference withoutLastPart(long timeMs) {
-    return new HistoryReference(parts.subList(0, parts.size() - 1), hasFastClock, timeMs, readings);
-  }
-
-  /** Ends the exporting partition's part at {@code timeMs}. */
-  HistoryReference withLastPartThrough(long timeMs, long sealId) {
-    List<Part> limited = new ArrayList<>(parts);
-    Part last = limited.removeLast();
-    limited.add(new Part(last.range().withEnd(timeMs, sealId), last.series(), last.bounds()));
-    return new HistoryReference(limited, hasFastClock, timeMs, readings);
+  /** Returns a reference to {@code newParts}, which have all readings but {@code newReadings}. */
+  HistoryReference withReadings(List<Part> newParts, long afterMs, MovedBatch newReadings) {
+    return new HistoryReference(newParts, hasFastClock, afterMs, newReadings);
   }
 
   public WireWriter write(WireWriter output) {

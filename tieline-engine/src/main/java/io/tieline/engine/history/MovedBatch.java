@@ -34,13 +34,13 @@ final class MovedBatch implements UnsealedBatch {
     this.pages = pages;
   }
 
-  /** Encodes the sorted {@code rows} of one series from {@code start} on. */
-  static MovedBatch create(RowPacker packer, Rows rows, int start) {
-    int end = rows.getCount();
-    return start == end
+  /** Encodes the sorted {@code rows} of one series. */
+  static MovedBatch create(RowPacker packer, Rows rows) {
+    int count = rows.getCount();
+    return count == 0
         ? EMPTY
         : new MovedBatch(
-            0, end - start, rows.get(end - 1, Rows.SAVED), packer.packRows(rows, start, end));
+            0, count, rows.get(count - 1, Rows.SAVED), packer.packRows(rows, 0, count));
   }
 
   long getSeries() {

@@ -135,14 +135,13 @@ public final class PartitionHistory {
 
   /**
    * Returns the first of {@code references}, as many as fit in a log entry, with their recent
-   * readings.
+   * readings. Fails if the first one has to wait for the standby.
    *
-   * @param references results of {@link ReadingHistory#exportSource}
-   * @param standbyLagMs the readings of at least this period are included
+   * @param references results of {@link ReadingHistory#exportSource}; not empty
    */
   public CompletableFuture<List<HistoryReference>> includeRecentReadings(
-      List<HistoryReference> references, long standbyLagMs, DepartingReadings departing) {
-    return new RecentReadingExport(service, this, standbyLagMs, departing)
+      List<HistoryReference> references, ExportTiming timing, DepartingReadings departing) {
+    return new RecentReadingExport(service, this, timing, departing)
         .readReadings(references, reader.getBatchIndex());
   }
 
@@ -154,11 +153,18 @@ public final class PartitionHistory {
     return service.getFiles().hasFile(segment);
   }
 
-  /** Returns an empty cache for {@link #includeRecentReadings} of the sources {@code handles}. */
-  public DepartingReadings createDepartingReadings(IntStream handles, long standbyLagMs) {
+  /**
+   * Returns an empty cache and the budget for {@link #includeRecentReadings} of the sources {@code
+   * handles}, in a change that takes sources from {@code originCount} partitions.
+   */
+  public DepartingReadings createDepartingReadings(
+      IntStream handles, long standbyLagMs, int originCount) {
     long[] series = handles.mapToLong(getState()::getSeries).sorted().toArray();
     return new DepartingReadings(
-        service, series, RecentReadingExport.estimateStartMs(service, standbyLagMs, series.length));
+        service,
+        series,
+        RecentReadingExport.estimateStartMs(service, standbyLagMs, series.length),
+        originCount);
   }
 
   /** Reads one segment at a time, so that look-ups pass. The export meets any problem again. */

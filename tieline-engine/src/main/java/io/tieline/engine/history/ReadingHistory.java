@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +65,13 @@ public final class ReadingHistory {
 
   /** Call this when sources that will be exported have stopped accepting events. */
   public void recordFreeze(long wallClockMs) {
+    // A pending import can still bring rows with the saved times of another site's clock.
     long maxSavedMs =
-        LongStream.concat(
+        Stream.of(
                 catalog.listPrimarySegments().stream().mapToLong(Segment::maxSavedMs),
-                listBatches().stream().mapToLong(UnsealedBatch::getSavedMs))
+                listBatches().stream().mapToLong(UnsealedBatch::getSavedMs),
+                imports.listImports().stream().mapToLong(pending -> pending.range.throughMs()))
+            .flatMapToLong(times -> times)
             .max()
             .orElse(0);
     freezeIds.addFreeze(getLastBatch(), wallClockMs, maxSavedMs);
@@ -121,7 +124,7 @@ public final class ReadingHistory {
   /** Stores the included readings of a source that has just been added, and imports the others. */
   public void importSource(int handle, HistoryReference reference) {
     imports.addSource(getSeries(handle), reference);
-    seals.addArrival(getSeries(handle), reference);
+    seals.addArrival(getSeries(handle), getLastBatch() + 1, reference);
     if (reference.readings.getReadingCount() > 0) {
       addBatch(reference.readings.withSeries(getSeries(handle)));
     }
@@ -208,7 +211,8 @@ public final class ReadingHistory {
     boolean primary = edit.addedSegments().stream().allMatch(added -> added.kind().isPrimary());
     importCount += primary && sealed.isEmpty() && edit.removedIds().isEmpty() ? 1 : 0;
     if (!sealed.isEmpty()) {
-      seals.addSeal(edit.addedSegments().getFirst().id(), findMinSavedMs(sealed));
+      seals.addSeal(
+          edit.addedSegments().getFirst().id(), findMinSavedMs(sealed), edited.lastSealedBatch());
     }
     for (UnsealedBatch batch : sealed) {
       unsealedBytes -= batch.getByteCount();
@@ -221,6 +225,11 @@ public final class ReadingHistory {
     edit.addedSegments().stream()
         .filter(Segment::lost)
         .forEach(segment -> acknowledgedLostIds.remove(segment.id()));
+    for (UnsealedBatch batch : sealed.isEmpty() ? List.<UnsealedBatch>of() : listBatches()) {
+      if (batch instanceof MovedBatch moved) {
+        seals.recordImportStep(moved.getSeries());
+      }
+    }
   }
 
   /** Stops {@link #countUnacknowledgedLosses} from counting the segments that are lost now. */
@@ -330,7 +339,7 @@ public final class ReadingHistory {
   }
 
   /** Fills a new object. */
-  public void restoreSnapshot(WireReader input) {
+  public void restoreSnapshot(WireReader input, int formatVersion) {
     catalog = SegmentCatalog.read(input);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       if (input.readBoolean()) {
@@ -343,7 +352,7 @@ public final class ReadingHistory {
     }
     incarnations = incarnations.readChanges(input);
     freezeIds.restoreSnapshot(input);
-    seals.restoreSnapshot(input);
+    seals.restoreSnapshot(input, formatVersion);
     imports.restoreSnapshot(input);
     fastClocks.restoreSnapshot(input);
     takeoverBounds = TakeoverBounds.read(input);

@@ -1,5 +1,6 @@
 package io.tieline.engine.history;
 
+import io.tieline.engine.history.HistoryReference.Part;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.store.BatchIndex;
 import io.tieline.store.RowBatch;
@@ -13,11 +14,13 @@ import io.tieline.store.file.SegmentOpener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the recent readings of frozen sources to their {@link HistoryReference}s, on the origin's
  * owner. The destination commits them in one entry with the states, so no state counts a reading
- * that a takeover of the origin would lose.
+ * that a takeover of the origin would lose. If those readings exceed the {@link ExportBudget}, the
+ * export fails until the standby has them.
  */
 final class RecentReadingExport {
   /** The period beyond the standby's lag, which covers a takeover from a recent backup. */
@@ -29,8 +32,14 @@ final class RecentReadingExport {
    */
   private static final long MAX_MARGIN_SOURCE_MS = 20_000_000;
 
-  /** The same for the lag, since the destination holds the readings in memory. */
-  private static final int MAX_LAG_SOURCE_S = 4_000_000;
+  /** A longer lag of the standby is not read ahead, since the budget may end the export early. */
+  private static final long MAX_PREFETCHED_LAG_MS = 60_000;
+
+  /**
+   * The standby may itself wait for the end of the change, if another partition of the site has
+   * been recovered. This bound ends that cycle.
+   */
+  private static final long MAX_WAIT_MS = 60_000;
 
   /** The clocks of the node and of the log may differ by this much without a cache miss. */
   private static final long CLOCK_TOLERANCE_MS = 1_000;
@@ -38,68 +47,76 @@ final class RecentReadingExport {
   /** With the limit on one source, this keeps the result within a log entry. */
   private static final int MAX_RESULT_BYTES = 512 << 10;
 
-  private static final int MAX_SOURCE_BYTES = 512 << 10;
   private static final int MAX_SOURCE_ROW_COUNT = 1 << 17;
 
+  /** Limits the partitions from which a source that keeps moving imports the same readings. */
+  private static final int MAX_REPEATED_PART_COUNT = 3;
+
   /**
-   * One source.
-   *
-   * @param part its readings in this partition
-   * @param older says where those up to its {@code includedAfterMs} are
+   * Divides the readings of one source between {@code parts} and the rows that are included: those
+   * of {@code segments} and of the unsealed batches that were saved after {@code afterMs}.
    */
-  private record Source(
-      HistoryReference complete, HistoryReference.Part part, HistoryReference older) {}
+  private record Selection(List<Part> parts, List<Segment> segments, long afterMs) {}
+
+  /** {@code required} includes what the standby may lack, and {@code preferred} also the margin. */
+  private record Source(HistoryReference complete, Selection preferred, Selection required) {}
 
   private final HistoryService service;
   private final PartitionHistory history;
   private final ReadingHistory state;
   private final DepartingReadings departing;
-  private final long requiredAfterMs;
-  private final long periodMs;
-  private final List<Source> sources = new ArrayList<>();
   private final List<Segment> segments;
-  private final long nowMs;
+  private final boolean standbyHasFreeze;
+  private final boolean waitsForStandby;
+  private final long requiredAfterMs;
+  private final long preferredAfterMs;
 
   RecentReadingExport(
       HistoryService service,
       PartitionHistory history,
-      long standbyLagMs,
+      ExportTiming timing,
       DepartingReadings departing) {
     this.departing = departing;
     this.service = service;
     this.history = history;
     state = history.getState();
     segments = state.getCatalog().listPrimarySegments();
-    nowMs = Math.min(state.freezeIds.getLastTimeMs(), service.loop.getWallClockMs());
-    requiredAfterMs = nowMs - limitLagMs(service, standbyLagMs, departing.getSourceCount());
-    periodMs = computePeriodMs(service, standbyLagMs, departing.getSourceCount());
+    long wallClockMs = service.loop.getWallClockMs();
+    long freezeTimeMs = timing.frozen() ? state.freezeIds.getLastTimeMs() : wallClockMs;
+    long frozenMs =
+        timing.frozen()
+            ? departing.measureFreezeAgeMs(state.freezeIds.getLastId(), service.loop.getNowNs())
+            : 0;
+    // A standby that has the freeze has every reading, whatever the wall clocks say.
+    standbyHasFreeze = timing.standbyLagMs() <= frozenMs;
+    waitsForStandby = timing.mayWait() && !standbyHasFreeze && frozenMs < MAX_WAIT_MS;
+    requiredAfterMs = Math.min(freezeTimeMs + frozenMs, wallClockMs) - timing.standbyLagMs();
+    preferredAfterMs =
+        Math.max(0, Math.min(freezeTimeMs, wallClockMs) - timing.standbyLagMs())
+            - computeMarginMs(departing.getSourceCount());
   }
 
-  private static long limitLagMs(HistoryService service, long standbyLagMs, int sourceCount) {
-    long maxSourceS = service.loop.varyConstant(MAX_LAG_SOURCE_S, 100_000, MAX_LAG_SOURCE_S);
-    return Math.min(standbyLagMs, 1_000 * maxSourceS / Math.max(1, sourceCount));
-  }
-
-  private static long computePeriodMs(HistoryService service, long standbyLagMs, int sourceCount) {
-    return limitLagMs(service, standbyLagMs, sourceCount)
-        + Math.min(MAX_MARGIN_MS, MAX_MARGIN_SOURCE_MS / Math.max(1, sourceCount));
+  private static long computeMarginMs(int sourceCount) {
+    return Math.min(MAX_MARGIN_MS, MAX_MARGIN_SOURCE_MS / Math.max(1, sourceCount));
   }
 
   /** Returns the saved time after which a later export will probably include readings. */
   static long estimateStartMs(HistoryService service, long standbyLagMs, int sourceCount) {
     return service.loop.getWallClockMs()
-        - computePeriodMs(service, standbyLagMs, sourceCount)
+        - Math.min(standbyLagMs, MAX_PREFETCHED_LAG_MS)
+        - computeMarginMs(sourceCount)
         - CLOCK_TOLERANCE_MS;
   }
 
   /** Implements {@link PartitionHistory#includeRecentReadings}. */
   CompletableFuture<List<HistoryReference>> readReadings(
       List<HistoryReference> references, BatchIndex index) {
-    long readableAfterMs = RemoteRange.NO_TIME;
+    long readableAfterMs = 0;
     for (Segment segment : segments) {
-      if (segment.kind() == Segment.Kind.ROWS
-          && (segment.lost() || !service.getFiles().hasFile(segment))) {
-        if (!segment.lost() && segment.maxSavedMs() > requiredAfterMs) {
+      if (segment.kind() == Segment.Kind.ROWS && !isReadable(segment)) {
+        if (!segment.lost()
+            && segment.maxSavedMs() > requiredAfterMs
+            && (waitsForStandby || segment.maxSavedMs() > service.getRecentFromMs())) {
           history.repairer.demandSegment(segment);
           return CompletableFuture.failedFuture(
               new AdminException("the owner is fetching " + segment.getFileName()));
@@ -107,7 +124,13 @@ final class RecentReadingExport {
         readableAfterMs = Math.max(readableAfterMs, segment.maxSavedMs());
       }
     }
-    selectRanges(references, readableAfterMs);
+    Selector preferred = new Selector(preferredAfterMs, readableAfterMs);
+    Selector required = new Selector(requiredAfterMs, readableAfterMs);
+    List<Source> sources =
+        references.stream()
+            .map(complete ->
+                new Source(complete, preferred.selectRows(complete), required.selectRows(complete)))
+            .toList();
     List<RowBatch> batches = state.listUnsealedBatches();
     List<HistoryReference> results = new ArrayList<>();
     CompletableFuture<List<HistoryReference>> future = new CompletableFuture<>();
@@ -116,104 +139,190 @@ final class RecentReadingExport {
         .runSearch(
             opener -> {
               index.updateBatches(batches);
-              RowPacker packer = new RowPacker();
-              for (int bytes = 0; results.size() < sources.size() && bytes < MAX_RESULT_BYTES; ) {
-                Source source = sources.get(results.size());
-                results.add(packRows(source, readRows(source, index, opener), packer));
-                bytes += results.getLast().readings.getByteCount();
-              }
+              new Packer(index, opener).packSources(sources, results);
             },
             succeeded -> {
-              if (succeeded) {
+              if (succeeded && !results.isEmpty()) {
+                reportOmissions(results);
                 future.complete(results);
               } else {
-                future.completeExceptionally(new AdminException("a recent segment is corrupt"));
+                future.completeExceptionally(
+                    new AdminException(
+                        succeeded
+                            ? "the readings that the standby lacks exceed the budget of the move"
+                            : "a recent segment is corrupt"));
               }
             });
     return future;
   }
 
-  private void selectRanges(List<HistoryReference> references, long readableAfterMs) {
-    long unsealedFromMs = state.findUnsealedFromMs();
-    long afterMs =
-        Math.max(Math.max(0, readableAfterMs), Math.min(nowMs - periodMs, unsealedFromMs - 1));
-    SealLog.Seal seal = state.seals.findCoveringSeal(afterMs);
-    boolean hasOlderSegments =
-        state.getCatalog().retainedFromMs() > 0
-            || segments.stream()
-                .anyMatch(segment ->
-                    segment.kind() != Segment.Kind.ROWS || segment.minSavedMs() <= afterMs);
-    for (HistoryReference complete : references) {
-      HistoryReference.Part part = complete.parts.getLast();
-      HistoryReference arrival = state.seals.findLaterArrival(part.series(), seal);
-      HistoryReference older;
-      if (arrival != null
-          && arrival.includedAfterMs != HistoryReference.NONE_INCLUDED_MS
-          && arrival.includedAfterMs >= Math.max(readableAfterMs, afterMs - periodMs)
-          && arrival.includedAfterMs >= state.getCatalog().retainedFromMs() - 1) {
-        // The standby may lack the import, so the former partitions remain the older readings'
-        // source.
-        older = arrival.withIncludedAfter(Math.min(arrival.includedAfterMs, afterMs));
-      } else if (arrival == null && !hasOlderSegments) {
-        older = complete.withoutLastPart(afterMs);
-      } else {
-        boolean covered = arrival == null && afterMs < unsealedFromMs;
-        older = complete.withLastPartThrough(afterMs, covered ? seal.id() : SealLog.UNKNOWN_ID);
-      }
-      sources.add(new Source(complete, part, older));
+  private void reportOmissions(List<HistoryReference> results) {
+    List<HistoryReference> omissions =
+        results.stream()
+            .filter(result -> result.includedAfterMs == HistoryReference.NONE_INCLUDED_MS)
+            .toList();
+    if (!standbyHasFreeze && !omissions.isEmpty() && departing.markOmission()) {
+      service
+          .loop
+          .getLog()
+          .logWarning(
+              "sources leave partition "
+                  + omissions.getFirst().parts.getLast().range().partitionId()
+                  + " without readings that its standby may lack; a takeover before their import"
+                  + " would lose those until they are replayed");
     }
   }
 
-  /** Returns the source's distinct recent rows; only the last ones if they exceed the limit. */
-  private Rows readRows(Source source, BatchIndex index, SegmentOpener opener) {
-    long series = source.part().series();
-    long afterMs = source.older().includedAfterMs;
-    Rows unsealed = new Rows();
-    index.readSeries(series, (_, _) -> true, unsealed);
-    List<RowSource> inputs = new ArrayList<>(List.of(new RowSorter(unsealed)));
-    for (Segment segment : segments) {
-      if (segment.kind() == Segment.Kind.ROWS && segment.maxSavedMs() > afterMs) {
-        inputs.add(departing.openSeries(segment, series, afterMs, opener));
-      }
-    }
-    RowSource merged = new RowMerger(inputs);
-    Rows rows = new Rows();
-    for (Rows chunk = new Rows(); merged.readRows(chunk.clear()); ) {
-      for (int row = 0; row < chunk.getCount(); row++) {
-        if (chunk.get(row, Rows.SAVED) > afterMs
-            && (rows.getCount() == 0 || rows.compareRow(rows.getCount() - 1, chunk, row) != 0)) {
-          rows.addRows(chunk, row, row + 1);
+  private boolean isReadable(Segment segment) {
+    return !segment.lost() && service.getFiles().hasFile(segment);
+  }
+
+  /** Selects the rows that move with the states if a takeover keeps those up to a saved time. */
+  private final class Selector {
+    private final long afterMs;
+    private final SealLog.Seal seal;
+    private final long sealId;
+    private final boolean hasOlderSegments;
+    private final List<Segment> laterSegments;
+
+    /** The readable segments of the last sealed batches, without a gap, newest first. */
+    private final List<Segment> lastSealedSegments = new ArrayList<>();
+
+    /** The first batch of those. */
+    private long readableBatch = state.getCatalog().lastSealedBatch() + 1;
+
+    Selector(long timeMs, long readableAfterMs) {
+      long unsealedFromMs = state.findUnsealedFromMs();
+      afterMs = Math.max(readableAfterMs, Math.min(timeMs, unsealedFromMs - 1));
+      seal = state.seals.findCoveringSeal(afterMs);
+      sealId = afterMs < unsealedFromMs ? seal.id() : SealLog.UNKNOWN_ID;
+      hasOlderSegments =
+          state.getCatalog().retainedFromMs() > 0
+              || segments.stream()
+                  .anyMatch(segment ->
+                      segment.kind() != Segment.Kind.ROWS || segment.minSavedMs() <= afterMs);
+      List<Segment> rowSegments = state.getCatalog().listSegments(Segment.Kind.ROWS);
+      laterSegments =
+          rowSegments.stream().filter(segment -> segment.maxSavedMs() > afterMs).toList();
+      for (Segment segment : rowSegments.reversed()) {
+        if (segment.firstBatch() > 0
+            && segment.lastBatch() == readableBatch - 1
+            && isReadable(segment)) {
+          lastSealedSegments.add(segment);
+          readableBatch = segment.firstBatch();
         }
       }
-      if (rows.getCount() > 2 * MAX_SOURCE_ROW_COUNT) {
-        Rows lastRows = new Rows();
-        lastRows.addRows(rows, rows.getCount() - MAX_SOURCE_ROW_COUNT - 1, rows.getCount());
-        rows = lastRows;
-      }
     }
-    return rows;
+
+    Selection selectRows(HistoryReference complete) {
+      Part own = complete.parts.getLast();
+      List<Part> pendingParts = complete.parts.subList(0, complete.parts.size() - 1);
+      SealLog.Arrival arrival = state.seals.findLaterArrival(own.series(), seal);
+      if (arrival == null) {
+        return hasOlderSegments
+            ? selectLaterRows(pendingParts, own, sealId)
+            : new Selection(pendingParts, laterSegments, afterMs);
+      }
+      // The standby may lack the import, so the former partitions remain the source of its rows.
+      List<Part> formerParts = arrival.reference().parts;
+      long firstBatch = arrival.firstBatch();
+      if (firstBatch > seal.lastBatch() && firstBatch >= readableBatch) {
+        // Batch numbers tell this partition's rows from the imported ones. Saved times cannot,
+        // since they come from the clocks of several sites.
+        return new Selection(
+            formerParts,
+            lastSealedSegments.stream()
+                .takeWhile(segment -> segment.lastBatch() >= firstBatch)
+                .toList(),
+            RemoteRange.NO_TIME);
+      }
+      return firstBatch != SealLog.UNKNOWN_BATCH
+              && firstBatch <= seal.lastBatch()
+              && formerParts.size() <= MAX_REPEATED_PART_COUNT
+          ? selectLaterRows(formerParts, own, sealId)
+          : selectLaterRows(pendingParts, own, SealLog.UNKNOWN_ID);
+    }
+
+    private Selection selectLaterRows(List<Part> otherParts, Part own, long ownSealId) {
+      List<Part> parts = new ArrayList<>(otherParts);
+      long throughMs = Math.min(afterMs, own.range().throughMs());
+      parts.add(new Part(own.range().withEnd(throughMs, ownSealId), own.series(), own.bounds()));
+      return new Selection(parts, laterSegments, afterMs);
+    }
   }
 
-  /** Leaves the oldest rows to the import if the source exceeds a limit. */
-  private HistoryReference packRows(Source source, Rows rows, RowPacker packer) {
-    int start = Math.max(0, rows.getCount() - MAX_SOURCE_ROW_COUNT);
-    MovedBatch readings = MovedBatch.create(packer, rows, start);
-    while (readings.getByteCount() > MAX_SOURCE_BYTES) {
-      start = Math.ceilDiv(start + rows.getCount(), 2);
-      readings = MovedBatch.create(packer, rows, start);
+  /** Reads and encodes the selected rows, in a disk job. */
+  private final class Packer {
+    private final RowPacker rowPacker = new RowPacker();
+    private final BatchIndex index;
+    private final SegmentOpener opener;
+
+    Packer(BatchIndex index, SegmentOpener opener) {
+      this.index = index;
+      this.opener = opener;
     }
-    HistoryReference older =
-        start == 0
-            ? source.older()
-            : source
-                .complete()
-                .withLastPartThrough(rows.get(start - 1, Rows.SAVED), SealLog.UNKNOWN_ID);
-    // A further move judges by this time whether it can include the same readings again.
-    long includedAfterMs =
-        Math.max(
-            older.includedAfterMs,
-            start < rows.getCount() ? rows.get(start, Rows.SAVED) - 1 : nowMs);
-    return new HistoryReference(
-        older.parts, source.complete().hasFastClock, includedAfterMs, readings);
+
+    /** Ends before a source that must wait for the standby. */
+    void packSources(List<Source> sources, List<HistoryReference> results) {
+      int byteCount = 0;
+      for (Source source : sources) {
+        HistoryReference result = byteCount < MAX_RESULT_BYTES ? packSource(source) : null;
+        if (result == null) {
+          return;
+        }
+        results.add(result);
+        byteCount += result.readings.getByteCount();
+      }
+    }
+
+    private @Nullable HistoryReference packSource(Source source) {
+      ExportBudget budget = departing.getBudget();
+      long series = source.complete().parts.getLast().series();
+      HistoryReference result = packRows(source, source.preferred(), budget.getShareBytes());
+      if (result == null) {
+        result = packRows(source, source.required(), budget.getAvailableBytes(series));
+      }
+      if (result == null) {
+        return waitsForStandby ? null : source.complete();
+      }
+      budget.reserveBytes(series, result.readings.getByteCount());
+      return result;
+    }
+
+    /** Returns null if the rows exceed {@code maxBytes}, where each counts as at least a byte. */
+    private @Nullable HistoryReference packRows(Source source, Selection selection, int maxBytes) {
+      long series = source.complete().parts.getLast().series();
+      Rows rows = readRows(series, selection, Math.min(maxBytes, MAX_SOURCE_ROW_COUNT));
+      MovedBatch readings = rows == null ? null : MovedBatch.create(rowPacker, rows);
+      return readings == null || readings.getByteCount() > maxBytes
+          ? null
+          : source
+              .complete()
+              .withReadings(selection.parts(), Math.max(0, selection.afterMs()), readings);
+    }
+
+    /** Returns the distinct rows; null if there are more than {@code maxCount}. */
+    private @Nullable Rows readRows(long series, Selection selection, int maxCount) {
+      Rows unsealed = new Rows();
+      index.readSeries(series, (_, _) -> true, unsealed);
+      List<RowSource> inputs = new ArrayList<>(List.of(new RowSorter(unsealed)));
+      for (Segment segment : selection.segments()) {
+        inputs.add(departing.openSeries(segment, series, selection.afterMs(), opener));
+      }
+      RowSource merged = new RowMerger(inputs);
+      Rows rows = new Rows();
+      for (Rows chunk = new Rows(); merged.readRows(chunk.clear()); ) {
+        for (int row = 0; row < chunk.getCount(); row++) {
+          if (chunk.get(row, Rows.SAVED) > selection.afterMs()
+              && (rows.getCount() == 0 || rows.compareRow(rows.getCount() - 1, chunk, row) != 0)) {
+            rows.addRows(chunk, row, row + 1);
+          }
+        }
+        if (rows.getCount() > maxCount) {
+          return null;
+        }
+      }
+      return rows;
+    }
   }
 }

@@ -24,17 +24,27 @@ final class SealLog {
   /** An arrival is dropped this many seals after the last step of its import. */
   private static final int ARRIVAL_SEAL_COUNT = 32;
 
-  /** {@code minSavedMs} covers the readings that the partition has saved itself. */
-  record Seal(long number, long id, long minSavedMs) {}
+  /** Stands for the batch numbers that disk format 4 did not record. */
+  static final long UNKNOWN_BATCH = 0;
 
-  /** {@code sealNumber} is that of the first seal after the last step of the import. */
-  private record Arrival(long series, long sealNumber, HistoryReference reference) {
-    void write(WireWriter output) {
-      reference.write(MovedSeries.writeSeries(output, series).writeVarLong(sealNumber));
+  /** {@code minSavedMs} covers the readings that the partition has saved itself. */
+  record Seal(long number, long id, long minSavedMs, long lastBatch) {}
+
+  /**
+   * The batches from {@code firstBatch} on have the readings that came with a source, and those
+   * that it has saved here. The parts of {@code reference} have all its others.
+   *
+   * @param sealNumber that of the first seal after the last step of the import
+   */
+  record Arrival(long series, long sealNumber, long firstBatch, HistoryReference reference) {
+    private void write(WireWriter output) {
+      reference
+          .write(MovedSeries.writeSeries(output, series).writeVarLong(sealNumber))
+          .writeVarLong(firstBatch);
     }
   }
 
-  private final List<Seal> seals = new ArrayList<>(List.of(new Seal(0, INITIAL_ID, 0)));
+  private final List<Seal> seals = new ArrayList<>(List.of(new Seal(0, INITIAL_ID, 0, 0)));
 
   /** By series, in the order of their seal numbers. */
   private final SequencedMap<Long, Arrival> arrivals = new LinkedHashMap<>();
@@ -42,8 +52,8 @@ final class SealLog {
   /** The highest seal number of a dropped arrival. */
   private long minSealNumber;
 
-  void addSeal(long id, long minSavedMs) {
-    seals.add(new Seal(getNextNumber(), id, minSavedMs));
+  void addSeal(long id, long minSavedMs, long lastBatch) {
+    seals.add(new Seal(getNextNumber(), id, minSavedMs, lastBatch));
     if (seals.size() > MAX_SEAL_COUNT) {
       seals.removeFirst();
     }
@@ -57,13 +67,19 @@ final class SealLog {
     return seals.getLast().number() + 1;
   }
 
-  void addArrival(long series, HistoryReference reference) {
-    arrivals.putLast(series, new Arrival(series, getNextNumber(), reference.withoutReadings()));
+  void addArrival(long series, long firstBatch, HistoryReference reference) {
+    arrivals.putLast(
+        series, new Arrival(series, getNextNumber(), firstBatch, reference.withoutReadings()));
   }
 
+  /** Records that no seal so far covers all readings that {@code series} has imported. */
   void recordImportStep(long series) {
     Arrival arrival = arrivals.get(series);
-    addArrival(series, arrival == null ? HistoryReference.EMPTY : arrival.reference());
+    if (arrival == null) {
+      addArrival(series, UNKNOWN_BATCH, HistoryReference.EMPTY);
+    } else {
+      addArrival(series, arrival.firstBatch(), arrival.reference());
+    }
   }
 
   boolean hasArrival(long series) {
@@ -86,10 +102,10 @@ final class SealLog {
     return seals.getFirst();
   }
 
-  /** Returns the reference with which {@code series} arrived; null if {@code seal} covers that. */
-  @Nullable HistoryReference findLaterArrival(long series, Seal seal) {
+  /** Returns null if {@code seal} covers the arrival of {@code series} and its whole import. */
+  @Nullable Arrival findLaterArrival(long series, Seal seal) {
     Arrival arrival = arrivals.get(series);
-    return arrival == null || arrival.sealNumber() <= seal.number() ? null : arrival.reference();
+    return arrival == null || arrival.sealNumber() <= seal.number() ? null : arrival;
   }
 
   void writeSnapshot(WireWriter output) {
@@ -100,22 +116,34 @@ final class SealLog {
                 writer
                     .writeVarLong(seal.number())
                     .writeLong(seal.id())
-                    .writeVarLong(seal.minSavedMs()))
+                    .writeVarLong(seal.minSavedMs())
+                    .writeVarLong(seal.lastBatch()))
         .writeVarLong(minSealNumber)
         .writeVarLong(arrivals.size());
     List<Arrival> copies = List.copyOf(arrivals.values());
     output.writeLater(writer -> copies.forEach(arrival -> arrival.write(writer)));
   }
 
-  void restoreSnapshot(WireReader input) {
+  void restoreSnapshot(WireReader input, int formatVersion) {
     seals.clear();
     seals.addAll(
-        input.readList(
-            reader -> new Seal(reader.readVarLong(), reader.readLong(), reader.readVarLong())));
+        input.readList(reader ->
+            new Seal(
+                reader.readVarLong(),
+                reader.readLong(),
+                reader.readVarLong(),
+                readBatch(reader, formatVersion))));
     minSealNumber = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       long series = MovedSeries.readSeries(input);
-      arrivals.put(series, new Arrival(series, input.readVarLong(), HistoryReference.read(input)));
+      long sealNumber = input.readVarLong();
+      HistoryReference reference = HistoryReference.read(input);
+      arrivals.put(
+          series, new Arrival(series, sealNumber, readBatch(input, formatVersion), reference));
     }
+  }
+
+  private static long readBatch(WireReader input, int formatVersion) {
+    return formatVersion >= 5 ? input.readVarLong() : UNKNOWN_BATCH;
   }
 }

@@ -122,11 +122,16 @@ final class StandbyHolder {
     if (stored.findIntactCopy() != null && createReport().lagMs() <= maxLagMs) {
       return true;
     }
+    refreshCopy();
+    return false;
+  }
+
+  /** Implements {@link StandbyReport#REFRESH_METHOD}. */
+  void refreshCopy() {
     if (!checking && !isCopying()) {
       ownerCopier.expireInterval();
       timer.scheduleBy(loop.getNowNs());
     }
-    return false;
   }
 
   /** Implements {@link StandbyService#OFFER_METHOD}. */

@@ -104,6 +104,15 @@ public final class StandbyService {
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
     server.register(PREPARE_METHOD, Role.ADMIN, this::handlePrepare);
     server.register(OFFER_METHOD, Role.NODE, this::handleOffer);
+    server.register(StandbyReport.REFRESH_METHOD, Role.NODE, this::handleRefresh);
+  }
+
+  private void handleRefresh(WireReader request, ControlCallback reply) {
+    StandbyHolder holder = holdersBySite.get(request.readVarInt());
+    if (holder != null) {
+      holder.refreshCopy();
+    }
+    reply.onSuccess(new WireWriter(0));
   }
 
   private void handleOffer(WireReader request, ControlCallback reply) {

@@ -10,6 +10,7 @@ import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.topology.client.ArchiveClient;
 import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.engine.topology.commit.ChangeSteps;
+import io.tieline.engine.topology.commit.StateExporter;
 import io.tieline.engine.topology.planning.ClusterTopology;
 import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.engine.topology.planning.TopologyPlanner;
@@ -236,7 +237,9 @@ public final class TopologyEditor {
                 ChangeSteps.waitForAll(
                     AdminClient.runForEach(
                         List.copyOf(plan.edits().values()),
-                        edit -> stageEdit(preparer, change, edit)),
+                        edit ->
+                            stageEdit(preparer, change, edit)
+                                .thenCompose(staged -> checkExport(preparer, plan, change, edit))),
                     new ArchiveClient(preparer.getAdmin())
                         .writeEdits(
                             plan.isEmpty() ? List.of() : plan.base().listReachableSites(),
@@ -317,6 +320,21 @@ public final class TopologyEditor {
         // Of two changes that read the same statuses, only one gets past the first partition.
         .thenCompose(ignored -> lock.apply(ids.getFirst()))
         .thenCompose(ignored -> AdminClient.runForEach(ids, lock));
+  }
+
+  /** After the commit, an export that waits for its standby would keep its sources frozen. */
+  private static CompletableFuture<Boolean> checkExport(
+      PartitionClient preparer, TopologyPlan plan, ChangeStatus change, PartitionEdit edit) {
+    if (edit.recovery() != null || edit.selectActors(edit.departures(), true).isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    long originCount =
+        plan.edits().values().stream().filter(other -> !other.departures().isEmpty()).count();
+    return preparer.callOwner(
+        edit.partitionId(),
+        StateExporter.CHECK_METHOD,
+        change.withPhase(Phase.PREPARED).write(new WireWriter()).writeVarLong(originCount),
+        reply -> true);
   }
 
   private static CompletableFuture<Boolean> stageEdit(

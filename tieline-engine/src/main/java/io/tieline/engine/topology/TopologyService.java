@@ -140,6 +140,7 @@ public final class TopologyService {
             (partitionId, state, request) ->
                 exporter.exportChunk(partitionId, state, request, arrivalNs));
     registerWaitingMethod(server, StateExporter.PREFETCH_METHOD, _ -> exporter::prefetchReadings);
+    registerWaitingMethod(server, StateExporter.CHECK_METHOD, _ -> exporter::checkExport);
     registerMethod(
         server,
         TopologyMethods.PROGRESS_METHOD,

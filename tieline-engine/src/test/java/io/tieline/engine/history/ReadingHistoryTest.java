@@ -66,7 +66,7 @@ class ReadingHistoryTest {
     recordBatch(original, 3, EventResult.EXPIRED);
     original.startIncarnation(40);
     ReadingHistory restored = new ReadingHistory();
-    restored.restoreSnapshot(new WireReader(encodeSnapshot(original)));
+    restored.restoreSnapshot(new WireReader(encodeSnapshot(original)), 5);
 
     for (ReadingHistory history : List.of(original, restored)) {
       assertThat(history.getLastBatch()).isEqualTo(2);

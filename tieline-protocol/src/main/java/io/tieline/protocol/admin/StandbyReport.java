@@ -37,6 +37,9 @@ public record StandbyReport(
   /** The same, after a check of every file. */
   public static final String VERIFY_METHOD = "standby.verify";
 
+  /** Makes a holder's next copy due now. Request: a site index. Reply: empty. */
+  public static final String REFRESH_METHOD = "standby.refresh";
+
   /** Asks {@code nodes} once, and returns the reports of those that answer. */
   public static CompletableFuture<List<StandbyReport>> collectReports(
       AdminClient admin, List<NodeInfo> nodes, SiteMap site) {

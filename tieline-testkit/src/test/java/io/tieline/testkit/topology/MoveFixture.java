@@ -3,8 +3,10 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
@@ -29,10 +31,14 @@ final class MoveFixture {
   private final ReadingLedger fixedMeterLedger;
 
   MoveFixture(int movingMeterCount) {
+    this(movingMeterCount, SimulatedCluster.SMALL_PARTITIONS);
+  }
+
+  MoveFixture(int movingMeterCount, PlacementLimits limits) {
     List.of("a", "b", "c").forEach(site -> cluster.addNodes(site, 3));
     cluster.getNetwork().setBaseConditions(PathConditions.LOCAL, PathConditions.withDelay(20 * MS));
     grid = new MovingGrid(cluster, movingMeterCount);
-    cluster.initialize(grid.buildGraph(), Map.of(), definition -> definition);
+    cluster.initialize(grid.buildGraph(), Map.of(), definition -> definition.withLimits(limits));
     ledger = new ReadingLedger(cluster, "c");
     fixedMeterLedger = new ReadingLedger(cluster, "c");
     sendFixedReadings();
@@ -49,6 +55,16 @@ final class MoveFixture {
 
   void moveMeters(int transformer) {
     grid.moveMeters(grid.listMovingMeterIds(), transformer);
+  }
+
+  /** Destroys the site first. */
+  void takeOverSite(String site) {
+    List<SimulatedNode> nodes = cluster.listNodes(site);
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.forEach(SimulatedNode::markRemoved);
+    cluster.waitForResult(
+        new SiteTakeover(cluster.createAdminClient("c"), cluster.getNewestMap("c"), site, null)
+            .takeOverSite());
   }
 
   int locateMeter(String meterId) {

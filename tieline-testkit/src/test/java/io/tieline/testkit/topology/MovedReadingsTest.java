@@ -10,7 +10,6 @@ import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.testkit.runtime.SimulatedWorld;
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,23 +77,6 @@ final class MovedReadingsTest {
     fixture.destroySite("a");
     takeOverFromBackup("a", backup);
     checkLossIsLimitedTo(backup.getCompleteUnixMs());
-  }
-
-  /** The limit on the readings that move with the states is lowered to 1 s of one meter. */
-  @Test
-  void aMoveThatExceedsItsLimitLosesOnlyWhatTheStandbyLacks() {
-    fixture.world.replaceConstant(4_000_000, 1);
-    fixture.world.runFor(20_000 * MS);
-    List<SimulatedNode> holders = fixture.cluster.listNodes("b");
-    holders.forEach(node -> node.getDisk().corruptWrites(name -> name.startsWith("checkpoint-")));
-    fixture.world.runFor(80_000 * MS);
-    moveMeterUntil(Phase.ACTIVATED);
-
-    fixture.destroySite("a");
-    holders.forEach(node -> node.getDisk().corruptWrites(name -> false));
-    fixture.world.runFor(35_000 * MS);
-    checkLossIsLimitedTo(
-        fixture.cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs());
   }
 
   /** The second move has more meters, and so includes a shorter period than the first. */

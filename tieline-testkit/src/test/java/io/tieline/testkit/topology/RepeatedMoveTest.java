@@ -69,6 +69,23 @@ final class RepeatedMoveTest {
     ledger.checkMeters(30_000);
   }
 
+  @Test
+  void aSecondMoveKeepsAReadingThatWasSavedBeforeTheFirstSitesTime() {
+    grid.stepSiteClock("a", 8_000);
+    ledger.sendCurrentReading("M0");
+    fixture.runForSeconds(60);
+    grid.limitImportSteps(0);
+    fixture.moveMeters(2);
+    ledger.sendCurrentReading("M0");
+    fixture.runForSeconds(40);
+    grid.resumeImports();
+    fixture.runForSeconds(18);
+
+    fixture.moveMeters(0);
+
+    ledger.checkMeters(Long.MAX_VALUE);
+  }
+
   private void waitForExpiry() {
     ReadingHistory history = fixture.getHistory(fixture.locateMeter("M0"));
     long formerMs = history.getCatalog().expiredBeforeMs();

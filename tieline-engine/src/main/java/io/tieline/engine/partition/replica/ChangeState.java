@@ -1,6 +1,7 @@
 package io.tieline.engine.partition.replica;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
@@ -138,6 +139,19 @@ public final class ChangeState {
     return getEdit().departures().stream()
         .filter(move -> move.peerId() != Move.REMOVED && graph.isSource(move.address()))
         .mapToInt(move -> graph.findHandle(move.address()));
+  }
+
+  /** Returns where the readings of the sources are that the prepared edit moves to other sites. */
+  public List<HistoryReference> listSiteLeavingReferences(ActorGraph graph) {
+    return getEdit().selectActors(getEdit().departures(), true).stream()
+        .filter(graph::isSource)
+        .map(actor -> ExportedStates.findReference(graph, getEdit().partitionId(), actor))
+        .toList();
+  }
+
+  /** Returns whether the prepared edit belongs to a reconciliation. */
+  public boolean isRecovering() {
+    return edit != null && edit.recovery() != null;
   }
 
   public boolean isEditInPlace() {

@@ -414,7 +414,7 @@ public final class SourceTable {
     identities.restoreSnapshot(count, input);
     ids.restoreSnapshot(input, formatVersion, replaced.ids);
     legacy.restoreSnapshot(input);
-    history.restoreSnapshot(input);
+    history.restoreSnapshot(input, formatVersion);
     additions.restoreSnapshot(input, count);
     recording.restoreSnapshot(input);
     sweep.restoreSnapshot(input);

@@ -62,28 +62,37 @@ public final class ChangeSteps {
   }
 
   CompletableFuture<?> prefetchReadings(List<Transfer> transfers) {
-    WireWriter request = change.withPhase(Phase.PREPARED).write(new WireWriter());
+    List<Integer> originIds = listOriginIds(transfers);
+    WireWriter request =
+        change.withPhase(Phase.PREPARED).write(new WireWriter()).writeVarLong(originIds.size());
     return AdminClient.runForEach(
-        transfers.stream().map(Transfer::originId).distinct().toList(),
+        originIds,
         id -> partitions.callOwner(id, StateExporter.PREFETCH_METHOD, request, reply -> true));
   }
 
   CompletableFuture<?> transferStates(List<Transfer> transfers) {
-    return AdminClient.runForEach(transfers, transfer -> transferChunks(transfer, 0));
+    int originCount = listOriginIds(transfers).size();
+    return AdminClient.runForEach(transfers, transfer -> transferChunks(transfer, 0, originCount));
+  }
+
+  private static List<Integer> listOriginIds(List<Transfer> transfers) {
+    return transfers.stream().map(Transfer::originId).distinct().toList();
   }
 
   CompletableFuture<SiteMap> updateSite(int siteIndex, UnaryOperator<SiteMap> update) {
     return admin.updateKnownSite(maps.get().getSites().get(siteIndex), update);
   }
 
-  private CompletableFuture<Boolean> transferChunks(Transfer transfer, int position) {
+  private CompletableFuture<Boolean> transferChunks(
+      Transfer transfer, int position, int originCount) {
     ChangeStatus frozen =
         change.withPhase(transfer.crossesSites() ? Phase.FROZEN : Phase.DELEGATED);
     WireWriter request =
         frozen
             .write(new WireWriter())
             .writeVarLong(transfer.destinationId())
-            .writeVarLong(position);
+            .writeVarLong(position)
+            .writeVarLong(originCount);
     // Each attempt exports again, because the states hold ages.
     return admin
         .retryStep(
@@ -116,7 +125,9 @@ public final class ChangeSteps {
                               (next, sent) -> next));
             })
         .thenCompose(next ->
-            next < 0 ? CompletableFuture.completedFuture(true) : transferChunks(transfer, next));
+            next < 0
+                ? CompletableFuture.completedFuture(true)
+                : transferChunks(transfer, next, originCount));
   }
 
   private record ExportChunk(

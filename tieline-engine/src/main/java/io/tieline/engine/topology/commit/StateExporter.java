@@ -1,15 +1,21 @@
 package io.tieline.engine.topology.commit;
 
 import io.tieline.engine.history.DepartingReadings;
+import io.tieline.engine.history.ExportTiming;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.owner.TransitAge;
+import io.tieline.engine.partition.replica.ChangeState;
 import io.tieline.engine.partition.replica.ExportedStates;
 import io.tieline.engine.partition.replica.PartitionState;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -21,27 +27,47 @@ import java.util.concurrent.CompletableFuture;
 
 /** Exports the departing actors of this node's partitions, with their recent readings. */
 public final class StateExporter {
-  /** Request: a partition id, the change. Empty reply, once its recent readings are in memory. */
+  /**
+   * Request: a partition id, the change, its number of origins. Empty reply, once the recent
+   * readings are in memory.
+   */
   public static final String PREFETCH_METHOD = "topology.prefetch";
 
   /**
-   * Request: a partition id, the change, a destination, a position. Reply: next position, states.
+   * Request: a partition id, the change, a destination, a position, the number of origins. Reply:
+   * next position, states.
    */
   public static final String EXPORT_METHOD = "topology.export";
 
+  /**
+   * Request: a partition id, the prepared change, its number of origins. Empty reply, unless the
+   * export to other sites would have to wait for a standby that is far behind.
+   */
+  public static final String CHECK_METHOD = "topology.check-export";
+
+  /** A standby with a longer lag is unreachable, failing, or copies rarely. */
+  private static final long MAX_REGULAR_LAG_MS = 30_000;
+
+  private static final int CHECKED_SOURCE_COUNT = 4_096;
+
   private record Departures(ChangeStatus change, DepartingReadings readings) {}
+
+  private record Trial(ChangeStatus change, CompletableFuture<WireWriter> reply) {}
 
   private record Request(
       int partitionId,
       PartitionState state,
       ChangeStatus change,
       int destinationId,
-      int position) {}
+      int position,
+      int originCount) {}
 
   private final EventLoop loop;
   private final PartitionHost host;
   private final StandbyLagMonitor standbyLags;
   private final Map<Integer, Departures> departuresByPartition = new HashMap<>();
+
+  private final Map<Integer, Trial> lastTrialsByPartition = new HashMap<>();
 
   public StateExporter(EventLoop loop, PartitionHost host, StandbyLagMonitor standbyLags) {
     this.loop = loop;
@@ -70,7 +96,8 @@ public final class StateExporter {
       int partitionId, PartitionState state, WireReader input) {
     ChangeStatus change = ChangeStatus.read(input);
     return (isExporting(state, change)
-            ? getHistory(partitionId).prefetchReadings(getReadings(partitionId, state, change))
+            ? getHistory(partitionId)
+                .prefetchReadings(getReadings(partitionId, state, change, input.readVarInt()))
             : CompletableFuture.completedFuture(true))
         .thenApply(ignored -> new WireWriter(0));
   }
@@ -80,16 +107,109 @@ public final class StateExporter {
       int partitionId, PartitionState state, WireReader input, long arrivalNs) {
     Request request =
         new Request(
-            partitionId, state, ChangeStatus.read(input), input.readVarInt(), input.readVarInt());
+            partitionId,
+            state,
+            ChangeStatus.read(input),
+            input.readVarInt(),
+            input.readVarInt(),
+            input.readVarInt());
     List<HistoryReference> references = openExport(request).listReferences(request.position());
     return (references.isEmpty()
             ? CompletableFuture.completedFuture(references)
-            : getHistory(partitionId)
-                .includeRecentReadings(
-                    references,
-                    standbyLags.getMaxLagMs(partitionId),
-                    getReadings(partitionId, state, request.change())))
+            : includeRecentReadings(
+                partitionId,
+                references,
+                new ExportTiming(standbyLags.getMaxLagMs(partitionId), true, mayWait(request)),
+                getReadings(partitionId, state, request.change(), request.originCount())))
         .thenApply(histories -> writeReply(request, histories, arrivalNs));
+  }
+
+  /**
+   * A standby copies both partitions of a move within its site in one round, so that move does not
+   * depend on the lag before it. No standby copies a recovered partition before its changes are
+   * finished.
+   */
+  private boolean mayWait(Request request) {
+    ChangeState change = request.state().getChange();
+    return !change.isRecovering()
+        && change.getVerification() == Verification.VERIFIED
+        && (new Transfer(request.partitionId(), request.destinationId()).crossesSites()
+            || standbyLags.getMaxLagMs(request.partitionId()) <= MAX_REGULAR_LAG_MS);
+  }
+
+  /** Implements {@link #CHECK_METHOD}, with a trial of the export. */
+  public CompletableFuture<WireWriter> checkExport(
+      int partitionId, PartitionState state, WireReader input) {
+    ChangeStatus change = ChangeStatus.read(input);
+    if (standbyLags.getMaxLagMs(partitionId) <= MAX_REGULAR_LAG_MS || !isExporting(state, change)) {
+      return CompletableFuture.completedFuture(new WireWriter(0));
+    }
+    standbyLags.requestCopy(partitionId);
+    Trial trial = lastTrialsByPartition.get(partitionId);
+    if (trial == null || !trial.change().isSameChange(change)) {
+      trial = new Trial(change, runTrial(partitionId, state, input.readVarInt()));
+      lastTrialsByPartition.put(partitionId, trial);
+    }
+    return trial.reply();
+  }
+
+  private CompletableFuture<WireWriter> runTrial(
+      int partitionId, PartitionState state, int originCount) {
+    List<HistoryReference> references =
+        state.getChange().listSiteLeavingReferences(Objects.requireNonNull(state.getGraph()));
+    return tryExport(
+            partitionId,
+            references,
+            standbyLags.getMaxLagMs(partitionId),
+            createReadings(partitionId, state, originCount))
+        .handle((ignored, failure) -> {
+          if (failure != null) {
+            throw new AdminException(
+                "cannot move "
+                    + references.size()
+                    + " sources from partition "
+                    + partitionId
+                    + " to another site while its standby is over "
+                    + MAX_REGULAR_LAG_MS / 1_000
+                    + " s behind: "
+                    + AdminClient.unwrapFailure(failure).getMessage()
+                    + ". Nothing has changed; restore the standby, or move fewer at a time");
+          }
+          return new WireWriter(0);
+        });
+  }
+
+  private CompletableFuture<Boolean> tryExport(
+      int partitionId, List<HistoryReference> references, long lagMs, DepartingReadings readings) {
+    if (references.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return includeRecentReadings(
+            partitionId,
+            references.subList(0, Math.min(references.size(), CHECKED_SOURCE_COUNT)),
+            new ExportTiming(lagMs, false, true),
+            readings)
+        .thenCompose(exported ->
+            tryExport(
+                partitionId,
+                references.subList(exported.size(), references.size()),
+                lagMs,
+                readings));
+  }
+
+  /** The caller repeats a failed export, which needs fewer readings after the standby's copy. */
+  private CompletableFuture<List<HistoryReference>> includeRecentReadings(
+      int partitionId,
+      List<HistoryReference> references,
+      ExportTiming timing,
+      DepartingReadings readings) {
+    return getHistory(partitionId)
+        .includeRecentReadings(references, timing, readings)
+        .whenComplete((histories, failure) -> {
+          if (failure != null) {
+            standbyLags.requestCopy(partitionId);
+          }
+        });
   }
 
   private PartitionHistory getHistory(int partitionId) {
@@ -97,21 +217,21 @@ public final class StateExporter {
   }
 
   private DepartingReadings getReadings(
-      int partitionId, PartitionState state, ChangeStatus change) {
+      int partitionId, PartitionState state, ChangeStatus change, int originCount) {
     releaseReadings();
     return departuresByPartition
         .computeIfAbsent(
             partitionId,
-            _ ->
-                new Departures(
-                    change,
-                    getHistory(partitionId)
-                        .createDepartingReadings(
-                            state
-                                .getChange()
-                                .listMovingHandles(Objects.requireNonNull(state.getGraph())),
-                            standbyLags.getMaxLagMs(partitionId))))
+            _ -> new Departures(change, createReadings(partitionId, state, originCount)))
         .readings();
+  }
+
+  private DepartingReadings createReadings(int partitionId, PartitionState state, int originCount) {
+    return getHistory(partitionId)
+        .createDepartingReadings(
+            state.getChange().listMovingHandles(Objects.requireNonNull(state.getGraph())),
+            standbyLags.getMaxLagMs(partitionId),
+            originCount);
   }
 
   private ExportedStates openExport(Request request) {

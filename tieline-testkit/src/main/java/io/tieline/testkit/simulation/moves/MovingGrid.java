@@ -123,13 +123,14 @@ public final class MovingGrid {
   }
 
   public void setRetentionMs(long retentionMs) {
+    changeSettings(Map.of("retention_ms", Long.toString(retentionMs)));
+  }
+
+  public void changeSettings(Map<String, String> settings) {
     ClusterMap map = cluster.getNewestMap(sites.getFirst());
     cluster.waitForResult(
         cluster
             .createAdminClient(sites.getFirst())
-            .changeSettings(
-                map,
-                map.getSites().getFirst(),
-                Map.of("retention_ms", Long.toString(retentionMs))));
+            .changeSettings(map, map.getSites().getFirst(), settings));
   }
 }
