@@ -25,6 +25,15 @@ public non-sealed interface SourceType extends ActorType {
   }
 
   /**
+   * Returns whether {@code field} of the source's row may be a device's code for "no data",
+   * although it {@linkplain #isPlausible can be a measurement}. Rules then count the source only
+   * against a command: for a {@link CarriedField} those that depend on it, and otherwise all.
+   */
+  default boolean mayBeNoDataCode(int field, Row row, Row viewParameters) {
+    return false;
+  }
+
+  /**
    * Applies the source's newest event: by generation, then by sequence, and between a counter and a
    * timestamp that serves as the sequence, by time. A later {@code measured_ms} or a restart
    * overrides that order.

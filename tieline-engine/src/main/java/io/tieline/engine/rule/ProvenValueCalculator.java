@@ -37,6 +37,7 @@ final class ProvenValueCalculator {
       long version,
       Status status,
       boolean unproven,
+      boolean ambiguous,
       long weight,
       long value,
       boolean reported,
@@ -125,6 +126,7 @@ final class ProvenValueCalculator {
         graph.getSources().getVersion(handle),
         assessor.status,
         assessor.unproven,
+        assessor.ambiguous,
         assessor.weight,
         value,
         request.effectAgeMs() >= assessor.valueAgeMs,
@@ -199,6 +201,7 @@ final class ProvenValueCalculator {
     for (Term term : view.terms) {
       proven.sourceCount++;
       proven.unprovenCount += term.unproven ? 1 : 0;
+      proven.hasAmbiguousValues |= term.ambiguous;
       switch (term.status) {
         case PROVEN -> {}
         case HELD -> proven.heldCount++;

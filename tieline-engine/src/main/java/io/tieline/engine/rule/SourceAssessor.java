@@ -19,7 +19,8 @@ final class SourceAssessor {
     PROVEN,
     HELD,
     /**
-     * Live, but unproven, with an expired {@link CarriedField}, or possibly without later events.
+     * Live, but unproven, ambiguous, with an expired {@link CarriedField}, or possibly without
+     * later events.
      */
     OLD,
     /** A known zero that may have ended, although its source's next event is not yet due. */
@@ -37,6 +38,9 @@ final class SourceAssessor {
    * keeps it live beyond that limit.
    */
   boolean unproven;
+
+  /** Whether the source is live, and has a value that may be a code for "no data". */
+  boolean ambiguous;
 
   /** The time since a report interval has kept the source live but unproven; otherwise negative. */
   long outdatedAgeMs;
@@ -58,6 +62,8 @@ final class SourceAssessor {
 
   private final ActorGraph graph;
   private final ScanRequest request;
+  private final Row viewParameters = this::getParameter;
+  private int view;
 
   SourceAssessor(PartitionOwner owner, ScanRequest request) {
     graph = owner.getGraph();
@@ -104,7 +110,9 @@ final class SourceAssessor {
     boolean old = knownZero && mayHaveLostEvents(handle, nowMs);
     if (request.scope() != ScanRequest.Scope.COUNTS) {
       weight = weigher.computeWeight(type, row, sources.isSilent(handle));
-      old |= assessCarriedFields(type, weigher);
+      view = sources.getView(handle);
+      ambiguous = !held && hasNoDataCode(type, weigher);
+      old |= assessCarriedFields(type, weigher) || ambiguous;
     }
     long lagMs = Math.min(sources.getClockLagMs(handle), request.condition().maxClockLagMs());
     valueAgeMs =
@@ -122,6 +130,29 @@ final class SourceAssessor {
     } else {
       status = knownZero && mayReportAgain(handle, nowMs) ? Status.UNVERIFIED : Status.PROVEN;
     }
+  }
+
+  private long getParameter(int parameter) {
+    return graph.getViews().getParameter(view, parameter);
+  }
+
+  private boolean hasNoDataCode(SourceType type, SourceWeigher weigher) {
+    for (int field = type.getSchema().fields().size() - 1; field >= 0; field--) {
+      if (type.mayBeNoDataCode(field, fields, viewParameters)
+          && mayDependOn(field, type, weigher)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayDependOn(int field, SourceType type, SourceWeigher weigher) {
+    for (CarriedField carried : type.getCarriedFields()) {
+      if (carried.field() == field) {
+        return weigher.dependsOnField(type, row, carried);
+      }
+    }
+    return true;
   }
 
   /**

@@ -102,6 +102,15 @@ final class MeterType implements SourceType {
   }
 
   @Override
+  public boolean mayBeNoDataCode(int field, Row row, Row viewParameters) {
+    return switch (field) {
+      case POWER_W -> limits.isAmbiguousPower(row.get(POWER_W), viewParameters);
+      case VOLTAGE_MV -> limits.isAmbiguousVoltage(row.get(VOLTAGE_MV));
+      default -> false;
+    };
+  }
+
+  @Override
   public void applyEvent(Event event, MutableRow row) {
     long previousTimestampMs = row.get(TIMESTAMP_MS);
     row.set(SEQUENCE, event.getSequence());

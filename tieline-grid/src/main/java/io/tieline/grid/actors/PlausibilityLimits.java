@@ -2,6 +2,7 @@ package io.tieline.grid.actors;
 
 import static io.tieline.api.ActorSchema.NULL;
 
+import io.tieline.api.Row;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -10,12 +11,16 @@ import java.util.stream.LongStream;
  * Tells measurements from the values that devices send when they have none: the ends of a
  * register's range, or all nines, times a gateway's decimal scale. A real value can equal such a
  * code, so a code is rejected only where it is also far from what the meter can measure. So is an
- * export whose register was read as unsigned.
+ * export whose register was read as unsigned. One that is accepted stays <em>ambiguous</em>, and
+ * justifies no command.
  *
  * @param maxRatingFactor the multiple of the transformer's rating that no meter's power can reach;
  *     0 accepts every value
  */
 record PlausibilityLimits(long maxRatingFactor) {
+  /** The lowest unscaled code. Its fractions are ordinary loads of a house. */
+  private static final long MIN_AMBIGUOUS_VALUE = 32_766;
+
   /** A lower power is never rejected. */
   private static final long MIN_POWER_CODE_W = 999_999;
 
@@ -26,6 +31,9 @@ record PlausibilityLimits(long maxRatingFactor) {
 
   /** Up to this multiple of the rating, a power that equals a code counts as an overload. */
   private static final long CODE_RATING_FACTOR = 10;
+
+  /** Higher codes include ordinary voltages, such as 214,748 mV. */
+  private static final long MAX_AMBIGUOUS_VOLTAGE_MV = 99_999;
 
   /** 0x7FFE hundredths of a volt. */
   private static final long MIN_VOLTAGE_CODE_MV = 327_660;
@@ -67,6 +75,26 @@ record PlausibilityLimits(long maxRatingFactor) {
     return isCode(magnitudeW)
         ? factor <= CODE_RATING_FACTOR
         : magnitudeW <= MIN_IMPOSSIBLE_POWER_W || factor <= maxRatingFactor;
+  }
+
+  /**
+   * A real load stays within the range of unsigned exports for longer than at one code, so that
+   * range counts only above the transformer's whole rating.
+   */
+  boolean isAmbiguousPower(long powerW, Row viewParameters) {
+    if (maxRatingFactor == 0 || powerW == NULL || Math.abs(powerW) < MIN_AMBIGUOUS_VALUE) {
+      return false;
+    }
+    long ratingVa = viewParameters.get(TransformerType.RATING_VA);
+    return isCode(Math.abs(powerW))
+        || (ratingVa > 0 && powerW > ratingVa && isUnsignedExport(powerW));
+  }
+
+  boolean isAmbiguousVoltage(long voltageMv) {
+    return maxRatingFactor > 0
+        && voltageMv >= MIN_AMBIGUOUS_VALUE
+        && voltageMv <= MAX_AMBIGUOUS_VOLTAGE_MV
+        && isCode(voltageMv);
   }
 
   boolean acceptsVoltage(long voltageMv, long previousMv) {

@@ -33,6 +33,9 @@ public final class ProvenValue {
   /** Whether any live source has an old value, whatever its weight. */
   public boolean hasOldValues;
 
+  /** Whether one of those may be a code for "no data". */
+  public boolean hasAmbiguousValues;
+
   /** Whether the condition depends on a carried value. Only the scanning partition states it. */
   public boolean hasCarriedValues;
 
@@ -65,7 +68,11 @@ public final class ProvenValue {
   void write(WireWriter output) {
     output.writeVarLong(aggregation.ordinal()).writeSignedVarLong(value).writeBoolean(decomposable);
     output.writeVarLong(sourceCount).writeVarLong(heldCount).writeVarLong(unprovenCount);
-    output.writeVarLong(oldCount).writeVarLong(oldWeight).writeBoolean(hasOldValues);
+    output
+        .writeVarLong(oldCount)
+        .writeVarLong(oldWeight)
+        .writeBoolean(hasOldValues)
+        .writeBoolean(hasAmbiguousValues);
     output.writeVarLong(unverifiedCount).writeVarLong(unverifiedWeight).writeVarLong(maxReportMs);
   }
 
@@ -79,6 +86,7 @@ public final class ProvenValue {
     oldCount += input.readVarLong();
     oldWeight = FrozenValues.addWeights(oldWeight, input.readVarLong());
     hasOldValues |= input.readBoolean();
+    hasAmbiguousValues |= input.readBoolean();
     unverifiedCount += input.readVarLong();
     unverifiedWeight = FrozenValues.addWeights(unverifiedWeight, input.readVarLong());
     maxReportMs = Math.max(maxReportMs, input.readVarLong());

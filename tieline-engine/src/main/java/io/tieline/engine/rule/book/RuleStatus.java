@@ -53,6 +53,8 @@ public record RuleStatus(
     DEPENDS_ON_OLD,
     /** It needs sources whose clock lag exceeds {@link Rule#maxClockLagMs}. */
     CLOCK_LAG,
+    /** It needs a value that may be a device's code for "no data". */
+    NO_DATA_CODE,
     /** The restore condition fails with the load that the shed may have disconnected. */
     DEPENDS_ON_SHED,
     /** The rule was disarmed or removed before its shed was restored. */

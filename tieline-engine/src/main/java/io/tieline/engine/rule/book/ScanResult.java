@@ -52,9 +52,10 @@ public record ScanResult(
     boolean hasValue = selected && request.scope() != ScanRequest.Scope.COUNTS;
     if ((proven.oldCount > 0 && computeCountMargin() < 0)
         || (hasValue && proven.oldWeight > 0 && !condition.isMetBy(value))) {
-      return proven.unprovenCount > 0 && !rule.acceptUnproven()
-          ? Reason.CLOCK_LAG
-          : Reason.DEPENDS_ON_OLD;
+      if (proven.unprovenCount > 0 && !rule.acceptUnproven()) {
+        return Reason.CLOCK_LAG;
+      }
+      return proven.hasAmbiguousValues ? Reason.NO_DATA_CODE : Reason.DEPENDS_ON_OLD;
     }
     return hasValue && computeMissingWeight() > 0 && !condition.isMetBy(computeDecisiveValue())
         ? Reason.DEPENDS_ON_SHED
