@@ -2,11 +2,13 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
+import io.tieline.engine.history.MissingHistory;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.protocol.admin.SiteCopy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,7 +17,12 @@ import picocli.CommandLine.Option;
     description =
         "Copy the state, stored readings, topology, rules and settings of the running cluster into a directory.")
 final class BackupCommand extends SessionSubcommand {
-  record Result(String directory, long completeUnixMs, long partitionCount, long sizeBytes) {}
+  record Result(
+      String directory,
+      long completeUnixMs,
+      long partitionCount,
+      long sizeBytes,
+      List<MissingHistory> missingHistory) {}
 
   @Option(
       names = "--output",
@@ -37,15 +44,33 @@ final class BackupCommand extends SessionSubcommand {
                 .mapToLong(copy -> copy.listPartitionCheckpoints().size())
                 .sum(),
             backup.copies().stream().mapToLong(SiteCopy::countBytes).sum()
-                + backup.countHistoryBytes());
+                + backup.countHistoryBytes(),
+            MissingHistory.summarizeSegments(backup.findMissingSegments()));
     output.printResult(
         result,
-        "Wrote %d partitions (%d bytes) to %s, with every event that was acknowledged before %s."
+        "Wrote %d partitions (%d bytes) to %s%s"
             .formatted(
                 result.partitionCount(),
                 result.sizeBytes(),
                 outputDirectory,
-                Instant.ofEpochMilli(result.completeUnixMs())));
-    return 0;
+                describeContent(backup, result.missingHistory())));
+    return result.missingHistory().isEmpty() ? 0 : 1;
+  }
+
+  private static String describeContent(Backup backup, List<MissingHistory> missingHistory) {
+    if (!missingHistory.isEmpty()) {
+      return ". The backup is incomplete, so keep the previous one. It lacks these rows, which no replica has:"
+          + MissingHistory.formatLines(missingHistory);
+    }
+    return ", with every event that was acknowledged before %s%s."
+        .formatted(Instant.ofEpochMilli(backup.getCompleteUnixMs()), describeLosses(backup));
+  }
+
+  /** Returns a clause about the acknowledged losses of {@code backup}; empty without any. */
+  static String describeLosses(Backup backup) {
+    return backup.acknowledgedLostIds().isEmpty()
+        ? ""
+        : ", except in %d lost segments whose loss was acknowledged"
+            .formatted(backup.acknowledgedLostIds().size());
   }
 }

@@ -1,11 +1,15 @@
 package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
+import io.tieline.engine.history.HistoryAudit;
+import io.tieline.engine.history.MissingHistory;
 import io.tieline.engine.standby.operation.HistoryWaiter;
 import io.tieline.engine.standby.operation.SiteMove;
+import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,6 +39,7 @@ final class MoveSiteCommand extends ClusterSubcommand {
   boolean withoutStandby;
 
   private long nextProgressNs = System.nanoTime();
+  private List<MissingHistory> missingHistory = List.of();
 
   @Override
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
@@ -47,7 +52,21 @@ final class MoveSiteCommand extends ClusterSubcommand {
     SiteMap site = Objects.requireNonNull(moved.findSite(siteName));
     session.runOperation(
         admin -> HistoryWaiter.waitForHistory(admin, moved, site, this::printMissingBytes));
+    missingHistory =
+        MissingHistory.summarizeSegments(
+            session.runOperation(
+                admin -> new HistoryAudit(admin, moved).findMissingSegments(List.of(site))));
+    if (!missingHistory.isEmpty()) {
+      printProgress(
+          "the site has moved, but its new nodes lack these rows, which are lost or exceed their max_history_bytes; keep the former nodes' directories:"
+              + MissingHistory.formatLines(missingHistory));
+    }
     return moved;
+  }
+
+  @Override
+  int getExitCode(ClusterStatus status) {
+    return missingHistory.isEmpty() ? 0 : 1;
   }
 
   private void printMissingBytes(long missingBytes) {

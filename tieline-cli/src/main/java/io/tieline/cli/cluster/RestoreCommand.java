@@ -2,16 +2,23 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
+import io.tieline.engine.history.HistoryAudit;
+import io.tieline.engine.history.MissingHistory;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.engine.topology.PartitionVerifier;
+import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.store.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +33,8 @@ final class RestoreCommand extends ClusterSubcommand {
   @Option(names = "--input", required = true, paramLabel = "DIRECTORY", description = "The backup.")
   Path inputDirectory;
 
+  private List<MissingHistory> missingHistory = List.of();
+
   @Override
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
     Backup backup = BackupDirectory.openBackup(inputDirectory);
@@ -38,12 +47,40 @@ final class RestoreCommand extends ClusterSubcommand {
     if (loss == null || loss.endUnixMs() < startUnixMs) {
       printProgress("an earlier command has restored this backup, so this one changed no data");
     }
+    missingHistory =
+        MissingHistory.summarizeSegments(findMissingSegments(session, map, map.getSites(), backup));
+    Instant completeTime = Instant.ofEpochMilli(backup.getCompleteUnixMs());
     printProgress(
-        "restored every event that was acknowledged before "
-            + Instant.ofEpochMilli(backup.getCompleteUnixMs())
-            + "; send the later ones again");
+        missingHistory.isEmpty()
+            ? "restored every event that was acknowledged before %s%s; send the later ones again"
+                .formatted(completeTime, BackupCommand.describeLosses(backup))
+            : "the restore is incomplete. Send the events from %s on again. The backup lacks these earlier rows, or no node has room for them:%s"
+                .formatted(completeTime, MissingHistory.formatLines(missingHistory)));
     printProgress(
         "armed rules send no command until you run 'tieline rules apply' on this cluster");
     return map;
+  }
+
+  /**
+   * Returns what {@code sites} lack after they have started from {@code backup}. A segment that the
+   * backup lacks counts even if the partition has expired it since.
+   */
+  static List<Segment> findMissingSegments(
+      AdminSession session, ClusterMap map, List<SiteMap> sites, Backup backup)
+      throws IOException, InterruptedException {
+    Map<Long, Segment> segmentsById = new TreeMap<>();
+    backup.findMissingSegments().stream()
+        .filter(segment -> sites.contains(map.getHomeSite(segment.groupId())))
+        .forEach(segment -> segmentsById.put(segment.id(), segment));
+    session
+        .runOperation(admin -> new HistoryAudit(admin, map).findMissingSegments(sites))
+        .forEach(segment -> segmentsById.put(segment.id(), segment));
+    backup.acknowledgedLostIds().forEach(segmentsById::remove);
+    return List.copyOf(segmentsById.values());
+  }
+
+  @Override
+  int getExitCode(ClusterStatus status) {
+    return missingHistory.isEmpty() ? 0 : 1;
   }
 }

@@ -2,11 +2,14 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
+import io.tieline.engine.history.HistoryAudit;
+import io.tieline.engine.history.MissingHistory;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.PartitionVerifier;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.store.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -30,7 +33,8 @@ final class TakeOverSiteCommand extends SessionSubcommand {
       String hostSite,
       boolean confirmed,
       long completeUnixMs,
-      List<String> unreachableSites) {}
+      List<String> unreachableSites,
+      List<MissingHistory> missingHistory) {}
 
   @Parameters(paramLabel = "SITE", description = "The lost site.")
   String siteName;
@@ -55,14 +59,15 @@ final class TakeOverSiteCommand extends SessionSubcommand {
           SiteTakeover takeover = new SiteTakeover(admin, map, siteName, backup);
           return confirmed ? takeover.takeOverSite() : takeover.describeTakeover();
         });
+    List<SiteMap> sites = List.of(Objects.requireNonNull(outcome.map().findSite(siteName)));
     Result result =
         new Result(
             siteName,
             outcome.hostSite(),
             confirmed || outcome.repeated(),
             outcome.completeUnixMs(),
-            outcome.unreachableSites());
-    List<SiteMap> sites = List.of(Objects.requireNonNull(outcome.map().findSite(siteName)));
+            outcome.unreachableSites(),
+            MissingHistory.summarizeSegments(findMissingSegments(session, outcome, sites, backup)));
     boolean unverified =
         confirmed
             && outcome.unreachableSites().isEmpty()
@@ -75,7 +80,27 @@ final class TakeOverSiteCommand extends SessionSubcommand {
                 : "")
             + formatResult(result)
             + (unverified ? "\nIt does not serve yet; 'cluster status' names the cause." : ""));
-    return 0;
+    // A standby's copy is the best that remains, whereas another backup may be complete.
+    return backup == null || result.missingHistory().isEmpty() ? 0 : 1;
+  }
+
+  private List<Segment> findMissingSegments(
+      AdminSession session,
+      SiteTakeover.Result outcome,
+      List<SiteMap> sites,
+      @Nullable Backup backup)
+      throws IOException, InterruptedException {
+    ClusterMap map = outcome.map();
+    if (!confirmed && !outcome.repeated()) {
+      return backup == null
+          ? List.of()
+          : backup.findMissingSegments().stream()
+              .filter(segment -> sites.contains(map.getHomeSite(segment.groupId())))
+              .toList();
+    }
+    return backup == null
+        ? session.runOperation(admin -> new HistoryAudit(admin, map).findMissingSegments(sites))
+        : RestoreCommand.findMissingSegments(session, map, sites, backup);
   }
 
   private String formatResult(Result result) {
@@ -93,6 +118,11 @@ final class TakeOverSiteCommand extends SessionSubcommand {
             + ". Later events and rule changes "
             + (result.confirmed() ? "are" : "would be")
             + " lost: send the events from before that time again, as backfill, and apply the rules again.");
+    if (!result.missingHistory().isEmpty()) {
+      lines.add(
+          "The copy also lacks these earlier rows. 'cluster salvage --data-directory' brings them from a former node:"
+              + MissingHistory.formatLines(result.missingHistory()));
+    }
     if (!result.unreachableSites().isEmpty()) {
       lines.add(
           "The sites "

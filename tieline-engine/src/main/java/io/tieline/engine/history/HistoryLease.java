@@ -61,9 +61,14 @@ public final class HistoryLease {
     timer = admin.getLoop().createTimer(this::renewLease);
   }
 
-  /** Leases only {@code segments} of a partition, from the next renewal on. */
-  public void limitLease(int partitionId, List<Segment> segments) {
-    segmentIdsByPartition.put(partitionId, segments.stream().map(Segment::id).toList());
+  /** Leases only {@code segments}, from the next renewal on. */
+  public void limitLease(List<Segment> segments) {
+    partitionIds.forEach(partitionId -> segmentIdsByPartition.put(partitionId, new ArrayList<>()));
+    for (Segment segment : segments) {
+      segmentIdsByPartition
+          .computeIfAbsent(segment.groupId(), _ -> new ArrayList<>())
+          .add(segment.id());
+    }
   }
 
   /** Sends the lease now and periodically. */

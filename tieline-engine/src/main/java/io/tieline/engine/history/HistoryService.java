@@ -131,6 +131,7 @@ public final class HistoryService {
 
   public void registerControlMethods(ControlServer server) {
     SegmentServer.registerMethods(server, files, scrubber);
+    HistoryAudit.registerMethods(server, this);
     server.register(
         SegmentReceiver.UPLOAD_METHOD, Role.ADMIN, new SegmentReceiver(loop, files)::handleUpload);
     server.register(HistoryLease.METHOD, Role.ADMIN, leases::handleRequest);

@@ -259,7 +259,8 @@ final class TriggeredFaultSimulation implements SeedRun {
         map,
         Collections.nCopies(map.getSites().size(), copy),
         cluster.waitForResult(
-            new HistoryDownloader(admin, map, storage).downloadSegments(segments)));
+            new HistoryDownloader(admin, map, storage).downloadSegments(segments)),
+        List.of());
   }
 
   /** Cuts {@code nodes} from all other nodes. Clients still reach both sides. */

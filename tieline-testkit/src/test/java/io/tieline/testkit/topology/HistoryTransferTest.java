@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.history.HistoryAudit;
 import io.tieline.engine.history.ReadingLookup.Fact;
 import io.tieline.engine.standby.StandbyService;
 import io.tieline.engine.standby.operation.Backup;
@@ -294,9 +295,15 @@ final class HistoryTransferTest {
     cluster.listNodes("b").forEach(SimulatedNode::start);
     runForSeconds(5);
 
-    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    SiteTakeover.Result result = cluster.waitForResult(fixture.startTakeover("a"));
+    assertThat(
+            cluster.waitForResult(
+                new HistoryAudit(cluster.createAdminClient("c"), result.map())
+                    .findMissingSegments(List.of(result.map().getSites().getFirst()))))
+        .isNotEmpty()
+        .allMatch(segment -> segment.groupId() == partitionId);
     runForSeconds(30);
-    return completeUnixMs;
+    return result.completeUnixMs();
   }
 
   @Test

@@ -9,17 +9,25 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
  * A backup: the map, and a copy of each of its sites. Its checkpoints are files like a standby's.
  *
- * @param segments the files of stored readings that it has. The checkpoints list others only if no
- *     node had those
+ * @param segments the segment files that it has
+ * @param acknowledgedLostIds the segments that its checkpoints list, and whose loss an operator had
+ *     acknowledged
  */
 public record Backup(
-    Storage storage, ClusterMap map, List<SiteCopy> copies, List<Segment> segments) {
+    Storage storage,
+    ClusterMap map,
+    List<SiteCopy> copies,
+    List<Segment> segments,
+    List<Long> acknowledgedLostIds) {
   /** The files of one backup. A failure throws an unchecked exception. */
   public interface Storage {
     /** Writes a file durably. */
@@ -36,12 +44,12 @@ public record Backup(
     byte[] readFile(String name);
   }
 
-  /** It is written last, so a backup that has it is complete. */
+  /** It is written last, so a backup that has it can be restored. */
   public static final String MANIFEST_NAME = "manifest";
 
   static final int CHUNK_BYTES = 512 << 10;
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /**
    * Reads the manifest and checks every file. Throws {@link IllegalArgumentException} if one is
@@ -69,7 +77,8 @@ public record Backup(
             storage,
             MapCodec.readMap(input),
             input.readList(SiteCopy::read),
-            version >= 3 ? input.readList(Segment::read) : List.of());
+            version >= 3 ? input.readList(Segment::read) : List.of(),
+            version >= 4 ? input.readList(WireReader::readLong) : List.of());
     backup.copies.forEach(
         copy -> copy.checkpoints().forEach(checkpoint -> backup.readCheckpoint(copy, checkpoint)));
     backup.segments.forEach(backup::verifySegment);
@@ -96,6 +105,32 @@ public record Backup(
     return chunk;
   }
 
+  /**
+   * Reads the checkpoints, and returns the segments that they list and the backup lacks, apart from
+   * acknowledged losses. The backup is complete only if there is none.
+   */
+  public List<Segment> findMissingSegments() {
+    Set<Long> knownIds = new HashSet<>(acknowledgedLostIds);
+    segments.forEach(segment -> knownIds.add(segment.id()));
+    return readListedSegments().stream()
+        .filter(segment -> !knownIds.contains(segment.id()))
+        .toList();
+  }
+
+  /** Returns the segments with a file that the checkpoints list. */
+  List<Segment> readListedSegments() {
+    List<Segment> listed = new ArrayList<>();
+    for (SiteCopy copy : copies) {
+      for (CheckpointInfo checkpoint : copy.listPartitionCheckpoints()) {
+        listed.addAll(
+            CheckpointClient.decodeCatalog(checkpoint, readCheckpoint(copy, checkpoint))
+                .segments());
+      }
+    }
+    listed.removeIf(segment -> segment.byteCount() == 0);
+    return listed;
+  }
+
   public long countHistoryBytes() {
     return segments.stream().mapToLong(Segment::byteCount).sum();
   }
@@ -109,7 +144,8 @@ public record Backup(
     WireWriter output =
         MapCodec.writeMap(new WireWriter().writeByte(FORMAT_VERSION), map)
             .writeList(copies, (writer, copy) -> copy.write(writer))
-            .writeList(segments, (writer, segment) -> segment.write(writer));
+            .writeList(segments, (writer, segment) -> segment.write(writer))
+            .writeList(acknowledgedLostIds, WireWriter::writeLong);
     storage.writeFile(
         MANIFEST_NAME,
         output

@@ -1,6 +1,7 @@
 package io.tieline.engine.standby.operation;
 
 import io.tieline.engine.catalog.directory.StoredSchemas;
+import io.tieline.engine.history.HistoryAudit;
 import io.tieline.engine.history.HistoryLease;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.WildcardStatus;
@@ -16,10 +17,10 @@ import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.store.Segment;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +31,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupWriter {
   private static final int NODES_PER_LANE = 3;
+  private static final int MAX_PASS_COUNT = 8;
   private static final long RETRY_DELAY_NS = 500_000_000;
 
   private final AdminClient admin;
   private final Backup.Storage storage;
   private final CheckpointClient client;
-  private final Map<Integer, List<Segment>> segmentsByPartition = new TreeMap<>();
+  private final Set<Long> writtenIds = new HashSet<>();
+  private final Set<Long> absentIds = new HashSet<>();
   private @Nullable HistoryLease lease;
   private ClusterMap map;
 
@@ -48,38 +51,92 @@ public final class BackupWriter {
 
   /**
    * Starts again after a failure or a topology change, and may then leave files that the result
-   * does not list.
+   * does not list. See {@link Backup#findMissingSegments} for whether the result is complete.
    */
   public CompletableFuture<Backup> writeBackup() {
-    return admin
-        .retryStep(
-            "copy every partition",
-            attempt ->
-                admin
-                    .waitForDuration(attempt == 0 ? 0 : RETRY_DELAY_NS)
-                    .thenCompose(
-                        ignored -> readSites().thenCombine(readRules(), (sites, rules) -> rules))
-                    .thenCompose(this::captureSites)
-                    .thenCompose(copies ->
-                        AdminClient.runForEach(
-                            map.getSites(),
-                            site -> downloadCopy(copies.get(site.getIndex()), countLanes(site)))))
-        .thenCompose(copies ->
-            StoredSchemas.restoreSchemas(admin, map, List.of())
-                .thenCompose(stored ->
-                    downloadHistory()
-                        .thenApply(segments -> {
-                          Backup backup = new Backup(storage, stored, copies, segments);
-                          backup.writeManifest();
-                          return backup;
-                        })))
+    return runPass(1)
+        .thenCompose(this::addAcknowledgedLosses)
+        .thenApply(backup -> {
+          backup.writeManifest();
+          return backup;
+        })
         .whenComplete((backup, failure) -> closeLease());
   }
 
-  private CompletableFuture<List<Segment>> downloadHistory() {
-    segmentsByPartition.forEach(Objects.requireNonNull(lease)::limitLease);
+  /**
+   * A lease ends if the command stalls, and yields to a node's limit. The rows of an absent segment
+   * may therefore be in a merged one, which only a later checkpoint lists. Each pass reuses the
+   * files of the former ones, so it is shorter.
+   */
+  private CompletableFuture<Backup> runPass(int passNumber) {
+    return copyCheckpoints()
+        .thenCompose(copies ->
+            StoredSchemas.restoreSchemas(admin, map, List.of())
+                .thenCompose(stored ->
+                    downloadHistory(new Backup(storage, stored, copies, List.of(), List.of()))))
+        .thenCompose(backup -> {
+          // A segment that is listed again after it was absent has been neither merged nor expired.
+          boolean hasNewAbsence =
+              absentIds.addAll(
+                  backup.findMissingSegments().stream()
+                      .filter(segment -> !segment.lost())
+                      .map(Segment::id)
+                      .toList());
+          return hasNewAbsence && passNumber < MAX_PASS_COUNT
+              ? runPass(passNumber + 1)
+              : CompletableFuture.completedFuture(backup);
+        });
+  }
+
+  private CompletableFuture<List<SiteCopy>> copyCheckpoints() {
+    return admin.retryStep(
+        "copy every partition",
+        attempt ->
+            admin
+                .waitForDuration(attempt == 0 ? 0 : RETRY_DELAY_NS)
+                .thenCompose(
+                    ignored -> readSites().thenCombine(readRules(), (sites, rules) -> rules))
+                .thenCompose(this::captureSites)
+                .thenCompose(copies ->
+                    AdminClient.runForEach(
+                        map.getSites(),
+                        site -> downloadCopy(copies.get(site.getIndex()), countLanes(site)))));
+  }
+
+  /** Returns {@code backup} with those of its listed segments that could be written. */
+  private CompletableFuture<Backup> downloadHistory(Backup backup) {
+    List<Segment> listed = backup.readListedSegments();
+    List<Segment> unwritten =
+        listed.stream().filter(segment -> !writtenIds.contains(segment.id())).toList();
+    Objects.requireNonNull(lease).limitLease(unwritten);
     return new HistoryDownloader(admin, map, storage)
-        .downloadSegments(segmentsByPartition.values().stream().flatMap(List::stream).toList());
+        .downloadSegments(unwritten)
+        .thenApply(written -> {
+          written.forEach(segment -> writtenIds.add(segment.id()));
+          return new Backup(
+              storage,
+              backup.map(),
+              backup.copies(),
+              listed.stream()
+                  .filter(segment -> writtenIds.contains(segment.id()))
+                  .map(segment -> segment.withLost(false))
+                  .toList(),
+              List.of());
+        });
+  }
+
+  private CompletableFuture<Backup> addAcknowledgedLosses(Backup backup) {
+    List<Segment> missing = backup.findMissingSegments();
+    return AdminClient.runForEach(
+            missing.stream().map(Segment::groupId).distinct().toList(),
+            new HistoryAudit(admin, map)::readOwnerReport)
+        .thenApply(reports ->
+            new Backup(
+                storage,
+                backup.map(),
+                backup.copies(),
+                backup.segments(),
+                reports.stream().flatMap(report -> report.acknowledgedIds().stream()).toList()));
   }
 
   private void closeLease() {
@@ -182,12 +239,8 @@ public final class BackupWriter {
                         located.getEndpoint(checkpoint),
                         checkpoint.getFileIdIn(copy.id()),
                         checkpoint)
-                    .thenAccept(bytes -> {
-                      storage.writeFile(checkpoint.getFileNameIn(copy.id()), bytes);
-                      segmentsByPartition.put(
-                          checkpoint.groupId(),
-                          CheckpointClient.decodeCatalog(checkpoint, bytes).segments());
-                    }))
+                    .thenAccept(
+                        bytes -> storage.writeFile(checkpoint.getFileNameIn(copy.id()), bytes)))
         .thenApply(ignored -> copy);
   }
 }

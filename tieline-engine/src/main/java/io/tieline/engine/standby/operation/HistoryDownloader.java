@@ -33,8 +33,7 @@ public final class HistoryDownloader {
 
   /**
    * Returns those of {@code segments} that are written. One is omitted only if every replica
-   * answers that it lacks the file, which a node's limit on history can cause. The oldest therefore
-   * go first.
+   * answers that it lacks the file, as after a merge or an expiry. The oldest therefore go first.
    */
   public CompletableFuture<List<Segment>> downloadSegments(List<Segment> segments) {
     List<Segment> written = new ArrayList<>();
