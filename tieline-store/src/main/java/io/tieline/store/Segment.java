@@ -34,7 +34,7 @@ public record Segment(
     ROWS,
     /** The ranges of the rows that retention has deleted. They do not expire. */
     DELETED_RANGES,
-    /** A stream with its own numbers and retention, which the node's limit never evicts. */
+    /** A stream with its own numbers, retention and quota. */
     EVENTS,
     /** Another such stream. */
     SAMPLES;

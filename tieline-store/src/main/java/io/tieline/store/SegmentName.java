@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The name of a segment's file. Names are ordered as their segments expire. */
+/** The name of a segment's file. Names of rows are ordered as their segments expire. */
 public record SegmentName(long maxSavedMs, int groupId, long id)
     implements Comparable<SegmentName> {
   /** Starts the name of every file of the store, also of an unfinished one. */

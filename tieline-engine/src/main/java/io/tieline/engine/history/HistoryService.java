@@ -46,7 +46,7 @@ public final class HistoryService {
    */
   static final String COPY_METHOD = "history.copy";
 
-  /** The request is a partition id. The reply is the missing bytes and the node's expiry cutoff. */
+  /** The request is a partition id. The reply is the missing bytes and a cutoff for each kind. */
   static final String STATUS_METHOD = "history.status";
 
   static final int MAX_RUNNING_READ_COUNT = 64;
@@ -76,6 +76,7 @@ public final class HistoryService {
   private final Map<Integer, PartitionHistory> histories = new TreeMap<>();
 
   private final SegmentOfferer offerer;
+  private final HistoryQuotas quotas;
 
   public HistoryService(
       EventLoop loop,
@@ -96,11 +97,19 @@ public final class HistoryService {
     leases = new HistoryLease.Table(loop);
     offerer = new SegmentOfferer(this, mapSupplier);
     files.getInventory().addRetainer(this::needsFile);
-    files.getInventory().addRetainer(leases::needsFile);
+    quotas = new HistoryQuotas(this, histories);
+    // A backup captures its partitions again if it misses a file, so a lease yields to the limit.
+    files
+        .getInventory()
+        .addRetainer(name -> leases.needsFile(name) && !files.getInventory().exceedsLimit());
   }
 
   public SegmentFiles getFiles() {
     return files;
+  }
+
+  public HistoryQuotas getQuotas() {
+    return quotas;
   }
 
   public SegmentFetcher getFetcher() {
@@ -132,6 +141,7 @@ public final class HistoryService {
   public void registerControlMethods(ControlServer server) {
     SegmentServer.registerMethods(server, files, scrubber);
     HistoryAudit.registerMethods(server, this);
+    server.register(HistoryQuotas.RETAIN_METHOD, Role.NODE, quotas::handleRetain);
     server.register(
         SegmentReceiver.UPLOAD_METHOD, Role.ADMIN, new SegmentReceiver(loop, files)::handleUpload);
     server.register(HistoryLease.METHOD, Role.ADMIN, leases::handleRequest);
@@ -161,7 +171,10 @@ public final class HistoryService {
             reply.onSuccess(
                 new WireWriter()
                     .writeVarLong(history.countMissingBytes())
-                    .writeSignedVarLong(history.computeExpiryCutoffMs()));
+                    .writeList(
+                        List.of(Segment.Kind.values()),
+                        (output, kind) ->
+                            output.writeSignedVarLong(quotas.getReplicaQuota().getCutoffMs(kind))));
           }
         });
   }

@@ -209,8 +209,8 @@ public final class PartitionHistory {
     return isLeading() ? getState().countUnacknowledgedLosses() : 0;
   }
 
-  long computeExpiryCutoffMs() {
-    return repairer.computeExpiryCutoffMs();
+  List<String> listOtherVoters() {
+    return service.listOtherVoters(replica);
   }
 
   /**
@@ -341,7 +341,7 @@ public final class PartitionHistory {
             new Sealer(service, replica.getGroupId(), this::getState, publisher),
             new Compactor(
                 service, replica, this::getState, host::hasSource, publisher, repairer, reports),
-            new StreamCompactor(service, replica, this, publisher),
+            new StreamCompactor(service, replica, this, publisher, reports),
             reports,
             new HistoryImporter(service, replica.getGroupId(), this, publisher));
   }

@@ -137,19 +137,8 @@ final class SegmentRepairer {
     return loop.getNowNs() - missingSinceNs >= OVERDUE_NS ? lastMissingBytes : 0;
   }
 
-  /**
-   * Returns the latest saved time of the segments for which this node has no room, whether or not
-   * it has them.
-   */
-  long computeExpiryCutoffMs() {
-    return catalogSupplier.get().segments().stream()
-        .filter(segment -> !segment.lost() && !files.hasFile(segment) && !hasRoom(segment))
-        .mapToLong(Segment::maxSavedMs)
-        .reduce(files.getInventory().getExpiryCutoffMs(), Math::max);
-  }
-
   private boolean hasRoom(Segment segment) {
-    return files.getInventory().hasRoomFor(segment);
+    return service.getQuotas().getReplicaQuota().hasRoomFor(segment);
   }
 
   private boolean isFetchDue(Segment segment) {

@@ -23,7 +23,7 @@ final class StreamCompactor {
   private static final long EVENT_RETENTION_MS = TimeUnit.DAYS.toMillis(400);
   private static final long SAMPLE_RETENTION_MS = TimeUnit.DAYS.toMillis(35);
 
-  /** The events may take this fraction of the replica's share of {@code max_history_bytes}. */
+  /** A merge of events fills at most an eighth of this fraction of the replica's share. */
   private static final int EVENT_SHARE_DIVISOR = 4;
 
   private static final int SAMPLE_SHARE_DIVISOR = 8;
@@ -42,15 +42,17 @@ final class StreamCompactor {
   private final Replica replica;
   private final PartitionHistory history;
   private final EditPublisher publisher;
+  private final VoterReports reports;
   private final Timer timer;
   private boolean running;
 
   StreamCompactor(
-      HistoryService service, Replica replica, PartitionHistory history, EditPublisher publisher) {
+      HistoryService service, Replica replica, PartitionHistory history, EditPublisher publisher, VoterReports reports) {
     this.service = service;
     this.replica = replica;
     this.history = history;
     this.publisher = publisher;
+    this.reports = reports;
     loop = service.loop;
     files = service.getFiles();
     timer = loop.createTimer(this::startNextJob);
@@ -101,17 +103,17 @@ final class StreamCompactor {
 
   private boolean compactSegments(Segment.Kind kind, long retentionMs, int shareDivisor) {
     SegmentCatalog catalog = history.getState().getCatalog();
-    long limitBytes =
-        files.getInventory().getLimitBytes() / service.getReplicaCount() / shareDivisor;
-    List<Long> expiringIds = listExpiringIds(catalog.listSegments(kind), retentionMs, limitBytes);
+    List<Long> expiringIds = listExpiringIds(catalog.listSegments(kind), retentionMs);
     if (!expiringIds.isEmpty()) {
       publisher.publishEdit(new CatalogEdit(expiringIds, List.of(), 0), this::finishJob);
       return true;
     }
+    long shareBytes =
+        files.getInventory().getLimitBytes() / service.getReplicaCount() / shareDivisor;
     MergePolicy policy =
         new MergePolicy(
             loop.varyConstant(FAN_IN, 2, 4),
-            Math.min(MAX_SEGMENT_BYTES, limitBytes / FAN_IN),
+            Math.min(MAX_SEGMENT_BYTES, shareBytes / FAN_IN),
             retentionMs / Compactor.SPANS_PER_RETENTION);
     List<Segment> inputs = policy.selectInputs(catalog, kind, files::hasFile);
     if (!inputs.isEmpty()) {
@@ -121,16 +123,14 @@ final class StreamCompactor {
   }
 
   /** Returns a prefix of {@code segments}, so that the remaining rows have no gap. */
-  private List<Long> listExpiringIds(List<Segment> segments, long retentionMs, long limitBytes) {
-    long totalBytes = segments.stream().mapToLong(Segment::byteCount).sum();
+  private List<Long> listExpiringIds(List<Segment> segments, long retentionMs) {
     long cutoffMs = replica.getMedianWallClockMs() - retentionMs;
     List<Long> ids = new ArrayList<>();
     for (Segment segment : segments) {
       if (segment.maxSavedMs() > cutoffMs
-          && (totalBytes <= limitBytes || segment.equals(segments.getLast()))) {
+          && (segment.maxSavedMs() > reports.getExpiryCutoffMs(segment.kind()) || segment.equals(segments.getLast()))) {
         break;
       }
-      totalBytes -= segment.byteCount();
       ids.add(segment.id());
     }
     return ids;

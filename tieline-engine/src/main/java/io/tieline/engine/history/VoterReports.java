@@ -2,11 +2,14 @@ package io.tieline.engine.history;
 
 import io.tieline.raft.Replica;
 import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import io.tieline.store.file.SegmentInventory;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentQuota;
 import io.tieline.store.file.SegmentServer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,7 +21,7 @@ final class VoterReports {
   /** A voter may lose its disk, so only a report this recent lets another voter go. */
   private static final long MAX_REMOVAL_REPORT_AGE_NS = 1_000_000_000;
 
-  private record Report(long arrivalNs, long missingBytes, long expiryCutoffMs) {}
+  private record Report(long arrivalNs, long missingBytes, List<Long> cutoffsMs) {}
 
   private final HistoryService service;
   private final Replica replica;
@@ -51,7 +54,7 @@ final class VoterReports {
                   reports.put(
                       voter,
                       new Report(
-                          service.loop.getNowNs(), reply.readVarLong(), reply.readSignedVarLong()));
+                          service.loop.getNowNs(), reply.readVarLong(), reply.readList(WireReader::readSignedVarLong)));
                 },
                 failure -> {
                   polledVoters.remove(voter);
@@ -62,18 +65,18 @@ final class VoterReports {
   }
 
   /**
-   * Returns the latest time for which no majority has room. One small disk therefore expires
-   * nothing.
+   * Returns the latest saved time of {@code kind} for which more than half of the voters have no
+   * room. A voter without a report counts as having room.
    */
-  long getExpiryCutoffMs() {
+  long getExpiryCutoffMs(Segment.Kind kind) {
     long[] cutoffsMs =
         replica.getVoters().stream()
             .map(reports::get)
-            .mapToLong(
-                report -> report == null ? SegmentInventory.NO_CUTOFF : report.expiryCutoffMs())
+            .mapToLong(report ->
+                report == null ? SegmentQuota.NO_CUTOFF : report.cutoffsMs().get(kind.ordinal()))
             .sorted()
             .toArray();
-    return cutoffsMs.length == 0 ? SegmentInventory.NO_CUTOFF : cutoffsMs[cutoffsMs.length / 2];
+    return cutoffsMs.length == 0 ? SegmentQuota.NO_CUTOFF : cutoffsMs[(cutoffsMs.length - 1) / 2];
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,7 +63,7 @@ final class StandbyHistory {
   private final PacedDownloader backgroundDownloader;
 
   /** The catalogs of the copies that are being downloaded, and of the last one, by copy id. */
-  private final Map<Long, Map<Integer, SegmentCatalog>> incomingCatalogs = new TreeMap<>();
+  private final Map<Long, Map<Integer, SegmentCatalog>> incomingCatalogs = new LinkedHashMap<>();
 
   /** The merged segments for which this node's merge gave other bytes. */
   private final Set<SegmentName> unmergeableNames = new HashSet<>();
@@ -105,6 +106,17 @@ final class StandbyHistory {
 
     files = history.getFiles();
     files.getInventory().addRetainer(this::needsFile);
+    history.getQuotas().addStandbyCatalogs(this::listNewestCatalogs);
+  }
+
+  private Map<Integer, SegmentCatalog> listNewestCatalogs() {
+    Map<Integer, SegmentCatalog> newestCatalogs = new TreeMap<>(catalogs);
+    incomingCatalogs.values().forEach(newestCatalogs::putAll);
+    return newestCatalogs;
+  }
+
+  private boolean hasRoomFor(Segment segment) {
+    return history.getQuotas().getStandbyQuota().hasRoomFor(segment);
   }
 
   private boolean needsFile(SegmentName name) {
@@ -146,6 +158,7 @@ final class StandbyHistory {
 
   void setCatalogs(Map<Integer, SegmentCatalog> newCatalogs) {
     catalogs = newCatalogs;
+    history.getQuotas().updateQuotas();
     scanSegments();
   }
 
@@ -161,6 +174,7 @@ final class StandbyHistory {
       Map<Integer, SegmentCatalog> incoming,
       boolean firstOfEpoch) {
     incomingCatalogs.put(located.copy().id(), incoming);
+    history.getQuotas().updateQuotas();
     long recentFromMs =
         located.copy().completeUnixMs() - Math.max(REPLAY_SPAN_MS, history.getRecentPeriodMs());
     List<Segment> requiredSegments = new ArrayList<>();
@@ -262,11 +276,10 @@ final class StandbyHistory {
 
   /** Returns the segments that this node lacks and has room for, newest first. */
   private List<Segment> listMissingSegments(Map<Integer, SegmentCatalog> listed) {
-    long cutoffMs = files.getInventory().getExpiryCutoffMs();
     return listed.values().stream()
         .flatMap(catalog -> catalog.segments().stream())
         .filter(segment ->
-            !segment.lost() && segment.getName().maxSavedMs() > cutoffMs && !files.hasFile(segment))
+            !segment.lost() && hasRoomFor(segment) && !files.hasFile(segment))
         .sorted(Comparator.comparing(Segment::getName).reversed())
         .toList();
   }
@@ -371,7 +384,7 @@ final class StandbyHistory {
     while (needed && !downloading && !downloadQueue.isEmpty()) {
       Segment segment = downloadQueue.remove();
       if (files.hasFile(segment)
-          || segment.getName().maxSavedMs() <= files.getInventory().getExpiryCutoffMs()) {
+          || !hasRoomFor(segment)) {
         continue;
       }
       downloading = true;

@@ -4,7 +4,6 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.store.CorruptSegmentException;
-import io.tieline.store.Segment;
 import io.tieline.store.SegmentName;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,29 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Knows a node's segment files, and is the only class that deletes them.
  *
- * <p>A file is deleted when no retainer or pin has needed it for a grace period. When the files
- * approach their limit, {@link #getExpiryCutoffMs} asks the owners to expire the oldest ones. If
- * they do not, the node evicts those by itself at the limit, so history never fills a disk.
+ * <p>A file is deleted when no retainer or pin has needed it for a grace period, or at once above
+ * the limit. Only {@link #evictFile} deletes a needed one.
  */
 public final class SegmentInventory {
-  /** The value of {@link #getExpiryCutoffMs} while there is room. */
-  public static final long NO_CUTOFF = -1;
-
   private static final int SWEEP_INTERVAL_MS = 500;
   private static final int MAX_FILES_PER_SWEEP = 512;
   private static final int GRACE_PERIOD_MS = 10_000;
   private static final long PIN_DURATION_NS = 30_000_000_000L;
-
-  /**
-   * An expiry needs the files. If every voter evicted them first, their ranges would be unknown.
-   */
-  private static final long EXPIRY_TIMEOUT_NS = 30_000_000_000L;
-
-  /**
-   * The rest of the limit holds the outputs of merges, and what is sealed until an expiry is
-   * logged.
-   */
-  private static final int EXPIRY_THRESHOLD_PERCENT = 80;
 
   /** The free space that history leaves to the log and the snapshots. */
   private static final long RESERVED_BYTES = 4L << 30;
@@ -84,14 +69,7 @@ public final class SegmentInventory {
   private long usableBytes;
 
   private long totalBytes;
-  private long unneededBytes;
-  private long expiryCutoffMs = NO_CUTOFF;
-  private long progressDeadlineNs;
-  private long previousExcessBytes = Long.MAX_VALUE;
-
-  /** Whether the excess has failed to fall for a whole timeout, since there last was none. */
-  private boolean expiryOverdue;
-
+  private Runnable sweepListener = () -> {};
   private long corruptionCount;
   private long evictionCount;
 
@@ -103,10 +81,7 @@ public final class SegmentInventory {
     scheduleSweep();
   }
 
-  /**
-   * Keeps the files that {@code retainer} accepts, within the limit. It is called often, and must
-   * be fast.
-   */
+  /** Keeps the files that {@code retainer} accepts. It is called often, and must be fast. */
   public void addRetainer(Predicate<SegmentName> retainer) {
     retainers.add(retainer);
   }
@@ -145,22 +120,40 @@ public final class SegmentInventory {
         : limitBytes;
   }
 
-  /**
-   * Returns the latest {@link Segment#maxSavedMs} of the segments for which this node has no room.
-   */
-  public long getExpiryCutoffMs() {
-    return expiryCutoffMs;
+  public boolean exceedsLimit() {
+    return totalBytes > getLimitBytes();
   }
 
-  /**
-   * Returns whether a missing {@code segment} would be kept: it fits, or an older file would give
-   * way.
-   */
-  public boolean hasRoomFor(Segment segment) {
-    SegmentName name = segment.getName();
-    return !isExpirable(name)
-        || (name.maxSavedMs() > expiryCutoffMs
-            && (computeExcessBytes() + segment.byteCount() <= 0 || files.lowerKey(name) != null));
+  /** {@code listener} runs after each measurement of the free space. */
+  public void setSweepListener(Runnable listener) {
+    sweepListener = listener;
+  }
+
+  /** Returns the size of the needed files of the groups that {@code groupFilter} accepts. */
+  public long countNeededBytes(IntPredicate groupFilter) {
+    if (fileCountsByGroup.keySet().stream().noneMatch(groupFilter::test)) {
+      return 0;
+    }
+    return files.entrySet().stream()
+        .filter(file ->
+            groupFilter.test(file.getKey().groupId())
+                && !unneededSinceNs.containsKey(file.getKey()))
+        .mapToLong(file -> file.getValue().byteCount)
+        .sum();
+  }
+
+  /** Returns whether the file exists and is not pinned. */
+  public boolean isEvictable(SegmentName name) {
+    LocalFile file = files.get(name);
+    return file != null && loop.getNowNs() >= file.pinEndNs;
+  }
+
+  /** Deletes a file despite its retainers, if it {@linkplain #isEvictable is evictable}. */
+  public void evictFile(SegmentName name) {
+    if (isEvictable(name)) {
+      evictionCount++;
+      deleteFile(name);
+    }
   }
 
   public long getTotalBytes() {
@@ -269,8 +262,7 @@ public final class SegmentInventory {
           sweepFiles();
           linkedBytes = countLinkedBytes();
           enforceLimit();
-          updateExpiryCutoff();
-          checkExpiryProgress();
+          sweepListener.run();
           scheduleSweep();
         });
   }
@@ -296,15 +288,15 @@ public final class SegmentInventory {
     for (int index = 0; !needed && index < retainers.size(); index++) {
       needed = retainers.get(index).test(name);
     }
-    if (needed && unneededSinceNs.remove(name) != null) {
-      unneededBytes -= file.byteCount;
-    } else if (!needed && unneededSinceNs.putIfAbsent(name, loop.getNowNs()) == null) {
-      unneededBytes += file.byteCount;
+    if (needed) {
+      unneededSinceNs.remove(name);
+    } else {
+      unneededSinceNs.putIfAbsent(name, loop.getNowNs());
     }
     return needed;
   }
 
-  /** Deletes unneeded files before their grace period ends, and then evicts the oldest ones. */
+  /** Deletes unneeded files before their grace period ends. */
   private void enforceLimit() {
     long limitBytes = getLimitBytes();
     int remaining = MAX_FILES_PER_SWEEP;
@@ -314,51 +306,6 @@ public final class SegmentInventory {
         deleteFile(name);
       }
     }
-    // While owners expire, the files may exceed the limit, up to half of the reserved space.
-    long maxBytes =
-        expiryOverdue ? limitBytes : Math.max(usableBytes / 2, usableBytes - RESERVED_BYTES / 2);
-    for (Map.Entry<SegmentName, LocalFile> entry = files.firstEntry();
-        totalBytes > maxBytes && entry != null && isExpirable(entry.getKey()) && remaining > 0;
-        entry = files.higherEntry(entry.getKey()), remaining--) {
-      if (loop.getNowNs() >= entry.getValue().pinEndNs) {
-        evictionCount++;
-        expiryCutoffMs = Math.max(expiryCutoffMs, entry.getKey().maxSavedMs());
-        deleteFile(entry.getKey());
-      }
-    }
-  }
-
-  private void checkExpiryProgress() {
-    if (expiryCutoffMs == NO_CUTOFF) {
-      expiryOverdue = false;
-      previousExcessBytes = Long.MAX_VALUE;
-      progressDeadlineNs = 0;
-    } else if (loop.getNowNs() >= progressDeadlineNs) {
-      expiryOverdue |= computeExcessBytes() >= previousExcessBytes;
-      previousExcessBytes = computeExcessBytes();
-      progressDeadlineNs = loop.getNowNs() + EXPIRY_TIMEOUT_NS;
-    }
-  }
-
-  private long computeExcessBytes() {
-    return totalBytes - unneededBytes - getLimitBytes() * EXPIRY_THRESHOLD_PERCENT / 100;
-  }
-
-  private void updateExpiryCutoff() {
-    long excessBytes = computeExcessBytes();
-    expiryCutoffMs = NO_CUTOFF;
-    int remaining = MAX_FILES_PER_SWEEP;
-    for (Map.Entry<SegmentName, LocalFile> entry : files.entrySet()) {
-      if (excessBytes <= 0 || remaining-- == 0 || !isExpirable(entry.getKey())) {
-        return;
-      }
-      excessBytes -= unneededSinceNs.containsKey(entry.getKey()) ? 0 : entry.getValue().byteCount;
-      expiryCutoffMs = entry.getKey().maxSavedMs();
-    }
-  }
-
-  private static boolean isExpirable(SegmentName name) {
-    return name.maxSavedMs() != SegmentName.NEVER_EXPIRES_MS;
   }
 
   private void deleteFile(SegmentName name) {
@@ -376,7 +323,7 @@ public final class SegmentInventory {
       fileCountsByGroup.computeIfPresent(
           name.groupId(), (_, count) -> count == 1 ? null : count - 1);
       totalBytes -= file.byteCount;
-      unneededBytes -= unneededSinceNs.remove(name) == null ? 0 : file.byteCount;
+      unneededSinceNs.remove(name);
       corruptFiles.remove(name);
     }
   }

@@ -230,7 +230,7 @@ class EventLogTest {
                 .getHistoryService()
                 .getFiles()
                 .getInventory()
-                .setMaxBytes(200_000));
+                .setMaxBytes(40_000));
     for (int round = 0; round < 300; round++) {
       fixture.deenergizedMeters.flip(0, 10);
       fixture.runForMs(400);

@@ -1,0 +1,73 @@
+package io.tieline.testkit.history;
+
+import static io.tieline.engine.history.ReadingLookup.Fact.DELETED;
+import static io.tieline.testkit.history.HistoryFixture.SECOND;
+import static io.tieline.testkit.history.HistoryFixture.getFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.store.Segment;
+import io.tieline.testkit.history.HistoryFixture.Reading;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Only a majority of the voters deletes stored readings, and only through an expiry. */
+final class DiskLimitTest {
+  @Test
+  void oneOfTwoVotersExpiresNothing() {
+    HistoryFixture site = new HistoryFixture(1, 2, 0);
+    assertThat(site.listVoters()).hasSize(2);
+    SimulatedNode small = site.listFollowers().getFirst();
+    getFiles(small).getInventory().setMaxBytes(4_000);
+
+    sealSegments(site, 7);
+    site.world.runFor(5 * SECOND);
+
+    assertThat(site.getCatalog().expiredBeforeMs()).isZero();
+    assertThat(getFiles(small).getInventory().getTotalBytes()).isLessThanOrEqualTo(4_000);
+    site.checkEveryReadingIsStoredOnce();
+  }
+
+  @Test
+  void disksThatFillAtOnceExpireTheOldestSegmentsAndLoseNone() {
+    HistoryFixture site = new HistoryFixture(1, 3, 0);
+    sealSegments(site, 6);
+    Segment oldest = site.getCatalog().segments().getFirst();
+
+    site.listVoters().forEach(node -> node.getDisk().setCapacityBytes(0));
+    site.waitUntil(
+        "the oldest segment has expired", () -> !site.getCatalog().containsFile(oldest.getName()));
+
+    assertThat(site.getCatalog().segments()).noneMatch(Segment::lost);
+    Reading first = site.getFirstReading();
+    assertThat(site.lookUpReading(first)).containsExactly(DELETED);
+    assertThat(
+            site.lookUpReading(
+                new Reading(
+                    first.meterId(),
+                    HistoryFixture.SKIPPED_SEQUENCE,
+                    first.timestampMs() + 400,
+                    0)))
+        .isEmpty();
+  }
+
+  @Test
+  void votersThatCannotExpireEvictNoLastCopy() {
+    HistoryFixture site = new HistoryFixture(1, 3, 0);
+    sealSegments(site, 6);
+    List<SimulatedNode> voters = site.listVoters();
+    List<Segment> segments = site.getCatalog().segments();
+    voters.subList(1, 3).forEach(SimulatedNode::kill);
+
+    getFiles(voters.getFirst()).getInventory().setMaxBytes(2_000);
+    site.world.runFor(70 * SECOND);
+
+    assertThat(segments).allMatch(getFiles(voters.getFirst())::hasFile);
+  }
+
+  private static void sealSegments(HistoryFixture site, int segmentCount) {
+    for (int round = 0; round < segmentCount; round++) {
+      site.sendAndSeal(3 * SECOND);
+    }
+  }
+}
