@@ -3,7 +3,6 @@ package io.tieline.engine.history;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
@@ -13,7 +12,6 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -81,27 +79,23 @@ public final class HistoryAudit {
     if (segments.isEmpty()) {
       return CompletableFuture.completedFuture(segments);
     }
-    return findSegmentIds(
-            admin,
-            map.getHomeSite(partition.id()).nodes().stream().map(NodeInfo::endpoint).toList(),
-            segments)
-        .thenApply(ids -> segments.stream().filter(segment -> !ids.contains(segment.id())).toList());
+    return AdminClient.collectResults(
+            map.getHomeSite(partition.id()).nodes(),
+            node -> findSegmentIds(admin, node.endpoint(), segments))
+        .thenApply(replies ->
+            segments.stream()
+                .filter(segment -> replies.stream().noneMatch(ids -> ids.contains(segment.id())))
+                .toList());
   }
 
-  private static CompletableFuture<Set<Long>> findSegmentIds(
-      AdminClient admin, List<Endpoint> nodes, List<Segment> segments) {
-    WireWriter request =
-        new WireWriter().writeList(segments, (output, segment) -> segment.write(output));
-    Set<Long> ids = new HashSet<>();
-    return AdminClient.collectResults(
-            nodes,
-            node ->
-                admin.call(
-                    node,
-                    FIND_METHOD,
-                    request,
-                    reply -> ids.addAll(reply.readList(WireReader::readLong))))
-        .thenApply(ignored -> ids);
+  /** Returns the ids of those of {@code segments} of which {@code node} has an intact copy. */
+  public static CompletableFuture<Set<Long>> findSegmentIds(
+      AdminClient admin, Endpoint node, List<Segment> segments) {
+    return admin.call(
+        node,
+        FIND_METHOD,
+        new WireWriter().writeList(segments, (output, segment) -> segment.write(output)),
+        reply -> Set.copyOf(reply.readList(WireReader::readLong)));
   }
 
   /** Retries until the owner of {@code partitionId} has answered. */

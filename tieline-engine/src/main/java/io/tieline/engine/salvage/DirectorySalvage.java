@@ -27,17 +27,23 @@ public final class DirectorySalvage {
 
   private final SalvageTarget target;
   private final FileExecutor executor;
+  private final int logSegmentBytes;
   private final SalvageOptions options;
   private final Consumer<SalvageOutcome> listener;
   private final List<SalvageOutcome> outcomes = new ArrayList<>();
 
-  /** {@code listener} gets each outcome as soon as it is known. */
+  /**
+   * @param logSegmentBytes the length to which the node has preallocated its log files
+   * @param listener gets each outcome as soon as it is known
+   */
   public DirectorySalvage(
       SalvageTarget target,
       FileOperations files,
+      int logSegmentBytes,
       SalvageOptions options,
       Consumer<SalvageOutcome> listener) {
     this.target = target;
+    this.logSegmentBytes = logSegmentBytes;
     this.options = options;
     this.listener = listener.andThen(outcomes::add);
     executor =
@@ -80,18 +86,16 @@ public final class DirectorySalvage {
     }
   }
 
-  private static List<Task> listTasks(FileOperations directory, EventLog damageLog) {
+  private List<Task> listTasks(FileOperations directory, EventLog damageLog) {
     List<Task> tasks = new ArrayList<>();
-    for (DeposedHistory history :
-        DeposedHistories.readManifests(
-            directory, name -> damageLog.logWarning("file " + name + " is corrupt"))) {
+    for (DeposedHistory history : DeposedHistories.readHistories(directory, 0)) {
       tasks.add(
           new Task(
               "partition " + history.groupId() + " in " + history.id(),
               history.groupId(),
               (files, log) -> StoredLog.openDeposed(files, history, log)));
     }
-    for (StoredLog stored : StoredLog.openDirectory(directory, damageLog)) {
+    for (StoredLog stored : StoredLog.openDirectory(directory, logSegmentBytes, damageLog)) {
       if (!PartitionInfo.isCatalog(stored.getGroupId())) {
         tasks.add(
             new Task(

@@ -5,12 +5,9 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.raft.storage.StoredLog;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.disk.FileOperations;
-import io.tieline.runtime.wire.WireReader;
-import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -47,21 +44,15 @@ final class LogSalvage {
   /** Call it once. The result is whether the pass reached the end; a failure is in the report. */
   CompletableFuture<Boolean> sendLog(
       int partitionId, BiFunction<FileOperations, EventLog, StoredLog> opener) {
-    return partitions
-        .callOwnerOnce(
-            partitionId,
-            SalvageService.SEGMENTS_METHOD,
-            new WireWriter(0),
-            reply -> Set.copyOf(reply.readList(WireReader::readLong)))
-        .exceptionally(failure -> Set.of())
-        .thenCompose(liveSegmentIds ->
-            executor.computeResult(files ->
-                new StoredReadings(
-                    files,
-                    opener.apply(files, damageLog),
-                    target.application(),
-                    liveSegmentIds,
-                    damageLog)))
+    return executor
+        .computeResult(files -> opener.apply(files, damageLog))
+        .thenCompose(log ->
+            new SegmentSalvage(target, partitions, executor, partitionId, log::resolveFileName)
+                .restoreSegments()
+                .thenCompose(liveSegmentIds ->
+                    executor.computeResult(files ->
+                        new StoredReadings(
+                            files, log, target.application(), liveSegmentIds, damageLog))))
         .thenCompose(readings -> {
           report = new SalvageReport(0, readings.getSharedCount(), Map.of(), List.of());
           sendRemainingChunks(readings);

@@ -27,7 +27,7 @@ public final class SalvageService {
    */
   static final String RUN_METHOD = "salvage.run";
 
-  /** Request: a partition id. Reply: the ids of the segments that its owner lists. */
+  /** Request: a partition id. Reply: the segments with a file that its owner lists, lost or not. */
   static final String SEGMENTS_METHOD = "salvage.segments";
 
   /** The state of one run. Ordinals are sent on the wire. */
@@ -70,8 +70,8 @@ public final class SalvageService {
     reply.onSuccess(
         new WireWriter()
             .writeList(
-                segments.stream().filter(segment -> !segment.lost()).toList(),
-                (output, segment) -> output.writeLong(segment.id())));
+                segments.stream().filter(segment -> segment.byteCount() > 0).toList(),
+                (output, segment) -> segment.write(output)));
   }
 
   private void handleRun(WireReader request, ControlCallback reply) {

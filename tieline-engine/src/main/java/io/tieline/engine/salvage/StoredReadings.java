@@ -15,12 +15,14 @@ import io.tieline.store.RowSorter;
 import io.tieline.store.RowSource;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
+import io.tieline.store.SegmentName;
 import io.tieline.store.SegmentReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -61,6 +63,37 @@ final class StoredReadings {
     this.liveSegmentIds = partition.listDiscardedActors().isEmpty() ? liveSegmentIds : Set.of();
     partition.listParts().forEach(this::addPart);
     partition.listBatches().forEach(this::addBatch);
+    if (!log.isDeposed()) {
+      listLaterSegments().forEach(this::addLaterSegment);
+    }
+  }
+
+  /** Returns the partition's files of readings that were saved after the end of the log. */
+  private List<SegmentName> listLaterSegments() {
+    ActorGraph graph = partition.getGraph();
+    long endMs =
+        partition.listParts().stream()
+            .mapToLong(part -> part.segment().maxSavedMs())
+            .reduce(graph == null ? 0 : graph.getWallClockMs(), Math::max);
+    return files.listFiles().stream()
+        .map(SegmentName::parse)
+        .filter(Objects::nonNull)
+        .filter(name ->
+            name.groupId() == log.getGroupId()
+                && name.maxSavedMs() > endMs
+                && name.maxSavedMs() != SegmentName.NEVER_EXPIRES_MS
+                && !liveSegmentIds.contains(name.id()))
+        .sorted()
+        .toList();
+  }
+
+  /** Beside an intact log, the file may be of another history, whose handles name other sources. */
+  private void addLaterSegment(SegmentName name) {
+    damageLog.logWarning(
+        "the log ends before the readings of file " + name + "; salvage another replica too");
+    if (log.hasLostEnd()) {
+      unopenedSources.add(() -> new SegmentReader(files, name.toString()).openAllRows());
+    }
   }
 
   private boolean hasFile(Segment segment) {
@@ -100,8 +133,8 @@ final class StoredReadings {
     for (int count = 0; count < readingCount && graph != null && readRows(rows.clear()); ) {
       for (int row = 0; row < rows.getCount(); row++) {
         int handle = (int) (rows.getSeries(row) >>> Integer.SIZE);
-        // Another series belongs to a device that this history has replaced.
-        if (partition.getHistory().getSeries(handle) == rows.getSeries(row)) {
+        // Another series belongs to a replaced device, or to one that the log's lost end added.
+        if (handle < graph.getSources().getCount() && partition.getHistory().getSeries(handle) == rows.getSeries(row)) {
           readingsByHandle
               .computeIfAbsent(handle, key -> describeSource(graph, key))
               .rows()

@@ -13,17 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
  * The histories that a node has set aside. Each is a set of hard links to the files that held it,
- * and a manifest that is written last. Only {@link #releaseHistory} deletes one.
+ * and a manifest that gets its name last. Only {@link #releaseHistory} deletes one.
  *
  * <p>The links are made in the log's job queue, so they are durable before any later record that
- * deletes or replaces the history. Links without a manifest are therefore not needed.
+ * deletes or replaces the history. While they are made or deleted, the manifest has a temporary
+ * name. Only that shows links to be unneeded: without any manifest, the history is rebuilt.
  */
 public final class DeposedHistories {
   static final char LINK_SEPARATOR = '.';
@@ -44,49 +43,77 @@ public final class DeposedHistories {
   }
 
   /**
-   * Reads the manifests of a data directory, and changes nothing. {@code corruptionListener} gets
-   * the name of each corrupt one.
+   * Returns the histories of a data directory, and changes nothing.
+   *
+   * @param nowUnixMs the time of a history whose manifest is missing or corrupt
    */
-  public static List<DeposedHistory> readManifests(
-      FileOperations files, Consumer<String> corruptionListener) {
+  public static List<DeposedHistory> readHistories(FileOperations files, long nowUnixMs) {
+    List<String> names = files.listFiles();
     List<DeposedHistory> histories = new ArrayList<>();
-    for (String name : files.listFiles()) {
-      if (name.startsWith(NAME_PREFIX) && name.indexOf(LINK_SEPARATOR) < 0) {
-        byte[] content = files.readFile(name);
-        WireReader body = content == null ? null : Envelope.unwrap(name, VERSION, content);
-        if (body == null) {
-          corruptionListener.accept(name);
-        } else {
-          histories.add(DeposedHistory.read(name, body));
-        }
+    for (String id : listIds(names)) {
+      if (isUnfinished(names, id)) {
+        continue;
       }
+      WireReader body = AtomicFile.readFile(files, id, VERSION);
+      histories.add(
+          body == null
+              ? DeposedHistory.rebuildManifest(id, nowUnixMs, listLinkedNames(names, id))
+              : DeposedHistory.read(id, body));
     }
     return histories;
+  }
+
+  private static List<String> listIds(List<String> names) {
+    return names.stream()
+        .map(name -> name.substring(0, (name + LINK_SEPARATOR).indexOf(LINK_SEPARATOR)))
+        .filter(DeposedHistory.ID_PATTERN.asMatchPredicate())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the original names of the links of history {@code id} among {@code names}. */
+  private static List<String> listLinkedNames(List<String> names, String id) {
+    return names.stream()
+        .filter(name -> name.startsWith(id + LINK_SEPARATOR) && !name.equals(getTemporaryName(id)))
+        .map(name -> name.substring(id.length() + 1))
+        .toList();
+  }
+
+  private static String getTemporaryName(String id) {
+    return id + AtomicFile.TEMPORARY_SUFFIX;
+  }
+
+  private static boolean isUnfinished(List<String> names, String id) {
+    return names.contains(getTemporaryName(id)) && !names.contains(id);
+  }
+
+  /** The temporary manifest goes last, so that a crash leaves no link without it. */
+  private static void deleteUnfinishedHistory(FileOperations files, String id) {
+    listLinkedNames(files.listFiles(), id)
+        .forEach(name -> files.deleteFile(id + LINK_SEPARATOR + name));
+    files.syncDirectory();
+    files.deleteFile(getTemporaryName(id));
   }
 
   static String createId(int groupId, long generation, long lastTerm, long lastIndex) {
     return NAME_PREFIX + groupId + "-" + generation + "-" + lastTerm + "-" + lastIndex;
   }
 
-  /** Reads the manifests, and deletes the links that a crash has left without one. */
-  void recover(EventLog log) {
+  /** Reads the histories, and deletes those whose creation or release a crash has interrupted. */
+  void recover(EventLog log, long nowUnixMs) {
     FileOperations files = disk.getBlockingOperations();
-    readManifests(
-            files,
-            name -> log.logWarning("ignored file " + name + ": it is corrupt; its links are kept"))
-        .forEach(history -> historiesById.put(history.id(), history));
-    historiesById
-        .values()
-        .forEach(history -> addLengths(measureFiles(files, history, history::getLinkName)));
-    Set<String> names = new TreeSet<>(files.listFiles());
-    for (String name : names) {
-      int separatorIndex = name.indexOf(LINK_SEPARATOR);
-      if (name.startsWith(NAME_PREFIX)
-          && separatorIndex >= 0
-          && !names.contains(name.substring(0, separatorIndex))) {
-        files.deleteFile(name);
+    for (DeposedHistory history : readHistories(files, nowUnixMs)) {
+      if (history.isRebuilt()) {
+        log.logWarning("file " + history.id() + " is missing or corrupt; its links are kept");
       }
+      historiesById.put(history.id(), history);
+      addLengths(measureFiles(files, history, history::getLinkName));
     }
+    List<String> names = files.listFiles();
+    listIds(names).stream()
+        .filter(id -> isUnfinished(names, id))
+        .forEach(id -> deleteUnfinishedHistory(files, id));
   }
 
   /** Returns the histories whose manifests are durable, ordered by id. */
@@ -94,9 +121,10 @@ public final class DeposedHistories {
     return List.copyOf(historiesById.values());
   }
 
-  /** Does nothing if the node already has a history with that id. */
+  /** Does nothing if the node already has the manifest of a history with that id. */
   void addHistory(DeposedHistory history) {
-    if (historiesById.containsKey(history.id()) || !pendingIds.add(history.id())) {
+    DeposedHistory known = historiesById.get(history.id());
+    if ((known != null && !known.isRebuilt()) || !pendingIds.add(history.id())) {
       return;
     }
     List<Runnable> tasks = new ArrayList<>();
@@ -138,16 +166,19 @@ public final class DeposedHistories {
   }
 
   private static void writeHistory(FileOperations files, DeposedHistory history) {
+    String temporaryName = getTemporaryName(history.id());
+    WireWriter manifest = Envelope.wrap(VERSION, history.write(new WireWriter()));
+    files.deleteFile(temporaryName);
+    files.writeFile(temporaryName, 0, manifest.getArray(), 0, manifest.getLength());
+    files.syncFile(temporaryName);
+    files.syncDirectory();
     for (String name : history.fileNames()) {
       files.deleteFile(history.getLinkName(name));
       files.linkFile(name, history.getLinkName(name));
     }
     files.syncDirectory();
-    WireWriter manifest = Envelope.wrap(VERSION, history.write(new WireWriter()));
-    AtomicFile.replaceFile(
-        files,
-        history.id(),
-        name -> files.writeFile(name, 0, manifest.getArray(), 0, manifest.getLength()));
+    files.renameFile(temporaryName, history.id());
+    files.syncDirectory();
   }
 
   /** Runs {@code task}, which replaces a file of the group, once no link to that file is due. */
@@ -165,9 +196,12 @@ public final class DeposedHistories {
     disk.submit(
         Disk.JobQueue.BACKGROUND,
         files -> {
+          // A rebuilt history may have no manifest to rename.
+          files.writeFile(getTemporaryName(history.id()), 0, new byte[1], 0, 1);
+          files.syncDirectory();
           files.deleteFile(history.id());
           files.syncDirectory();
-          history.fileNames().forEach(name -> files.deleteFile(history.getLinkName(name)));
+          deleteUnfinishedHistory(files, history.id());
         },
         () -> {
           historiesById.remove(history.id());

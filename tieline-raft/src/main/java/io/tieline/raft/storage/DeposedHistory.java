@@ -3,6 +3,7 @@ package io.tieline.raft.storage;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The manifest of a replica's history that another history has replaced.
@@ -28,6 +29,39 @@ public record DeposedHistory(
    * @param generation see {@link GroupState}
    */
   public record LogEnd(long generation, long segmentSequence, long segmentBytes) {}
+
+  /** The id has the group id, the generation, and the term and index of the last entry. */
+  static final Pattern ID_PATTERN =
+      Pattern.compile("deposed-([0-9]{1,10})-([0-9]{1,19})-(-?[0-9]{1,19})-([0-9]{1,19})");
+
+  private static final long UNKNOWN_SEGMENT = -1;
+
+  /** Returns what the id and the links tell of a history whose manifest is missing or corrupt. */
+  static DeposedHistory rebuildManifest(String id, long unixMs, List<String> fileNames) {
+    return new DeposedHistory(
+        id,
+        (int) parseIdField(id, 1),
+        parseIdField(id, 4),
+        unixMs,
+        "an unknown event, as its manifest is missing or corrupt",
+        new LogEnd(parseIdField(id, 2), UNKNOWN_SEGMENT, 0),
+        fileNames);
+  }
+
+  private static long parseIdField(String id, int fieldNumber) {
+    return Long.parseLong(ID_PATTERN.matcher(id).replaceFirst("$" + fieldNumber));
+  }
+
+  boolean isRebuilt() {
+    return end.segmentSequence() == UNKNOWN_SEGMENT;
+  }
+
+  /** Returns whether {@code index} has this history's last entry, and so all earlier ones. */
+  boolean isReachedBy(GroupIndex index) {
+    return index.getLastIndex() >= lastIndex
+        && index.state.generation() == end.generation()
+        && index.getTerm(lastIndex) == parseIdField(id, 3);
+  }
 
   /** Returns the name under which this history keeps the file {@code fileName}. */
   public String getLinkName(String fileName) {

@@ -48,6 +48,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
 
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   private @Nullable SegmentReader lastSegment;
+  private @Nullable DeposedHistory stoppingHistory;
   private long segmentSequence;
 
   LogRecovery(
@@ -63,6 +64,21 @@ final class LogRecovery implements SegmentReader.RecordHandler {
 
   static List<String> selectSegmentNames(List<String> names) {
     return names.stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
+  }
+
+  /** Ignores the records after the last entry of {@code history}, which may have replaced it. */
+  void stopAtEnd(DeposedHistory history) {
+    stoppingHistory = history;
+  }
+
+  private boolean hasStopped() {
+    return stoppingHistory != null
+        && stoppingHistory.isReachedBy(getGroup(stoppingHistory.groupId()).index);
+  }
+
+  /** Returns the last segment with an intact header that has been read. */
+  @Nullable SegmentReader getLastSegment() {
+    return lastSegment;
   }
 
   private void readFiles(List<String> names) {
@@ -127,7 +143,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
     if (content == null) {
       return;
     }
-    segmentSequence = Long.parseLong(name.substring(SegmentFormat.NAME_PREFIX.length()));
+    segmentSequence = SegmentFormat.parseSequence(name);
     if (pool != null) {
       pool.addExistingSegment(segmentSequence, content.length);
     }
@@ -158,7 +174,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
   @Override
   public void onState(int groupId, GroupState state) {
     Group group = getGroup(groupId);
-    if (state.revision() > group.index.state.revision()) {
+    if (!hasStopped() && state.revision() > group.index.state.revision()) {
       if (state.generation() != group.index.state.generation()) {
         group.index.clear();
         group.entries.clear();
@@ -174,7 +190,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
     Group group = getGroup(groupId);
     long snapshotIndex = group.getSnapshotIndex();
     // A record below the snapshot truncates nothing: an earlier recovery may have skipped it.
-    if (generation < group.index.state.generation() || entry.index() <= snapshotIndex) {
+    if (hasStopped() || generation < group.index.state.generation() || entry.index() <= snapshotIndex) {
       return;
     }
     group.droppedEntry = null;

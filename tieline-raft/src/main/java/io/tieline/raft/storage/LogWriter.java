@@ -115,8 +115,7 @@ final class LogWriter {
   LogBlock startRecord(WireWriter header, int payloadBytes) {
     int length = getOpenLength();
     if (length == 0 && position >= rollPosition && pool.hasSpare()) {
-      // The last batch usually fits in the remaining sixteenth; otherwise the file grows.
-      rollPosition = disk.getSegmentBytes() - disk.getSegmentBytes() / 16;
+      rollPosition = getRollPosition(disk.getSegmentBytes());
       beginSegment(pool.takeSpare());
     } else if (length == 0) {
       openBatch.headerOffset = 0;
@@ -126,6 +125,11 @@ final class LogWriter {
       scheduleCommit();
     }
     return putBytes(header, payloadBytes);
+  }
+
+  /** The last batch usually fits in the remaining sixteenth; otherwise the file grows. */
+  static int getRollPosition(int segmentBytes) {
+    return segmentBytes - segmentBytes / 16;
   }
 
   /** Copies {@code bytes} to a block that has room for {@code reservedBytes} after them. */

@@ -25,6 +25,10 @@ final class SegmentFormat {
     return NAME_PREFIX + "0".repeat(Math.max(0, 12 - digits.length())) + digits;
   }
 
+  static long parseSequence(String name) {
+    return Long.parseLong(name.substring(NAME_PREFIX.length()));
+  }
+
   /** The previous segment's length lets recovery tell its corrupt last batch from its end. */
   static void writeHeader(
       WireWriter output, long sequence, long salt, long previousSequence, long previousLength) {

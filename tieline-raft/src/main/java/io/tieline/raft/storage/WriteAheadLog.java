@@ -48,7 +48,7 @@ public final class WriteAheadLog implements LogStore {
     List<RecoveredGroup> recoveredGroups =
         new LogRecovery(disk.getBlockingOperations()::readFile, loop.getLog(), pool, compactor)
             .recoverGroups(disk.getBlockingOperations(), groups);
-    deposedHistories.recover(loop.getLog());
+    deposedHistories.recover(loop.getLog(), loop.getWallClockMs());
     deposedHistories
         .listHistories()
         .forEach(history -> pool.excludeFromRecycling(history.fileNames()));

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * the node. A failed fsync is never retried, because the retry can succeed without the data.
  */
 public final class FileDisk implements Disk, AutoCloseable {
-  private static final int SEGMENT_BYTES = 16 << 20;
+  static final int SEGMENT_BYTES = 16 << 20;
   private static final int ALIGNMENT_BYTES = 4096;
   private static final String PROBE_FILE = "direct-io.tmp";
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);

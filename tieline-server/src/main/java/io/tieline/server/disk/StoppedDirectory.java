@@ -34,6 +34,11 @@ public final class StoppedDirectory implements AutoCloseable {
     return files;
   }
 
+  /** Returns the length to which a node preallocates its log files. */
+  public int getSegmentBytes() {
+    return FileDisk.SEGMENT_BYTES;
+  }
+
   @Override
   public void close() throws IOException {
     files.closeFile();

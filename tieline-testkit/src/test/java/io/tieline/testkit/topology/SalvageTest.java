@@ -2,6 +2,7 @@ package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.engine.salvage.SalvageOptions;
 import io.tieline.engine.salvage.SalvageReport;
@@ -9,9 +10,12 @@ import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.store.SegmentName;
 import io.tieline.store.file.SegmentInventory;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedWorld;
@@ -19,6 +23,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -242,6 +247,74 @@ final class SalvageTest {
     assertThat(listDeposedFiles(nodes.get(1))).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHistoryWithoutItsManifestIsListedAndSalvaged(boolean deletesManifest) {
+    recoverBesideRunningMajority();
+    long historyCount = countDeposedHistories();
+    for (SimulatedNode node : nodes.subList(1, 3)) {
+      node.losePower();
+      FileOperations files = node.getDisk().getFiles();
+      listDeposedFiles(node).stream()
+          .filter(name -> !name.contains("."))
+          .forEach(deletesManifest ? files::deleteFile : node.getDisk()::flipRandomBit);
+      node.start();
+      world.runFor(5_000 * MS);
+    }
+    assertThat(countDeposedHistories()).isEqualTo(historyCount);
+
+    SalvageReport report = salvage.salvageHistories(SalvageOptions.DEFAULT);
+
+    assertThat(report.isComplete()).as("%s", report).isTrue();
+    assertThat(nodes).flatMap(SalvageTest::listDeposedFiles).isEmpty();
+    topology.checkConvergence();
+  }
+
+  @Test
+  void aNodeIsRemovedOnlyAfterItsHistoriesAreSalvaged() {
+    recoverBesideRunningMajority();
+    String name = nodes.getLast().getName();
+    cluster.waitForResult(
+        fixture.createMembershipEditor().addNode(cluster.addNodes("a", 1).getFirst().getInfo()));
+
+    assertThatThrownBy(
+            () -> cluster.waitForResult(fixture.createMembershipEditor().removeNode(name)))
+        .hasMessageContaining("run 'tieline cluster salvage'");
+
+    assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).isComplete()).isTrue();
+    assertThat(
+            cluster.waitForResult(fixture.createMembershipEditor().removeNode(name)).nodes())
+        .noneMatch(node -> node.name().equals(name));
+  }
+
+  /** After 30 s, the segments count as lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30_000})
+  void aDirectoryBringsTheSegmentsThatTheStandbyLacked(int delayMs) {
+    world.runFor(20_000 * MS);
+    fixture.destroySite("a");
+    for (SimulatedNode holder : cluster.listNodes("b")) {
+      holder.losePower();
+      Map<String, byte[]> files = new HashMap<>(holder.getDisk().captureImage());
+      files
+          .keySet()
+          .removeIf(fileName ->
+              SegmentName.parse(fileName) instanceof SegmentName name
+                  && PartitionInfo.getSiteIndex(name.groupId()) == 0);
+      holder.getDisk().restoreImage(files);
+    }
+    cluster.listNodes("b").forEach(SimulatedNode::start);
+    world.runFor(5_000 * MS);
+    cluster.waitForResult(fixture.startTakeover("a"));
+    world.runFor(delayMs * MS);
+
+    SalvageReport report = salvageDirectories(SalvageOptions.DEFAULT);
+
+    assertThat(report.isComplete()).as("%s", report).isTrue();
+    topology.checkConvergence();
+    new StoredReadings(topology).checkMeter(0, false);
+  }
+
   /** The leader overwrites a short lost log entry by entry, and a long one with a snapshot. */
   @ParameterizedTest
   @ValueSource(ints = {600, 20_000})
@@ -342,7 +415,7 @@ final class SalvageTest {
   }
 
   private SimulatedDisk copyDisk(SimulatedNode node) {
-    SimulatedDisk copy = new SimulatedDisk(world);
+    SimulatedDisk copy = new SimulatedDisk(world, node.getDisk().getSegmentBytes());
     copy.restoreImage(node.getDisk().captureImage());
     return copy;
   }

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
  * catalog moves the replicas. All are idempotent, and an interrupted drain continues by itself.
  */
 public final class MembershipEditor {
+  private static final long STATUS_TIMEOUT_NS = 1_000_000_000;
+
   private final AdminClient admin;
   private final ClusterMap map;
   private final Consumer<String> progressListener;
@@ -74,10 +76,14 @@ public final class MembershipEditor {
                 .thenCompose(ignored -> waiter.apply(marked)));
   }
 
-  /** Drains the node and takes it out of the map. */
+  /**
+   * Drains the node and takes it out of the map. Fails with {@link UnsalvagedHistoryException}, and
+   * leaves it drained, if it has a deposed history.
+   */
   public CompletableFuture<SiteMap> removeNode(String nodeName) {
     return drainNode(nodeName)
         .thenCompose(drained -> waitForStandbyHandover(nodeName).thenApply(ignored -> drained))
+        .thenCompose(drained -> checkDeposedHistories(nodeName).thenApply(ignored -> drained))
         .thenCompose(drained ->
             admin.updateSite(
                 drained,
@@ -96,6 +102,25 @@ public final class MembershipEditor {
                           .filter(name -> !name.equals(nodeName))
                           .toList());
                 }));
+  }
+
+  /** Once the map lacks a node, neither the status nor a salvage asks for its histories. */
+  private CompletableFuture<Boolean> checkDeposedHistories(String nodeName) {
+    return admin
+        .withRetryTimeout(STATUS_TIMEOUT_NS)
+        .retryStep(
+            "reach node " + nodeName,
+            attempt -> admin.getStatus(Objects.requireNonNull(map.findNode(nodeName)).endpoint()))
+        .handle((status, failure) -> {
+          if (failure != null) {
+            progressListener.accept(
+                "node %s is unreachable, so its directory may have readings that no other node has; keep it for 'cluster salvage --data-directory'"
+                    .formatted(nodeName));
+          } else if (!status.deposedHistories().isEmpty()) {
+            throw new UnsalvagedHistoryException(nodeName, status.deposedHistories().size());
+          }
+          return true;
+        });
   }
 
   /** Returns {@code site} with {@code node} as a member that is not draining. */

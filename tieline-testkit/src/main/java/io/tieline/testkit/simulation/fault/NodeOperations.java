@@ -1,6 +1,7 @@
 package io.tieline.testkit.simulation.fault;
 
 import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.catalog.operation.UnsalvagedHistoryException;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.Replica;
@@ -47,7 +48,7 @@ final class NodeOperations {
                 .thenCompose(ignored -> editors.get().addNode(node.getInfo())));
   }
 
-  /** The removed node keeps running, with whatever it has on its disk. */
+  /** The removed node keeps running. One with a deposed history returns to service instead. */
   void removeNode(SimulatedNode node) {
     startOperation(
         node.getSite(),
@@ -56,7 +57,11 @@ final class NodeOperations {
           context.disruptions.exemptHost(node.getName(), Long.MAX_VALUE);
           return ensureSpareNode(editors, node.getSite())
               .thenCompose(ignored -> editors.get().removeNode(node.getName()))
-              .thenRun(node::markRemoved);
+              .thenRun(node::markRemoved)
+              .exceptionallyCompose(failure ->
+                  AdminClient.unwrapFailure(failure) instanceof UnsalvagedHistoryException
+                      ? editors.get().addNode(node.getInfo()).thenRun(() -> {})
+                      : CompletableFuture.failedFuture(failure));
         });
   }
 

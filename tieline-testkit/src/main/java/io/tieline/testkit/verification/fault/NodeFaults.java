@@ -7,6 +7,7 @@ import io.tieline.devtools.process.FileTrees;
 import io.tieline.devtools.process.JavaProcess;
 import io.tieline.devtools.process.Polling;
 import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.catalog.operation.UnsalvagedHistoryException;
 import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ClusterStatus;
@@ -172,7 +173,7 @@ record NodeFaults(
         FaultKind.REPLACE_NODE.formatName(),
         Target.forNodes(List.of(name)),
         () -> {
-          editMembership(editor -> editor.removeNode(name));
+          removeNode(name);
           JavaProcess.killAll(List.of(cluster.getNode(name).toProcess()));
           deleteData(name);
         },
@@ -181,6 +182,19 @@ record NodeFaults(
           cluster.startNode(name);
           addNode(name);
         });
+  }
+
+  /** The checker accepts a reported loss, so the node's deposed histories are not salvaged. */
+  private void removeNode(String name) throws IOException, InterruptedException {
+    try {
+      editMembership(editor -> editor.removeNode(name));
+    } catch (IOException exception) {
+      if (!(exception.getCause() instanceof UnsalvagedHistoryException)) {
+        throw exception;
+      }
+      JavaProcess.killAll(List.of(cluster.getNode(name).toProcess()));
+      editMembership(editor -> editor.removeNode(name));
+    }
   }
 
   void addNode(String name) throws IOException, InterruptedException {
