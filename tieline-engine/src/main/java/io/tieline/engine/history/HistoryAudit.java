@@ -156,15 +156,20 @@ public final class HistoryAudit {
             reply.onFailure("this node does not own partition " + partitionId);
             return;
           }
+          List<Segment> absent =
+              history.getCommittedCatalog().segments().stream()
+                  .filter(
+                      segment -> segment.byteCount() > 0 && !service.getFiles().hasFile(segment))
+                  .toList();
           reply.onSuccess(
               new WireWriter()
+                  .writeList(absent, (output, segment) -> segment.write(output))
                   .writeList(
-                      history.getCommittedCatalog().segments().stream()
-                          .filter(segment ->
-                              segment.byteCount() > 0 && !service.getFiles().hasFile(segment))
+                      absent.stream()
+                          .filter(
+                              segment -> segment.lost() && history.getState().isLossFinal(segment))
                           .toList(),
-                      (output, segment) -> segment.write(output))
-                  .writeList(history.getState().listAcknowledgedLostIds(), WireWriter::writeLong));
+                      (output, segment) -> output.writeLong(segment.id())));
         });
   }
 }

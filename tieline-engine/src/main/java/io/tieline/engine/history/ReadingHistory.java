@@ -246,10 +246,6 @@ public final class ReadingHistory {
     return segment.byteCount() == 0 || acknowledgedLostIds.contains(segment.id());
   }
 
-  List<Long> listAcknowledgedLostIds() {
-    return catalog.listLostIds().stream().filter(acknowledgedLostIds::contains).toList();
-  }
-
   public long countUnacknowledgedLosses() {
     return catalog.listLostIds().stream().filter(id -> !acknowledgedLostIds.contains(id)).count();
   }
