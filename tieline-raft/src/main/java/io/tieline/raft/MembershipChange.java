@@ -138,7 +138,10 @@ final class MembershipChange {
     return current.members();
   }
 
-  /** Returns whether each of {@code voters} that responds has copied the state machine's files. */
+  /**
+   * Returns whether each of {@code voters} has copied the state machine's files. A silent one
+   * counts unless it fell silent during its copy, so that a dead voter blocks no other change.
+   */
   private boolean haveAllDataFiles(List<String> voters) {
     List<String> silentNames =
         leader.getReplicators().stream()
@@ -147,7 +150,9 @@ final class MembershipChange {
             .toList();
     return voters.stream()
         .allMatch(name ->
-            silentNames.contains(name) || group.applier.getStateMachine().hasAllDataFiles(name));
+            silentNames.contains(name)
+                ? !group.applier.getStateMachine().isCopyingDataFiles(name)
+                : group.applier.getStateMachine().hasAllDataFiles(name));
   }
 
   /** Returns the next role of a voter that is not a target; null removes it. */

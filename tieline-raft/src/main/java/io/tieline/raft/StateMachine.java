@@ -107,6 +107,11 @@ public interface StateMachine {
     return true;
   }
 
+  /** On a leader: returns whether {@code voter} lacked such files when it last answered. */
+  default boolean isCopyingDataFiles(String voter) {
+    return false;
+  }
+
   /**
    * Writes the state after the last applied command. Large parts use {@link WireWriter#writeLater}.
    */

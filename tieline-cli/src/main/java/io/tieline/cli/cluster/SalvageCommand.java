@@ -92,7 +92,12 @@ final class SalvageCommand extends SessionSubcommand {
               admin -> connectTarget(admin, contact.node().endpoint(), application));
       return printResult(
           session.runOperation(admin ->
-              new DirectorySalvage(target, directory.getFiles(), directory.getSegmentBytes(), options, this::printOutcome)
+              new DirectorySalvage(
+                      target,
+                      directory.getFiles(),
+                      directory.getSegmentBytes(),
+                      options,
+                      this::printOutcome)
                   .salvageDirectory()),
           List.of());
     }

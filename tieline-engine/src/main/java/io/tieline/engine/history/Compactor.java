@@ -153,7 +153,8 @@ final class Compactor {
   private boolean expireSegments(SegmentCatalog catalog) {
     long cutoffMs =
         Math.max(
-            replica.getMedianWallClockMs() - service.getRetentionMs(), reports.getExpiryCutoffMs(Segment.Kind.ROWS));
+            replica.getMedianWallClockMs() - service.getRetentionMs(),
+            reports.getExpiryCutoffMs(Segment.Kind.ROWS));
     List<Segment> expiring = new ArrayList<>();
     List<Segment> ranges = new ArrayList<>();
     for (Segment segment : catalog.listPrimarySegments()) {

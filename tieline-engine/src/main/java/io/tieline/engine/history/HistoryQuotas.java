@@ -28,8 +28,8 @@ import java.util.stream.Collectors;
  */
 public final class HistoryQuotas {
   /**
-   * The request is a list of segments. The reply is the ids of those that this node's replica lists,
-   * has and has room for. It has pinned them.
+   * The request is a list of segments. The reply is the ids of those that this node's replica
+   * lists, has and has room for. It has pinned them.
    */
   static final String RETAIN_METHOD = "history.retain";
 
@@ -104,7 +104,8 @@ public final class HistoryQuotas {
   private void enforceQuotas() {
     updateQuotas();
     if (inventory.exceedsLimit()) {
-      listEvictableSegments(standbyQuota).forEach(segment -> inventory.evictFile(segment.getName()));
+      listEvictableSegments(standbyQuota)
+          .forEach(segment -> inventory.evictFile(segment.getName()));
     }
     if (inventory.exceedsLimit()) {
       listEvictableSegments(replicaQuota).stream()

@@ -213,9 +213,7 @@ public final class PartitionHistory {
     return service.listOtherVoters(replica);
   }
 
-  /**
-   * Like {@link #countMissingBytes}, but 0 until segments have been missing for several seconds.
-   */
+  /** Like {@link #countMissingBytes}, without the brief delay of a new segment's copy. */
   public long getOverdueBytes() {
     return repairer.getOverdueBytes();
   }
@@ -325,6 +323,11 @@ public final class PartitionHistory {
   public boolean hasAllSegments(String voter) {
     return committedCatalog.segments().isEmpty()
         || (leadership != null && leadership.reports().hasAllSegments(voter));
+  }
+
+  /** On a leader: returns whether the last answer of {@code voter} was that it lacks segments. */
+  public boolean isCopyingSegments(String voter) {
+    return leadership != null && leadership.reports().isCopyingSegments(voter);
   }
 
   /** Call this when the replica will probably lead soon. */

@@ -56,6 +56,10 @@ final class SegmentRepairer {
   /** By node name, oldest first. */
   private final SequencedMap<String, Long> offerTimesNs = new LinkedHashMap<>();
 
+  /** Since when every scan, without a pause, has found the replica current. */
+  private long currentSinceNs;
+
+  private long lastScanNs;
   private long missingSinceNs;
   private long lastMissingBytes;
   private boolean fetching;
@@ -72,6 +76,7 @@ final class SegmentRepairer {
     this.lossListener = lossListener;
     loop = service.loop;
     files = service.getFiles();
+    currentSinceNs = loop.getNowNs();
     timer = loop.createTimer(this::fetchNextSegment);
   }
 
@@ -130,11 +135,21 @@ final class SegmentRepairer {
   }
 
   /**
-   * Returns {@link #countMissingBytes} as of the last scan, if it has been above 0 for several
-   * seconds.
+   * Returns {@link #countMissingBytes}, but 0 while a replica that has been current for a while
+   * takes a few seconds to copy a new segment. One that has just caught up may lack any amount.
    */
   long getOverdueBytes() {
+    if (!hasStayedCurrent() || loop.getNowNs() - currentSinceNs < 2 * OVERDUE_NS) {
+      return countMissingBytes();
+    }
     return loop.getNowNs() - missingSinceNs >= OVERDUE_NS ? lastMissingBytes : 0;
+  }
+
+  private boolean hasStayedCurrent() {
+    return loop.getNowNs() - lastScanNs < OVERDUE_NS
+        && replica.hasJoined()
+        && !replica.getLeaderName().isEmpty()
+        && !replica.isLagging();
   }
 
   private boolean hasRoom(Segment segment) {
@@ -158,6 +173,8 @@ final class SegmentRepairer {
       return;
     }
     timer.scheduleBy(loop.getNowNs() + SCAN_INTERVAL_NS);
+    currentSinceNs = hasStayedCurrent() ? currentSinceNs : loop.getNowNs();
+    lastScanNs = loop.getNowNs();
     missingSinceNs = lastMissingBytes == 0 ? loop.getNowNs() : missingSinceNs;
     lastMissingBytes = countMissingBytes();
     failures.keySet().removeIf(name -> !catalog.containsFile(name));

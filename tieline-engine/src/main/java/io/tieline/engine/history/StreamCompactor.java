@@ -47,7 +47,11 @@ final class StreamCompactor {
   private boolean running;
 
   StreamCompactor(
-      HistoryService service, Replica replica, PartitionHistory history, EditPublisher publisher, VoterReports reports) {
+      HistoryService service,
+      Replica replica,
+      PartitionHistory history,
+      EditPublisher publisher,
+      VoterReports reports) {
     this.service = service;
     this.replica = replica;
     this.history = history;
@@ -128,7 +132,8 @@ final class StreamCompactor {
     List<Long> ids = new ArrayList<>();
     for (Segment segment : segments) {
       if (segment.maxSavedMs() > cutoffMs
-          && (segment.maxSavedMs() > reports.getExpiryCutoffMs(segment.kind()) || segment.equals(segments.getLast()))) {
+          && (segment.maxSavedMs() > reports.getExpiryCutoffMs(segment.kind())
+              || segment.equals(segments.getLast()))) {
         break;
       }
       ids.add(segment.id());

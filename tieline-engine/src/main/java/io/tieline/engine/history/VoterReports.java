@@ -27,6 +27,10 @@ final class VoterReports {
   private final Replica replica;
   private final Map<String, Report> reports = new HashMap<>();
   private final Set<String> polledVoters = new HashSet<>();
+
+  /** Unlike a report, an element outlasts a failed poll. */
+  private final Set<String> copyingVoters = new HashSet<>();
+
   private long nextPollNs;
 
   VoterReports(HistoryService service, Replica replica) {
@@ -41,6 +45,7 @@ final class VoterReports {
     }
     nextPollNs = service.loop.getNowNs() + MIN_POLL_INTERVAL_NS;
     reports.keySet().retainAll(replica.getVoters());
+    copyingVoters.retainAll(replica.getVoters());
     for (String voter : replica.getVoters()) {
       if (polledVoters.add(voter)) {
         service.callNode(
@@ -51,10 +56,17 @@ final class VoterReports {
             ControlCallback.of(
                 reply -> {
                   polledVoters.remove(voter);
-                  reports.put(
-                      voter,
+                  Report report =
                       new Report(
-                          service.loop.getNowNs(), reply.readVarLong(), reply.readList(WireReader::readSignedVarLong)));
+                          service.loop.getNowNs(),
+                          reply.readVarLong(),
+                          reply.readList(WireReader::readSignedVarLong));
+                  reports.put(voter, report);
+                  if (report.missingBytes() > 0) {
+                    copyingVoters.add(voter);
+                  } else {
+                    copyingVoters.remove(voter);
+                  }
                 },
                 failure -> {
                   polledVoters.remove(voter);
@@ -77,6 +89,10 @@ final class VoterReports {
             .sorted()
             .toArray();
     return cutoffsMs.length == 0 ? SegmentQuota.NO_CUTOFF : cutoffsMs[(cutoffsMs.length - 1) / 2];
+  }
+
+  boolean isCopyingSegments(String voter) {
+    return copyingVoters.contains(voter);
   }
 
   /**

@@ -416,6 +416,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   @Override
+  public boolean isCopyingDataFiles(String voter) {
+    return history.isCopyingSegments(voter);
+  }
+
+  @Override
   public boolean prepareSnapshot() {
     return runner.versioned.prepareSnapshot();
   }

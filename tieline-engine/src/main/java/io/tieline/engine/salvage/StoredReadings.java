@@ -134,7 +134,8 @@ final class StoredReadings {
       for (int row = 0; row < rows.getCount(); row++) {
         int handle = (int) (rows.getSeries(row) >>> Integer.SIZE);
         // Another series belongs to a replaced device, or to one that the log's lost end added.
-        if (handle < graph.getSources().getCount() && partition.getHistory().getSeries(handle) == rows.getSeries(row)) {
+        if (handle < graph.getSources().getCount()
+            && partition.getHistory().getSeries(handle) == rows.getSeries(row)) {
           readingsByHandle
               .computeIfAbsent(handle, key -> describeSource(graph, key))
               .rows()

@@ -184,9 +184,10 @@ final class StandbyHistory {
       if (!findMergeInputs(segment).isEmpty()) {
         continue;
       }
-      if (segment.kind() != Segment.Kind.DELETED_RANGES
-          && ((segment.maxSavedMs() >= recentFromMs && hasNewReadings(segment))
-              || replacesLocalFile(segment, incoming))) {
+      if (segment.kind() == Segment.Kind.DELETED_RANGES
+          ? coversLocalFile(segment, incoming)
+          : (segment.maxSavedMs() >= recentFromMs && hasNewReadings(segment))
+              || replacesLocalFile(segment, incoming)) {
         requiredSegments.add(segment);
       } else if (!getCatalog(segment).containsFile(segment.getName())
           && optionalBytes + segment.byteCount() <= MAX_OPTIONAL_BYTES) {
@@ -262,6 +263,21 @@ final class StandbyHistory {
                 && !catalog.containsFile(input.getName()));
   }
 
+  /**
+   * Returns whether new {@code ranges} may be the only record of the readings of a file that {@code
+   * incoming} releases: former ranges, or an expired segment.
+   */
+  private boolean coversLocalFile(Segment ranges, Map<Integer, SegmentCatalog> incoming) {
+    SegmentCatalog catalog = Objects.requireNonNull(incoming.get(ranges.groupId()));
+    return !getCatalog(ranges).containsFile(ranges.getName())
+        && getCatalog(ranges).listPrimarySegments().stream()
+            .anyMatch(former ->
+                (former.kind() == Segment.Kind.DELETED_RANGES
+                        || former.maxSavedMs() < catalog.expiredBeforeMs())
+                    && files.hasFile(former)
+                    && !catalog.containsFile(former.getName()));
+  }
+
   /** Returns the present copy's catalog of the partition of {@code segment}. */
   private SegmentCatalog getCatalog(Segment segment) {
     return catalogs.getOrDefault(segment.groupId(), SegmentCatalog.EMPTY);
@@ -278,8 +294,7 @@ final class StandbyHistory {
   private List<Segment> listMissingSegments(Map<Integer, SegmentCatalog> listed) {
     return listed.values().stream()
         .flatMap(catalog -> catalog.segments().stream())
-        .filter(segment ->
-            !segment.lost() && hasRoomFor(segment) && !files.hasFile(segment))
+        .filter(segment -> !segment.lost() && hasRoomFor(segment) && !files.hasFile(segment))
         .sorted(Comparator.comparing(Segment::getName).reversed())
         .toList();
   }
@@ -383,8 +398,7 @@ final class StandbyHistory {
   private void startNextDownload() {
     while (needed && !downloading && !downloadQueue.isEmpty()) {
       Segment segment = downloadQueue.remove();
-      if (files.hasFile(segment)
-          || !hasRoomFor(segment)) {
+      if (files.hasFile(segment) || !hasRoomFor(segment)) {
         continue;
       }
       downloading = true;

@@ -17,7 +17,7 @@ import java.util.List;
  * @param eventCount the events that this process has applied; its rate is the partition's load
  * @param lossWallClockMs when an unacknowledged loss of committed entries was detected; otherwise 0
  * @param ruleProblems at the owner, why armed rules cannot act
- * @param missingHistoryBytes the stored readings that it has been fetching for several seconds
+ * @param missingHistoryBytes the segments that it lacks, apart from the brief delay of a new one
  * @param lostSegmentCount the segments of stored readings that no node has
  */
 public record ReplicaStatus(

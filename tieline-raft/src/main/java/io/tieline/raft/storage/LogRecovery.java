@@ -190,7 +190,9 @@ final class LogRecovery implements SegmentReader.RecordHandler {
     Group group = getGroup(groupId);
     long snapshotIndex = group.getSnapshotIndex();
     // A record below the snapshot truncates nothing: an earlier recovery may have skipped it.
-    if (hasStopped() || generation < group.index.state.generation() || entry.index() <= snapshotIndex) {
+    if (hasStopped()
+        || generation < group.index.state.generation()
+        || entry.index() <= snapshotIndex) {
       return;
     }
     group.droppedEntry = null;

@@ -42,8 +42,7 @@ public final class StoredLog {
       FileOperations files, int segmentBytes, EventLog log) {
     LogRecovery recovery = new LogRecovery(files::readFile, log, null, null);
     Map<Integer, GroupIndex> indexes = recovery.readIndexes(files.listFiles(), groupId -> true);
-    OptionalLong damagedSequence =
-        findDamagedEnd(files, recovery.getLastSegment(), segmentBytes);
+    OptionalLong damagedSequence = findDamagedEnd(files, recovery.getLastSegment(), segmentBytes);
     damagedSequence.ifPresent(sequence ->
         log.logWarning(
             "file "

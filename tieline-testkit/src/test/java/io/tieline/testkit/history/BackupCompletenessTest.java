@@ -42,7 +42,9 @@ final class BackupCompletenessTest {
     AdminClient admin = site.cluster.createAdminClient(SITE);
     CompletableFuture<Backup> result = startBackup(admin);
     site.world.runUntil(
-        () -> files.size() > site.cluster.getNewestMap(SITE).getSites().getFirst().partitions().size(),
+        () ->
+            files.size()
+                > site.cluster.getNewestMap(SITE).getSites().getFirst().partitions().size(),
         10 * SECOND);
     ((SimulatedLoop) admin.getLoop()).pause();
     assertThat(files.keySet()).noneMatch(name -> name.startsWith(SegmentName.PREFIX));
@@ -51,7 +53,8 @@ final class BackupCompletenessTest {
         "the inputs of the merge are deleted",
         () ->
             site.listVoters().stream()
-                .noneMatch(node -> listed.stream().anyMatch(HistoryFixture.getFiles(node)::hasFile)));
+                .noneMatch(
+                    node -> listed.stream().anyMatch(HistoryFixture.getFiles(node)::hasFile)));
     ((SimulatedLoop) admin.getLoop()).resume();
     site.cluster.waitForResult(result);
 

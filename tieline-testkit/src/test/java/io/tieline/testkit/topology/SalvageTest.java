@@ -282,8 +282,7 @@ final class SalvageTest {
         .hasMessageContaining("run 'tieline cluster salvage'");
 
     assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).isComplete()).isTrue();
-    assertThat(
-            cluster.waitForResult(fixture.createMembershipEditor().removeNode(name)).nodes())
+    assertThat(cluster.waitForResult(fixture.createMembershipEditor().removeNode(name)).nodes())
         .noneMatch(node -> node.name().equals(name));
   }
 

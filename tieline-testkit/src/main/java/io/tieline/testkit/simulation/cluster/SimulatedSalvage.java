@@ -42,6 +42,8 @@ public record SimulatedSalvage(SimulatedCluster cluster, String site) {
             new ControlClient(client.getLoop()),
             AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
     SalvageTarget target = new SalvageTarget(admin, client.getDirectory(), new GridApplication());
-    return new DirectorySalvage(target, disk.getFiles(), disk.getSegmentBytes(), options, outcome -> {}).salvageDirectory();
+    return new DirectorySalvage(
+            target, disk.getFiles(), disk.getSegmentBytes(), options, outcome -> {})
+        .salvageDirectory();
   }
 }
