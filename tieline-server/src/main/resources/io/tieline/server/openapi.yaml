@@ -365,6 +365,18 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/confirm:
+    post:
+      operationId: confirmRules
+      summary: Attest that a restart has lost no inhibit and no shed. Needs the role dispatcher.
+      requestBody: {$ref: "#/components/requestBodies/RuleAction"}
+      responses:
+        "200":
+          description: It is in force in every site. Otherwise a 503 problem has unreachable_sites.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/rules/{name}/inhibit:
     post:
       operationId: inhibitRule

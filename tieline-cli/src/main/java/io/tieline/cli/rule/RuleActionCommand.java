@@ -47,7 +47,9 @@ abstract class RuleActionCommand implements Callable<Integer> {
   final String describeAction(@Nullable String name) {
     return "the %s of %s%s"
         .formatted(
-            action, name == null ? "all rules" : "rule " + name, view == null ? "" : " on " + view);
+            action.equals("confirm") ? "confirmation" : action,
+            name == null ? "all rules" : "rule " + name,
+            view == null ? "" : " on " + view);
   }
 
   final JsonNode postAction(@Nullable String name, ObjectNode body)
@@ -141,6 +143,24 @@ abstract class RuleActionCommand implements Callable<Integer> {
               "\ninhibit %s stays in force, with the reason: %s"
                   .formatted(inhibit.path("id").asString(), inhibit.path("reason").asString()))
           .collect(Collectors.joining());
+    }
+  }
+
+  @Command(
+      name = "confirm",
+      description =
+          "After a restart, attest that 'rules list' shows every inhibit, and that old disks have lost no shed.")
+  static final class ConfirmRules extends RuleActionCommand {
+    ConfirmRules() {
+      super("confirm");
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      output.printResult(
+          postAction(null, JsonNodeFactory.instance.objectNode()),
+          describeAction(null) + " is in force in every site");
+      return 0;
     }
   }
 

@@ -39,7 +39,8 @@ import picocli.CommandLine.Parameters;
       RuleActionCommand.InhibitRules.class,
       RuleActionCommand.ReleaseRules.class,
       RuleActionCommand.ShedLoad.class,
-      RuleActionCommand.RestoreLoad.class
+      RuleActionCommand.RestoreLoad.class,
+      RuleActionCommand.ConfirmRules.class
     })
 public final class RulesCommand {
   /** The arguments alternate between a parameter's name and its value. A null value omits it. */

@@ -465,7 +465,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     runner.versioned.changeState(
         index,
         (target, graph) ->
-            new HistoryEntries(graph, target.getChange()).applyDiscontinuity(index, discontinuity));
+            new HistoryEntries(graph, target.getChange())
+                .applyDiscontinuity(index, discontinuity, target.getRules()));
   }
 
   @Override

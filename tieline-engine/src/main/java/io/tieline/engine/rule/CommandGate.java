@@ -14,7 +14,7 @@ import io.tieline.engine.rule.book.RuleStatus.Reason;
  * <p>Each replicated condition that closes the gate starts a new {@link RuleState#revision}, so the
  * book drops a proposal that it has overtaken.
  */
-record CommandGate(RuleContext context, RuleBook book, PolicyReplicator replicator) {
+record CommandGate(RuleContext context, RuleBook book) {
   /** Who asks for a command. */
   enum Origin {
     /** The rule's condition or timer. */
@@ -81,6 +81,6 @@ record CommandGate(RuleContext context, RuleBook book, PolicyReplicator replicat
   }
 
   private boolean mayLackInhibits() {
-    return !replicator.isPolicyCurrent();
+    return book.mayLackInhibits(context.owner().getGraph());
   }
 }

@@ -6,8 +6,6 @@ import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.engine.rule.book.RulePolicy;
 import io.tieline.engine.rule.book.ViewSet;
 import io.tieline.engine.topology.client.PartitionClient;
-import io.tieline.protocol.admin.AdminClient;
-import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireReader;
@@ -19,27 +17,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Offers a partition's {@link RulePolicy} to the other partitions, and keeps the {@link ViewSet} of
  * each {@link Rule#below} that the partition owns up to date. It sends nothing while the policy is
  * empty.
- *
- * <p>Old disks or a standby's copy may lack an inhibit. So soon after a restart of all voters, an
- * owner reads the policies of the other sites before its rules act.
  */
 final class PolicyReplicator {
   /** The arguments are a partition id and a digest. The reply is whether its own digest differs. */
   static final String OFFER_METHOD = "rule.offer-policy";
 
-  static final String READ_METHOD = "rule.read-policy";
-
-  /** After this time, the offers of other sites have arrived, or those sites are cut off. */
-  private static final long RESTART_AGE_MS = 600_000;
-
   private static final long OFFER_PERIOD_NS = 500_000_000;
-  private static final long READ_TIMEOUT_NS = 1_000_000_000;
   private static final long LISTING_PERIOD_NS = 2_000_000_000;
 
   private final RuleContext context;
@@ -58,64 +46,10 @@ final class PolicyReplicator {
   private long nextListingNs = Long.MIN_VALUE;
   private boolean closed;
 
-  /** What the other sites had; null while they are being asked. */
-  private @Nullable RulePolicy requiredPolicy = RulePolicy.EMPTY;
-
   PolicyReplicator(RuleContext context, RuleBook book) {
     this.context = context;
     this.book = book;
     timer = context.loop().createTimer(this::runPeriod);
-  }
-
-  /** Call this once, at a new owner. */
-  void checkForLostInhibits() {
-    long restartMs = context.owner().getGraph().getSources().getLastRestartMs();
-    if (book.rules.size() == 0
-        || restartMs == 0
-        || context.owner().getTimeMs() > restartMs + RESTART_AGE_MS) {
-      return;
-    }
-    requiredPolicy = null;
-    ClusterMap map = getPartitions().getMap();
-    String ownSite = map.getHomeSite(context.replica().getGroupId()).name();
-    AdminClient.collectResults(
-            map.getSites().stream()
-                .filter(site -> !site.name().equals(ownSite))
-                .flatMap(site -> site.partitions().stream().limit(2))
-                .toList(),
-            partition -> {
-              CompletableFuture<RulePolicy> result =
-                  getPartitions()
-                      .callOwnerOnce(
-                          partition.id(), READ_METHOD, new WireWriter(0), RulePolicy::read)
-                      .copy();
-              getPartitions()
-                  .getAdmin()
-                  .waitForDuration(READ_TIMEOUT_NS)
-                  .thenRun(() -> result.cancel(false));
-              return result;
-            })
-        .thenAccept(policies -> {
-          requiredPolicy = policies.stream().reduce(RulePolicy.EMPTY, RulePolicy::mergeWith);
-          proposeRequiredPolicy();
-        });
-  }
-
-  private void proposeRequiredPolicy() {
-    if (!closed && requiredPolicy != null && !isPolicyCurrent()) {
-      context.replica().propose(RuleEntries.encodePolicy(requiredPolicy));
-      timer.scheduleBy(context.loop().getNowNs() + OFFER_PERIOD_NS);
-    }
-  }
-
-  /** Returns false while the partition may lack an inhibit that a reachable site has. */
-  boolean isPolicyCurrent() {
-    if (requiredPolicy != null
-        && !requiredPolicy.isEmpty()
-        && book.policy.mergeWith(requiredPolicy) == book.policy) {
-      requiredPolicy = RulePolicy.EMPTY;
-    }
-    return requiredPolicy != null && requiredPolicy.isEmpty();
   }
 
   void scheduleNextPeriod() {
@@ -134,7 +68,6 @@ final class PolicyReplicator {
   }
 
   private void runPeriod() {
-    proposeRequiredPolicy();
     List<Integer> partitionIds =
         getPartitions().getMap().getSites().stream()
             .flatMap(site -> site.partitions().stream())

@@ -9,11 +9,11 @@ import io.tieline.engine.rule.book.DecisionFilter;
 import io.tieline.engine.rule.book.Inhibit;
 import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.rule.book.RuleBook;
-import io.tieline.engine.rule.book.RuleEdit;
 import io.tieline.engine.rule.book.RuleEditor;
 import io.tieline.engine.rule.book.RuleKey;
 import io.tieline.engine.rule.book.RulePolicy;
 import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.rule.book.StagedEdit;
 import io.tieline.engine.rule.book.ViewSet;
 import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
@@ -31,10 +31,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +51,12 @@ public final class RuleAdministration {
 
   /** The control method that lists the statuses of a partition's rules at its owner. */
   public static final String LIST_METHOD = "rule.list";
+
+  /** Ends the message of a {@link #replaceRules} that has had no effect. */
+  public static final String NO_CHANGE_SUFFIX = "; no rule was changed";
+
+  private static final String UNKNOWN_RESULT_SUFFIX =
+      "; the result is unknown: the file may be committed, and then reaches each site when it returns. Apply it again to make sure";
 
   /**
    * The rules by name. Those of {@code unreachableSites} may be missing.
@@ -88,62 +93,55 @@ public final class RuleAdministration {
   }
 
   /**
-   * Checks every rule's view, and then edits the rules of each partition. Idempotent. It starts
-   * again if a view moves meanwhile; any other refusal ends it immediately.
+   * Replaces all rules, or none: see {@link StagedEdit}. Idempotent. It starts again if a view
+   * moves meanwhile; any other refusal ends it immediately. A failure's message says whether the
+   * file may be committed.
    */
   public CompletableFuture<?> replaceRules(List<Rule> allRules) {
     List<Rule> rules = allRules.stream().filter(rule -> !rule.isWildcard()).toList();
     List<Rule> wildcards = allRules.stream().filter(Rule::isWildcard).toList();
     List<Rule> scopes = wildcards.stream().filter(rule -> rule.below() != null).toList();
     PartitionClient partitions = new PartitionClient(admin, () -> map);
-    return admin.retryStep(
-        "apply the rules",
-        attempt ->
-            checkInhibits(allRules)
-                .thenCompose(
-                    ignored -> locateViews(Stream.concat(rules.stream(), scopes.stream()).toList()))
-                .thenCompose(partitionIds ->
-                    createPolicy(
-                            partitions,
-                            wildcards,
-                            scopes,
-                            partitionIds.subList(rules.size(), partitionIds.size()))
-                        .thenCompose(policy ->
-                            admin.runInScope(scoped ->
+    AtomicBoolean mayBeCommitted = new AtomicBoolean();
+    return admin
+        .retryStep(
+            "apply the rules",
+            attempt ->
+                locateViews(Stream.concat(rules.stream(), scopes.stream()).toList())
+                    .thenCompose(partitionIds ->
+                        createPolicy(
+                                partitions,
+                                wildcards,
+                                scopes,
+                                partitionIds.subList(rules.size(), partitionIds.size()))
+                            .thenCompose(policy ->
                                 editPartitions(
-                                    partitions.withAdmin(scoped), rules, partitionIds, policy))))
-                .exceptionallyCompose(failure -> {
-                  String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
-                  return CompletableFuture.failedFuture(
-                      message.endsWith(RuleBook.MOVING_MESSAGE)
-                          ? new AdminException(message)
-                          : failure);
-                }));
+                                    partitions,
+                                    groupRules(rules, partitionIds),
+                                    policy,
+                                    mayBeCommitted)))
+                    .exceptionallyCompose(RuleAdministration::allowRetry))
+        .exceptionallyCompose(failure -> describeResult(failure, mayBeCommitted.get()));
   }
 
-  /** A wildcard rule that one partition accepts reaches all, so no refusal may come after that. */
-  private CompletableFuture<Void> checkInhibits(List<Rule> newRules) {
-    if (newRules.stream().noneMatch(Rule::isWildcard)) {
-      return CompletableFuture.allOf();
-    }
-    return listRules()
-        .thenAccept(list -> {
-          List<Rule> formerRules =
-              Stream.concat(
-                      list.rules().stream().map(RuleStatus::rule),
-                      list.wildcards().stream().map(WildcardStatus::rule))
-                  .toList();
-          Inhibit.refuseRenaming(list.inhibits(), formerRules, newRules);
-          for (Inhibit inhibit :
-              list.unreachableSites().isEmpty() ? List.<Inhibit>of() : list.inhibits()) {
-            if (!inhibit.rule().isEmpty()
-                && Stream.concat(formerRules.stream(), newRules.stream())
-                    .noneMatch(rule -> rule.name().equals(inhibit.rule()))) {
-              throw new AdminException(
-                  "the inhibited rule %s may be in the sites %s, which did not answer"
-                      .formatted(inhibit.rule(), list.unreachableSites()));
-            }
-          }
+  private static CompletableFuture<Void> allowRetry(Throwable failure) {
+    String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
+    return CompletableFuture.failedFuture(
+        message.endsWith(RuleBook.MOVING_MESSAGE) || message.endsWith(StagedEdit.OVERTAKEN_MESSAGE)
+            ? new AdminException(message)
+            : failure);
+  }
+
+  private static CompletableFuture<Void> describeResult(Throwable wrapped, boolean mayBeCommitted) {
+    Throwable failure = AdminClient.unwrapFailure(wrapped);
+    String message =
+        failure.getMessage() + (mayBeCommitted ? UNKNOWN_RESULT_SUFFIX : NO_CHANGE_SUFFIX);
+    return CompletableFuture.failedFuture(
+        switch (failure) {
+          case IllegalArgumentException _ when !mayBeCommitted ->
+              new IllegalArgumentException(message);
+          case IllegalArgumentException _, AdminException _ -> new AdminException(message);
+          default -> wrapped;
         });
   }
 
@@ -268,12 +266,7 @@ public final class RuleAdministration {
         });
   }
 
-  /**
-   * A partition removes only the rules that are named to it. If it removed all but the listed ones,
-   * a rule that arrived there after its view was located would lose its state.
-   */
-  private CompletableFuture<Void> editPartitions(
-      PartitionClient partitions, List<Rule> rules, List<Integer> partitionIds, RulePolicy policy) {
+  private Map<Integer, List<Rule>> groupRules(List<Rule> rules, List<Integer> partitionIds) {
     Map<Integer, List<Rule>> rulesByPartition = new TreeMap<>();
     listPartitions().forEach(partition -> rulesByPartition.put(partition.id(), new ArrayList<>()));
     for (int index = 0; index < rules.size(); index++) {
@@ -283,76 +276,25 @@ public final class RuleAdministration {
       }
       partitionRules.add(rules.get(index));
     }
-    Set<RuleKey> expected = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
-    PartitionCoverage coverage = new PartitionCoverage();
-    return AdminClient.runForEach(
-            List.copyOf(rulesByPartition.entrySet()),
-            entry ->
-                listObsoleteNames(
-                        partitions,
-                        entry.getKey(),
-                        expected,
-                        new PartitionCoverage(),
-                        RuleFilter.DEFAULT)
-                    .thenCompose(found ->
-                        partitions.submitCommand(
-                            entry.getKey(),
-                            new RuleEdit(
-                                    entry.getValue(),
-                                    found.names(),
-                                    map.getSettings().clusterId(),
-                                    policy.createSuccessorOf(found.policyRevision()))
-                                .encodeEntry())))
-        .thenCompose(results ->
-            AdminClient.runForEach(
-                List.copyOf(rulesByPartition.keySet()),
-                id -> listObsoleteNames(partitions, id, expected, coverage, RuleFilter.DEFAULT)))
-        .thenCompose(names -> requireCoverage(coverage).thenApply(ignored -> names))
-        .thenAccept(names ->
-            names.stream()
-                .flatMap(found -> found.names().stream())
-                .findFirst()
-                .ifPresent(name -> {
-                  throw new AdminException(
-                      "rule " + name + " was moved or added during its removal");
-                }));
+    return rulesByPartition;
   }
 
-  private record ObsoleteNames(List<String> names, long policyRevision) {}
-
-  private static CompletableFuture<ObsoleteNames> listObsoleteNames(
+  private CompletableFuture<Void> editPartitions(
       PartitionClient partitions,
-      int partitionId,
-      Set<RuleKey> expected,
-      PartitionCoverage coverage,
-      RuleFilter filter) {
-    return partitions
-        .callOwner(
-            partitionId,
-            LIST_METHOD,
-            filter.write(new WireWriter()).writeVarLong(RulePage.MAX_STATUS_COUNT),
-            reply -> RulePage.read(coverage.addReply(reply)))
-        .thenCompose(page -> {
-          CompletableFuture<ObsoleteNames> rest =
-              page.truncated()
-                  ? listObsoleteNames(
-                      partitions,
-                      partitionId,
-                      expected,
-                      coverage,
-                      filter.continueAfter(page.getLastKey()))
-                  : CompletableFuture.completedFuture(
-                      new ObsoleteNames(List.of(), page.policyRevision()));
-          Stream<String> names =
-              page.statuses().stream()
-                  .filter(status -> !status.command().removed())
-                  .map(RuleStatus::rule)
-                  .filter(rule -> !expected.contains(rule.getKey()))
-                  .map(Rule::name);
-          return rest.thenApply(later ->
-              new ObsoleteNames(
-                  Stream.concat(names, later.names().stream()).toList(), later.policyRevision()));
-        });
+      Map<Integer, List<Rule>> rulesByPartition,
+      RulePolicy policy,
+      AtomicBoolean mayBeCommitted) {
+    return admin.runInScope(scoped -> {
+      RuleFileCommitter committer =
+          new RuleFileCommitter(
+              partitions.withAdmin(scoped), rulesByPartition, this::requireCoverage);
+      return committer
+          .stageFile(policy)
+          .thenCompose(successor -> {
+            mayBeCommitted.set(true);
+            return committer.commitFile(successor);
+          });
+    });
   }
 
   /** Unless all partitions are covered, updates {@link #map} for the next attempt and fails. */
@@ -374,7 +316,7 @@ public final class RuleAdministration {
 
   /**
    * Asks each partition's owner once. A moving rule is listed once. Other rules share a name only
-   * after a partly applied replacement, and each is listed.
+   * while a committed file spreads, and each is listed.
    */
   public CompletableFuture<RuleList> listRules() {
     return listRules(RuleFilter.DEFAULT, Integer.MAX_VALUE);

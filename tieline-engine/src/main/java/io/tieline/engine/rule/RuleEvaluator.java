@@ -49,6 +49,7 @@ public final class RuleEvaluator {
   private final CommandDispatcher dispatcher;
   private final RuleScheduler scheduler;
   private final PolicyReplicator replicator;
+  private final InhibitRecovery recovery;
   private final CommandGate gate;
   private final Timer timer;
   private final boolean hasInheritedRules;
@@ -69,10 +70,8 @@ public final class RuleEvaluator {
     loop = context.loop();
     hasInheritedRules = predecessor == null ? book.rules.size() > 0 : predecessor.hasInheritedRules;
     replicator = new PolicyReplicator(context, book);
-    if (predecessor == null || !predecessor.replicator.isPolicyCurrent()) {
-      replicator.checkForLostInhibits();
-    }
-    gate = new CommandGate(context, book, replicator);
+    recovery = new InhibitRecovery(context, book);
+    gate = new CommandGate(context, book);
     scheduler = new RuleScheduler(context);
     timer = loop.createTimer(this::runTask);
     dispatcher =
@@ -99,6 +98,7 @@ public final class RuleEvaluator {
       keys.addAll(formerWatches.keySet());
       replicator.scheduleNextPeriod();
     }
+    recovery.onRulesChanged();
     for (RuleKey key : keys) {
       dispatcher.onRuleChanged(key, anyChanged);
       changedKeys.add(key);
@@ -169,6 +169,7 @@ public final class RuleEvaluator {
     dispatcher.close();
     scheduler.close();
     replicator.close();
+    recovery.close();
     watches.values().forEach(RuleWatch::close);
   }
 
@@ -218,6 +219,12 @@ public final class RuleEvaluator {
           "armed rules from a backup (%d) send no commands until 'tieline rules apply'"
               .formatted(suspendedCount));
     }
+    List<String> awaitedSites = recovery.isNeeded() ? recovery.listAwaitedSites() : List.of();
+    if (!awaitedSites.isEmpty() && book.getRules().stream().anyMatch(state -> state.rule.armed())) {
+      problems.add(
+          "armed rules may have lost inhibits, and send no commands until the sites %s answer or 'tieline rules confirm'"
+              .formatted(awaitedSites));
+    }
     List<Rule> blockedRules =
         watches.values().stream()
             .filter(watch -> watch.state.rule.armed() && watch.getReason() == Reason.CLOCK_LAG)
@@ -258,7 +265,8 @@ public final class RuleEvaluator {
     }
     if (action == Action.RESTORE
         && watch.state.lastAction == Action.RESTORE
-        && !watch.state.isUnrestored()) {
+        && !watch.state.isUnrestored()
+        && !watch.state.mayLackCommands) {
       return reply.writeString(description + " is restored already");
     }
     Reason refusal = gate.findRefusal(watch.state, action, CommandGate.Origin.OPERATOR);
@@ -303,6 +311,8 @@ public final class RuleEvaluator {
         statuses.subList(0, Math.min(statuses.size(), limit)),
         statuses.size() > limit,
         book.policy.revision,
+        book.staged.getRevision(),
+        book.staged.getCompletedRevision(),
         summarizeWildcards(),
         book.policy.listInhibits());
   }

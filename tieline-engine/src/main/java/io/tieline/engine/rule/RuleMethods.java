@@ -78,7 +78,7 @@ public final class RuleMethods {
                         request.readString())),
                 reply));
     methods.registerMethod(
-        PolicyReplicator.READ_METHOD,
+        InhibitRecovery.READ_METHOD,
         Role.NODE,
         (rules, request) -> rules.book.policy.write(new WireWriter()));
     methods.registerMethod(

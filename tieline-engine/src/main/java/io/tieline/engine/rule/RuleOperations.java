@@ -154,6 +154,19 @@ public record RuleOperations(AdminClient admin, ClusterMap map, ActionCaller cal
             listUnconfirmedSites(page -> partitionIds.contains(page.partitionId())));
   }
 
+  /**
+   * Attests that the partitions lack no inhibit and no shed, whatever their disks may have lost.
+   * Returns the sites that may not have the confirmation, and do not get it later.
+   */
+  public CompletableFuture<List<String>> confirmRules(OperatorRequest request) {
+    return submitToAll(
+            createSubmitter(),
+            request.createAction("confirm"),
+            RuleEntries.encodeConfirmation(true))
+        .thenCompose(partitionIds ->
+            listUnconfirmedSites(page -> partitionIds.contains(page.partitionId())));
+  }
+
   private byte[] encodeViewRestores(OperatorRequest request, RuleList list) {
     requireRule(request, list);
     if (Stream.concat(list.rules().stream(), list.removedRules().stream())

@@ -13,12 +13,16 @@ import java.util.List;
  * @param statuses by name and view
  * @param truncated whether further ones match
  * @param policyRevision see {@code RulePolicy.revision}
+ * @param stagedRevision that of the {@code StagedEdit}; 0 without one
+ * @param completedRevision that of the last rule file that the partition has applied completely
  */
 record RulePage(
     int partitionId,
     List<RuleStatus> statuses,
     boolean truncated,
     long policyRevision,
+    long stagedRevision,
+    long completedRevision,
     List<WildcardStatus> wildcards,
     List<Inhibit> inhibits) {
   static final int MAX_STATUS_COUNT = 1_000;
@@ -29,6 +33,8 @@ record RulePage(
         .writeList(statuses, (writer, status) -> status.write(writer))
         .writeBoolean(truncated)
         .writeVarLong(policyRevision)
+        .writeVarLong(stagedRevision)
+        .writeVarLong(completedRevision)
         .writeList(wildcards, (writer, wildcard) -> wildcard.write(writer))
         .writeList(inhibits, (writer, inhibit) -> inhibit.write(writer));
   }
@@ -38,6 +44,8 @@ record RulePage(
         input.readVarInt(),
         input.readList(RuleStatus::read),
         input.readBoolean(),
+        input.readVarLong(),
+        input.readVarLong(),
         input.readVarLong(),
         input.readList(WildcardStatus::read),
         input.readList(Inhibit::read));

@@ -310,7 +310,7 @@ final class RuleWatch {
         shedCondition.isMetBy(value)
             ? Action.SHED
             : restoreCondition.isMetBy(value) ? Action.RESTORE : Action.NONE;
-    return selected == state.lastAction ? Action.NONE : selected;
+    return state.mayDecide(selected) ? selected : Action.NONE;
   }
 
   private void selectAction() {

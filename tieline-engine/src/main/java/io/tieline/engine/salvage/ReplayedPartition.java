@@ -103,7 +103,8 @@ final class ReplayedPartition implements StoredLogVisitor {
     versioned.changeState(
         index,
         (target, graph) ->
-            new HistoryEntries(graph, target.getChange()).applyDiscontinuity(index, discontinuity));
+            new HistoryEntries(graph, target.getChange())
+                .applyDiscontinuity(index, discontinuity, target.getRules()));
   }
 
   @Override

@@ -104,6 +104,7 @@ final class Routes {
         createGet("/v1/rules", Access.VIEWER, rules::listRules),
         new Route(HttpMethod.POST, "/v1/rules/inhibit", Access.DISPATCHER, actions::takeAction),
         new Route(HttpMethod.POST, "/v1/rules/release", Access.DISPATCHER, actions::takeAction),
+        new Route(HttpMethod.POST, "/v1/rules/confirm", Access.DISPATCHER, actions::takeAction),
         new Route(
             HttpMethod.POST, "/v1/rules/{name}/inhibit", Access.DISPATCHER, actions::takeAction),
         new Route(

@@ -117,6 +117,11 @@ record RuleActionHandler(
         switch (action) {
           case "inhibit" -> inhibitRules(operations, request);
           case "release" -> releaseInhibits(operations, request, body.inhibitIds());
+          case "confirm" ->
+              operations
+                  .confirmRules(request)
+                  .thenApply(sites ->
+                      formatBroadcast("confirmation", request, sites).put("action", action));
           default ->
               operations
                   .restoreViews(request)

@@ -38,9 +38,10 @@ final class ClosedLoopSimulation implements SeedRun {
     }
     world.runFor(phaseNs);
     workload.checkProgress();
-    // Without a standby, a rollback cannot be told from a restart.
-    if (scenario.nodeCounts().size() > 1 && world.getRandom().nextBoolean()) {
+    if (world.getRandom().nextBoolean()) {
       workload.checkRollback(faults.createSiteFaults());
+    } else if (scenario.nodeCounts().size() > 1) {
+      workload.checkLostInhibit(faults.createSiteFaults());
     }
     return 0;
   }

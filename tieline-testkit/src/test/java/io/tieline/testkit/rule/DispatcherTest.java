@@ -14,7 +14,6 @@ import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -117,12 +116,7 @@ class DispatcherTest {
     inhibitRules("a", "", "");
     remoteGateway.powerW = 200;
     // Without offers, only the site's own request can bring the inhibit back.
-    cluster
-        .getWorld()
-        .setFrameFilter((from, to, service, frame) ->
-            new String(frame, StandardCharsets.ISO_8859_1)
-                .replace("rule.offer-policy", "rule.other-method")
-                .getBytes(StandardCharsets.ISO_8859_1));
+    RuleFaults.dropOffers(cluster);
     fixture.rollBackSite("b", images);
     fixture.runFor(20_000);
     assertThat(fixture.commands).isEmpty();
@@ -184,7 +178,7 @@ class DispatcherTest {
         new RuleAdministration(admin, fixture.cluster.getNewestMap("a"))
             .replaceRules(List.of(renamed));
     assertThatThrownBy(() -> fixture.cluster.waitForResult(refusal))
-        .hasMessageContaining("which is inhibited");
+        .hasMessageContaining("no rule was changed");
     process.pause();
 
     fixture.cluster.getNetwork().heal();

@@ -90,17 +90,18 @@ final class RuleCoverageTest {
   }
 
   @Test
-  void rulesWithOneNameAreBothListedAfterAPartialReplacement() {
+  void rulesWithOneNameAreBothListedUntilACommittedFileReachesAllSites() {
     cluster.waitForResult(
         fixture.createAdministration().replaceRules(List.of(createRule("rule", "T3"))));
-    cluster.listNodes("b").forEach(SimulatedNode::kill);
+    RuleFaults.dropPolicyRequests(cluster);
+    RuleFaults.isolateSiteAfterStaging(fixture, "b");
     CompletableFuture<?> replacement =
         new RuleAdministration(
                 admin.withRetryTimeout(3_000 * RuleFixture.MS), cluster.getNewestMap("a"))
             .replaceRules(List.of(createRule("rule", "T0")));
     fixture.runFor(15_000);
     assertThat(replacement).isCompletedExceptionally();
-    cluster.listNodes("b").forEach(SimulatedNode::start);
+    cluster.getNetwork().heal();
     fixture.runFor(5_000);
     assertThat(cluster.waitForResult(fixture.createAdministration().listRules()).rules())
         .map(status -> status.rule().view().id())

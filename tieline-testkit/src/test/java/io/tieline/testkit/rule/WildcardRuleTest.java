@@ -175,7 +175,7 @@ class WildcardRuleTest {
     RuleAdministration administration =
         new RuleAdministration(
             cluster.createAdminClient("a", 2_000 * RuleFixture.MS), cluster.getNewestMap("a"));
-    cluster.getNetwork().isolate("b");
+    RuleFaults.isolateSiteAfterStaging(fixture, "b");
     assertThatThrownBy(() -> cluster.waitForResult(administration.replaceRules(List.of())))
         .hasMessageContaining("site b");
     cluster.getNetwork().heal();
@@ -203,7 +203,7 @@ class WildcardRuleTest {
     RuleAdministration administration =
         new RuleAdministration(
             cluster.createAdminClient("a", 2_000 * RuleFixture.MS), cluster.getNewestMap("a"));
-    cluster.getNetwork().isolate("b");
+    RuleFaults.isolateSiteAfterStaging(fixture, "b");
     assertThatThrownBy(() -> cluster.waitForResult(administration.replaceRules(List.of(renamed))))
         .hasMessageContaining("site b");
     cluster.getNetwork().heal();

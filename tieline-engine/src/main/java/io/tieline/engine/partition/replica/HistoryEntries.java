@@ -76,8 +76,9 @@ public final class HistoryEntries {
         && !change.mayHaveExportedActors();
   }
 
-  public void applyDiscontinuity(long index, Discontinuity discontinuity) {
+  public void applyDiscontinuity(long index, Discontinuity discontinuity, RuleBook rules) {
     graph.startHistory(index, discontinuity.historyId(), createJump(discontinuity, 0, 0));
+    rules.applyRestart(index);
   }
 
   /** {@code format2TopologyVersion} is 0 unless the entry is of disk format 2. */

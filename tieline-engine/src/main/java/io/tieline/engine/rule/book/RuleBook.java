@@ -6,6 +6,7 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.rule.book.Decision.Cause;
 import io.tieline.engine.rule.book.Decision.Justification;
 import io.tieline.engine.rule.book.Decision.Outcome;
+import io.tieline.protocol.link.HeldVersion;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class RuleBook {
   public final RuleTable rules = new RuleTable();
   public final Map<RuleKey, RuleArrival> arrivals = new TreeMap<>();
   public final AuditLog audit = new AuditLog();
+  public final StagedEdit staged = new StagedEdit();
   public RulePolicy policy = RulePolicy.EMPTY;
 
   /**
@@ -44,8 +46,14 @@ public final class RuleBook {
    */
   public boolean format5;
 
+  /** The version history in which the inhibits were last known to be complete. */
+  private long confirmedHistoryId;
+
   /** That of the partitions of {@link #arrivals}, which is merged at their activation. */
   private RulePolicy arrivingPolicy = RulePolicy.EMPTY;
+
+  /** Whether {@link #mayLackInhibits} was true for one of those partitions. */
+  private boolean arrivalsMayLackInhibits;
 
   /** The states that have changed since {@link #takeChangedKeys}; null if any may have. */
   private @Nullable List<RuleKey> changedKeys;
@@ -112,7 +120,9 @@ public final class RuleBook {
     switch (input.readEnum(RuleEntries.Command.values())) {
       case EDIT -> editor.applyEdit(RuleEdit.read(input), removedActors, movingActors);
       case DECISION -> applyOperatorDecision(index, DecisionProposal.read(input), graph);
-      case POLICY -> editor.applyPolicy(RulePolicy.read(input), movingActors);
+      case POLICY -> editor.applyPolicy(RulePolicy.read(input), removedActors, movingActors);
+      case STAGE_EDIT -> editor.stageEdit(RuleEdit.read(input), removedActors, movingActors);
+      case CONFIRMATION -> applyConfirmation(index, input.readBoolean(), graph);
       case ACTION_EVENT -> OperatorAction.read(input).logEvent(graph);
       case ACTION ->
           OperatorAction.read(input)
@@ -141,13 +151,50 @@ public final class RuleBook {
     }
   }
 
+  /**
+   * Returns whether committed entries, and so an inhibit, may have been lost since the inhibits
+   * were last confirmed. Each such loss starts a lineage of version histories.
+   */
+  public boolean mayLackInhibits(ActorGraph graph) {
+    return !HeldVersion.sharesLineage(confirmedHistoryId, graph.getHistory().getId());
+  }
+
+  private void applyConfirmation(long index, boolean byOperator, ActorGraph graph) {
+    markAllChanged();
+    confirmedHistoryId = graph.getHistory().getId();
+    // A moving state has been exported, and keeps the flag in its new partition.
+    for (RuleState state : byOperator ? getRules() : List.<RuleState>of()) {
+      if (state.mayLackCommands && !state.moving) {
+        state.mayLackCommands = false;
+        state.startRevision(index);
+      }
+    }
+  }
+
+  /**
+   * Call this when a majority of the voters has restarted. Their disks may be old copies, which
+   * lack the last commands, and nothing shows whether they are.
+   */
+  public void applyRestart(long index) {
+    markAllChanged();
+    for (RuleState state : format5 ? getRules() : List.<RuleState>of()) {
+      if (state.getCommandRule().armed()) {
+        state.mayLackCommands = true;
+        if (state.requestedRestore != null) {
+          // It may have been sent, or cancelled by an inhibit.
+          state.cancelRequest(index);
+        }
+      }
+    }
+  }
+
   private void requestRestores(
       long index, String name, RestoreRequest request, Predicate<RuleState> isPermitted) {
     markAllChanged();
     boolean moving = false;
     for (RuleState state : getRules()) {
       if (state.rule.name().equals(name)
-          && state.lastAction != Action.RESTORE
+          && (state.lastAction != Action.RESTORE || state.mayLackCommands)
           && state.requestedRestore == null
           && isPermitted.test(state)) {
         moving |= state.moving;
@@ -350,6 +397,7 @@ public final class RuleBook {
       audit.endDelivery(state, Outcome.SUPERSEDED, Delivery.NOT_CONFIRMED);
       state.startRevision(index);
       state.lastAction = proposal.action();
+      state.mayLackCommands = false;
       state.unconfirmedAction = Action.NONE;
       state.delivery = Delivery.NONE;
       state.historyId = graph.getHistory().getId();
@@ -459,7 +507,8 @@ public final class RuleBook {
 
   /**
    * Returns the encoded state of each frozen rule of {@code actors}, in a stable order, and then
-   * the policy. That starts with an empty string, where a state has its rule's name.
+   * the policy. That starts with {@link #mayLackInhibits} and an empty string, where a state has a
+   * sequence and its rule's name.
    */
   public List<byte[]> exportRules(Set<ActorAddress> actors, ActorGraph graph) {
     List<byte[]> exports = new ArrayList<>();
@@ -475,7 +524,8 @@ public final class RuleBook {
       }
     }
     if (!exports.isEmpty() && !policy.isEmpty()) {
-      exports.add(policy.write(new WireWriter().writeVarLong(0).writeString("")).toByteArray());
+      WireWriter header = new WireWriter().writeVarLong(mayLackInhibits(graph) ? 1 : 0);
+      exports.add(policy.write(header.writeString("")).toByteArray());
     }
     return exports;
   }
@@ -485,13 +535,16 @@ public final class RuleBook {
     List<RuleArrival> imports = new ArrayList<>();
     long lastSequence = 0;
     RulePolicy mergedPolicy = arrivingPolicy;
+    boolean mayLackInhibits = arrivalsMayLackInhibits;
     while (input.hasRemaining()) {
-      lastSequence = Math.max(lastSequence, input.readVarLong());
+      long header = input.readVarLong();
       if (input.createDuplicate().readString().isEmpty()) {
         input.readString();
+        mayLackInhibits |= header != 0;
         mergedPolicy = mergedPolicy.mergeWith(RulePolicy.read(input));
         continue;
       }
+      lastSequence = Math.max(lastSequence, header);
       imports.add(RuleArrival.read(input, timeMs));
       ActorAddress view = imports.getLast().state().rule.view();
       if (!isArriving.test(view)) {
@@ -499,6 +552,7 @@ public final class RuleBook {
       }
     }
     arrivingPolicy = mergedPolicy;
+    arrivalsMayLackInhibits = mayLackInhibits;
     audit.raiseLastSequence(lastSequence);
     imports.forEach(arrival -> arrivals.putIfAbsent(arrival.state().getKey(), arrival));
   }
@@ -538,8 +592,10 @@ public final class RuleBook {
       }
     });
     arrivals.clear();
-    new RuleEditor(this, index, graph, true).adaptRules(arrivingPolicy, Set.of());
+    new RuleEditor(this, index, graph, true).adaptRules(arrivingPolicy, Set.of(), Set.of());
     arrivingPolicy = RulePolicy.EMPTY;
+    confirmedHistoryId = arrivalsMayLackInhibits ? ~graph.getHistory().getId() : confirmedHistoryId;
+    arrivalsMayLackInhibits = false;
   }
 
   public Collection<RuleState> getRules() {
@@ -591,7 +647,11 @@ public final class RuleBook {
         });
     audit.writeSnapshot(output);
     output.writeList(arrivals.values(), (writer, arrival) -> arrival.write(writer, 0));
-    output.writeBoolean(format5);
+    output
+        .writeBoolean(format5)
+        .writeLong(confirmedHistoryId)
+        .writeBoolean(arrivalsMayLackInhibits);
+    staged.writeSnapshot(output);
   }
 
   public void restoreSnapshot(WireReader input, int formatVersion) {
@@ -619,5 +679,8 @@ public final class RuleBook {
           .forEach(arrival -> arrivals.put(arrival.state().getKey(), arrival));
     }
     format5 = formatVersion >= 5 && input.readBoolean();
+    confirmedHistoryId = formatVersion >= 5 ? input.readLong() : 0;
+    arrivalsMayLackInhibits = formatVersion >= 5 && input.readBoolean();
+    staged.restoreSnapshot(input, formatVersion);
   }
 }

@@ -13,24 +13,39 @@ import java.util.stream.IntStream;
  */
 public record RuleEdit(
     List<Rule> rules, List<String> removedNames, long clusterId, RulePolicy policy) {
-  /** Returns the log entry, which stores each distinct CA file once. */
-  public byte[] encodeEntry() {
-    List<String> webhookCas = rules.stream().map(Rule::webhookCa).distinct().toList();
-    WireWriter encoding =
-        RuleEntries.startCommand(RuleEntries.Command.EDIT)
-            .writeList(rules, (output, rule) -> rule.withWebhookCa("").write(output))
-            .writeList(removedNames, WireWriter::writeString)
-            .writeLong(clusterId)
-            .writeList(webhookCas, WireWriter::writeString)
-            .writeList(
-                rules, (output, rule) -> output.writeVarLong(webhookCas.indexOf(rule.webhookCa())));
-    byte[] entry = policy.write(encoding).toByteArray();
+  /** Returns a log entry that applies the edit immediately. */
+  byte[] encodeEntry() {
+    return encodeEntry(RuleEntries.Command.EDIT);
+  }
+
+  /** Returns a log entry that makes it the partition's {@link StagedEdit}. */
+  public byte[] encodeStagingEntry() {
+    return encodeEntry(RuleEntries.Command.STAGE_EDIT);
+  }
+
+  private byte[] encodeEntry(RuleEntries.Command command) {
+    byte[] body = encodeBody();
+    byte[] entry = RuleEntries.startCommand(command).writeRaw(body, 0, body.length).toByteArray();
     if (entry.length > Replica.MAX_COMMAND_BYTES) {
       throw new IllegalArgumentException(
           "the %d rules of one partition take %d bytes; the limit is %d"
               .formatted(rules.size(), entry.length, Replica.MAX_COMMAND_BYTES));
     }
     return entry;
+  }
+
+  /** Stores each distinct CA file once. */
+  byte[] encodeBody() {
+    List<String> webhookCas = rules.stream().map(Rule::webhookCa).distinct().toList();
+    WireWriter encoding =
+        new WireWriter()
+            .writeList(rules, (output, rule) -> rule.withWebhookCa("").write(output))
+            .writeList(removedNames, WireWriter::writeString)
+            .writeLong(clusterId)
+            .writeList(webhookCas, WireWriter::writeString)
+            .writeList(
+                rules, (output, rule) -> output.writeVarLong(webhookCas.indexOf(rule.webhookCa())));
+    return policy.write(encoding).toByteArray();
   }
 
   /** An edit of format version 2 ends with the removed names, and one of format 3 has no policy. */

@@ -72,6 +72,42 @@ public final class RuleEditor {
    */
   void applyEdit(RuleEdit edit, Set<ActorAddress> removedActors, Set<ActorAddress> movingActors) {
     validateEdit(edit, removedActors);
+    List<Rule> deferredRules = changeRules(edit, movingActors);
+    if (!deferredRules.isEmpty()) {
+      throw RuleBook.createMovingException(deferredRules.getFirst());
+    }
+  }
+
+  /** Makes {@code edit} the {@link StagedEdit}, or throws if any part of it cannot be applied. */
+  void stageEdit(RuleEdit edit, Set<ActorAddress> removedActors, Set<ActorAddress> movingActors) {
+    validateEdit(edit, removedActors);
+    Set<String> changedNames = new HashSet<>(edit.removedNames());
+    for (Rule rule : edit.rules()) {
+      if (!isUnchanged(book.rules.get(rule.getKey()), rule, edit.clusterId())) {
+        changedNames.add(rule.name());
+        if (movingActors.contains(rule.view())) {
+          throw RuleBook.createMovingException(rule);
+        }
+      }
+    }
+    for (RuleState state : book.getRules()) {
+      if (state.moving && !state.wildcard && changedNames.contains(state.rule.name())) {
+        throw RuleBook.createMovingException(state.rule);
+      }
+    }
+    book.staged.stageEdit(edit, book.policy);
+  }
+
+  private static boolean isUnchanged(@Nullable RuleState state, Rule rule, long clusterId) {
+    return state != null
+        && !state.removed
+        && !state.wildcard
+        && state.rule.equals(rule)
+        && state.clusterId == clusterId;
+  }
+
+  /** Returns the rules that are moving, and so have not changed. */
+  private List<Rule> changeRules(RuleEdit edit, Set<ActorAddress> movingActors) {
     long unrestoredCount = book.countUnrestoredRules();
     edit.rules().forEach(this::recordAddition);
     List<Rule> deferredRules = removeRules(edit);
@@ -82,11 +118,7 @@ public final class RuleEditor {
           edit.clusterId() == RuleState.NO_CLUSTER && state != null
               ? state.clusterId
               : edit.clusterId();
-      if (state != null
-          && !state.removed
-          && !state.wildcard
-          && state.rule.equals(rule)
-          && state.clusterId == clusterId) {
+      if (isUnchanged(state, rule, clusterId)) {
         continue;
       }
       if ((state != null && state.moving)
@@ -103,21 +135,42 @@ public final class RuleEditor {
           "the edit at index %d changed the number of unrestored rules from %d to %d"
               .formatted(index, unrestoredCount, book.countUnrestoredRules()));
     }
-    if (!deferredRules.isEmpty()) {
-      throw RuleBook.createMovingException(deferredRules.getFirst());
-    }
+    return deferredRules;
   }
 
   /** Applies {@link RuleEntries#encodePolicy}. */
-  void applyPolicy(RulePolicy policy, Set<ActorAddress> movingActors) {
+  void applyPolicy(
+      RulePolicy policy, Set<ActorAddress> removedActors, Set<ActorAddress> movingActors) {
     if (book.policy.mergeWith(policy) != book.policy) {
-      adaptRules(policy, movingActors);
+      adaptRules(policy, removedActors, movingActors);
     }
   }
 
-  /** Merges {@code policy}, and adapts the states to it and to the views of the graph. */
-  void adaptRules(RulePolicy policy, Set<ActorAddress> movingActors) {
-    putWildcardRules(mergePolicy(policy), movingActors);
+  /**
+   * Merges {@code policy}, applies the file that it commits, and adapts the states to both and to
+   * the views of the graph. A committed file cannot be refused, so it only omits the rules whose
+   * views a topology change has taken since it was staged.
+   */
+  void adaptRules(
+      RulePolicy policy, Set<ActorAddress> removedActors, Set<ActorAddress> movingActors) {
+    RuleEdit staged = book.staged.takeEdit(policy);
+    if (staged == null) {
+      putWildcardRules(mergePolicy(policy), movingActors);
+      return;
+    }
+    List<Rule> rules =
+        staged.rules().stream()
+            .filter(rule -> hasView(rule) && hasField(rule) && !removedActors.contains(rule.view()))
+            .toList();
+    RuleEdit edit = new RuleEdit(rules, staged.removedNames(), staged.clusterId(), policy);
+    if (changeRules(edit, movingActors).isEmpty() && rules.size() == staged.rules().size()) {
+      book.staged.completedRevision = policy.revision;
+    }
+  }
+
+  private boolean hasView(Rule rule) {
+    int typeIndex = graph.getSettings().findTypeIndex(rule.view().type());
+    return graph.findHandle(typeIndex, rule.view().id()) >= 0;
   }
 
   /**
@@ -315,8 +368,7 @@ public final class RuleEditor {
     int formerCount = names.size();
     edit.removedNames().forEach(names::remove);
     for (Rule rule : edit.rules()) {
-      int typeIndex = graph.getSettings().findTypeIndex(rule.view().type());
-      if (graph.findHandle(typeIndex, rule.view().id()) < 0) {
+      if (!hasView(rule)) {
         // The sender has just located the view in this partition.
         throw RuleBook.createMovingException(rule);
       }

@@ -19,7 +19,13 @@ public final class RuleEntries {
     /** Sets {@link RuleState#requestedRestore} on each unrestored view of a rule. */
     REQUEST_RESTORES,
     /** An {@link OperatorAction}, and the command that executes it. */
-    ACTION
+    ACTION,
+    /** Validates a {@link RuleEdit}, and makes it the {@link StagedEdit}. */
+    STAGE_EDIT,
+    /**
+     * Ends {@link RuleBook#mayLackInhibits}; an operator's also {@link RuleState#mayLackCommands}.
+     */
+    CONFIRMATION
   }
 
   /** What an owner records in an {@link EntryType#RULE_EVENT}. Ordinals are stored. */
@@ -54,6 +60,10 @@ public final class RuleEntries {
         .write(startCommand(Command.REQUEST_RESTORES).writeString(name))
         .writeLong(clusterId)
         .toByteArray();
+  }
+
+  public static byte[] encodeConfirmation(boolean byOperator) {
+    return startCommand(Command.CONFIRMATION).writeBoolean(byOperator).toByteArray();
   }
 
   public static byte[] encodeUpgrade() {

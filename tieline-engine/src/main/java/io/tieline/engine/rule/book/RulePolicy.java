@@ -32,7 +32,10 @@ public final class RulePolicy {
   /** An older release is dropped. A partition that has missed it then revives its inhibit. */
   private static final int MAX_RELEASE_COUNT = 1_000;
 
-  /** Of two lists of {@link #wildcards}, the one with the higher revision is in force. */
+  /**
+   * Of two lists of {@link #wildcards}, the one with the higher revision is in force. See also
+   * {@link StagedEdit}.
+   */
   public final long revision;
 
   /** The cluster in which an operator applied {@link #wildcards}. */
@@ -88,10 +91,8 @@ public final class RulePolicy {
    * Returns a policy whose wildcards replace those of {@code formerRevision}, whatever the clocks.
    */
   public RulePolicy createSuccessorOf(long formerRevision) {
-    return formerRevision == 0 && wildcards.isEmpty()
-        ? EMPTY
-        : new RulePolicy(
-            Math.max(revision, formerRevision + 1), clusterId, wildcards, viewSets, List.of());
+    return new RulePolicy(
+        Math.max(revision, formerRevision + 1), clusterId, wildcards, viewSets, List.of());
   }
 
   public boolean isEmpty() {

@@ -27,6 +27,7 @@ public final class RuleState {
   private static final int HAS_UNCONFIRMED_ACTION = 4;
   private static final int HAS_SHED = 8;
   private static final int HAS_FORMER_NAMES = 16;
+  private static final int MAY_LACK_COMMANDS = 64;
 
   /** Bounds the {@link #formerNames} that no inhibit names. */
   private static final int MAX_FORMER_NAME_COUNT = 8;
@@ -59,6 +60,13 @@ public final class RuleState {
 
   /** {@link Action#NONE} if the receiver may be in either state. */
   public Action lastAction = Action.RESTORE;
+
+  /**
+   * Whether old disks may lack commands that followed {@link #lastAction}. The state is then
+   * unknown, and a shed may follow a shed. No restore follows a restore by itself, because most
+   * such breakers were never shed.
+   */
+  public boolean mayLackCommands;
 
   /** The action of the last command if its retries ended unconfirmed; otherwise NONE. */
   public Action unconfirmedAction = Action.NONE;
@@ -122,9 +130,15 @@ public final class RuleState {
     return getCommandRule().armed() && (lastAction != Action.RESTORE || pendingSequence != 0);
   }
 
+  /** Returns whether the rule's condition may cause {@code action} next. */
+  public boolean mayDecide(Action action) {
+    return action != lastAction
+        || (action == Action.SHED && mayLackCommands && pendingSequence == 0);
+  }
+
   /** See {@link CommandStatus#state}. */
   public Action getReceiverState() {
-    return pendingSequence != 0 ? Action.SHED : lastAction;
+    return pendingSequence != 0 ? Action.SHED : mayLackCommands ? Action.NONE : lastAction;
   }
 
   /** Returns whether the rule was disarmed or removed while unrestored, and so decides nothing. */
@@ -246,6 +260,7 @@ public final class RuleState {
         .writeVarLong(lastActionUnixMs)
         .writeByte(
             (moving ? MOVING : 0)
+                | (mayLackCommands ? MAY_LACK_COMMANDS : 0)
                 | HAS_CLUSTER_ID
                 | HAS_UNCONFIRMED_ACTION
                 | HAS_SHED
@@ -288,8 +303,9 @@ public final class RuleState {
     if (formatVersion > 1) {
       state.historyId = input.readLong();
       state.lastActionUnixMs = input.readVarLong();
-      int flags = input.readIndex(2 * HAS_FORMER_NAMES);
+      int flags = input.readIndex(2 * MAY_LACK_COMMANDS);
       state.moving = (flags & MOVING) != 0;
+      state.mayLackCommands = (flags & MAY_LACK_COMMANDS) != 0;
       state.clusterId = (flags & HAS_CLUSTER_ID) == 0 ? NO_CLUSTER : input.readLong();
       state.unconfirmedAction =
           (flags & HAS_UNCONFIRMED_ACTION) == 0 ? Action.NONE : input.readEnum(Action.values());

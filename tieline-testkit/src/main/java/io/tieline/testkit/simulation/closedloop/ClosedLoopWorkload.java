@@ -1,6 +1,7 @@
 package io.tieline.testkit.simulation.closedloop;
 
 import io.tieline.api.Graph;
+import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.engine.rule.RuleFilter;
 import io.tieline.engine.rule.RuleFilter.Selection;
@@ -8,11 +9,13 @@ import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.CommandStatus;
 import io.tieline.engine.rule.book.Decision;
 import io.tieline.engine.rule.book.Delivery;
+import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.closedloop.Breaker.Behavior;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.fault.SiteFaults;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
@@ -50,6 +53,8 @@ public final class ClosedLoopWorkload {
   private final Breaker breaker;
   private final RuleOperator operator;
   private final Inhibitor inhibitor;
+  private final AbandonedActions abandonedActions;
+  private final RefusedFiles refusedFiles;
   private final Map<String, Decision> commandsById = new HashMap<>();
 
   /** The processes that have attempted the command with {@link #newestSequence}. */
@@ -60,6 +65,9 @@ public final class ClosedLoopWorkload {
   private int lastRestoreNumber;
   private long checkCount;
   private boolean settling;
+
+  /** Whether all disks were rolled back, so that only an operator can end a lost shed. */
+  private boolean mayHaveUndetectedShed;
 
   /** {@code initializer} initializes {@code cluster} with a graph. */
   public ClosedLoopWorkload(
@@ -78,6 +86,8 @@ public final class ClosedLoopWorkload {
     initializer.accept(grid.buildGraph());
     operator = new RuleOperator(cluster, grid);
     inhibitor = new Inhibitor(cluster, operator);
+    abandonedActions = new AbandonedActions(cluster, operator);
+    refusedFiles = new RefusedFiles(cluster);
     cluster.addNodeStartListener(node ->
         node.getNode()
             .getPartitionHost()
@@ -159,6 +169,9 @@ public final class ClosedLoopWorkload {
         }
       }
       case OPERATOR -> {
+        if (abandonedActions.checkCommand(command)) {
+          return;
+        }
         int number = Integer.parseInt(command.justification().reason());
         if (number <= lastRestoreNumber || number > operator.restoreCount) {
           throw new Violation(
@@ -190,6 +203,8 @@ public final class ClosedLoopWorkload {
 
   private void checkStates(RuleList list, long startNs) {
     checkCount++;
+    abandonedActions.checkInhibits(list, startNs);
+    refusedFiles.checkRules(list);
     // An owner answers for a moment after its successor has been elected.
     if (breaker.isOpenSince(startNs - TIMER_TOLERANCE_NS)
         && list.unreachableSites().isEmpty()
@@ -208,7 +223,9 @@ public final class ClosedLoopWorkload {
     grid.hasDelayedLoad = false;
     grid.setHighDemand(false);
     breaker.behavior = random.nextBoolean() ? Behavior.ANSWERS : Behavior.ANSWERS_LATE;
-    cluster.waitForResult(operator.stopOperations());
+    cluster.waitForResult(
+        CompletableFuture.allOf(
+            operator.stopOperations(), abandonedActions.stopActions(), refusedFiles.stopFiles()));
     inhibitor.releaseAll();
     cluster.waitForResult(operator.applyRule(true));
     switchBreaker(false);
@@ -226,11 +243,62 @@ public final class ClosedLoopWorkload {
     long durationNs = random.nextLong(1_000, 12_000) * NS_PER_MS;
     List<String> sites = cluster.listSites();
     faults.rollBackSite(sites.get(random.nextInt(sites.size())), durationNs, () -> {});
+    mayHaveUndetectedShed = sites.size() == 1;
     grid.setHighDemand(losesShed);
     world.runFor(durationNs + silentAfterNs + MAX_DELAY_NS + random.nextLong(10_000) * NS_PER_MS);
     switchBreaker(false);
     switchBreaker(true);
     checkDeliveries();
+  }
+
+  /**
+   * Follows {@link #checkProgress}, with several sites. One returns to disks from before an
+   * inhibit, at high demand, while the others are paused for some time.
+   */
+  public void checkLostInhibit(SiteFaults faults) {
+    switchBreaker(false);
+    long durationNs = random.nextLong(6_000, 12_000) * NS_PER_MS;
+    String site = cluster.listSites().get(random.nextInt(cluster.listSites().size()));
+    faults.rollBackSite(site, durationNs, () -> {});
+    long endNs = world.getTimeNs() + durationNs;
+    inhibitor.inhibitAll();
+    grid.setHighDemand(true);
+    world.runFor(Math.max(0, endNs - world.getTimeNs()) + random.nextLong(600) * NS_PER_MS);
+    List<SimulatedLoop> otherProcesses =
+        cluster.listSites().stream()
+            .filter(other -> !other.equals(site))
+            .flatMap(other -> cluster.listNodes(other).stream())
+            .map(SimulatedNode::getLoop)
+            .toList();
+    otherProcesses.forEach(SimulatedLoop::pause);
+    world.runFor(random.nextLong(12_000) * NS_PER_MS);
+    otherProcesses.forEach(SimulatedLoop::resume);
+    world.runFor(silentAfterNs + MAX_DELAY_NS);
+    inhibitor.releaseAll();
+    switchBreaker(true);
+  }
+
+  /** A dispatcher compares a state that a restart has made unknown with the breaker. */
+  private void resolveUnknownState(RuleList list, boolean open) {
+    if (list.rules().stream()
+        .map(RuleStatus::command)
+        .noneMatch(
+            each -> each.state() == Action.NONE && each.unconfirmedAction() == Action.NONE)) {
+      return;
+    }
+    CompletableFuture<?> result = CompletableFuture.completedFuture(true);
+    if (breaker.isOpen() == open) {
+      result = inhibitor.createClient().confirmRules(new OperatorRequest("", null, "", "checked"));
+    } else if (mayHaveUndetectedShed && !open) {
+      OperatorRequest request =
+          new OperatorRequest(
+              operator.getRuleName(),
+              operator.getView(),
+              "",
+              Integer.toString(++operator.restoreCount));
+      result = inhibitor.createClient().decideAction(request, Action.RESTORE, true);
+    }
+    cluster.waitForResult(result.handle((value, failure) -> true));
   }
 
   private void switchBreaker(boolean open) {
@@ -262,6 +330,7 @@ public final class ClosedLoopWorkload {
             "MISSING_COMMAND",
             "expected a confirmed " + (open ? "shed" : "restore") + ", got " + list);
       }
+      resolveUnknownState(list, open);
       world.runFor(POLL_INTERVAL_NS);
     }
   }

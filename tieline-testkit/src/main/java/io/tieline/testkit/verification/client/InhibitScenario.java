@@ -34,8 +34,8 @@ public final class InhibitScenario {
   private final NodeAccess nodes;
   private long acknowledgedUnixMs = NOT_INHIBITED;
 
-  /** Odd while a fault may lose acknowledged entries. */
-  private int lossEpoch;
+  /** How often all disks of the cluster were replaced. */
+  private int lossCount;
 
   private int checkedCount;
   private int commandCount;
@@ -64,12 +64,9 @@ public final class InhibitScenario {
     return rule;
   }
 
-  /**
-   * Call this before and after a fault that may lose acknowledged entries, and with them an
-   * inhibit.
-   */
-  public synchronized void toggleLossOfHistory() {
-    lossEpoch++;
+  /** Call this while every node is stopped, and has lost its copy of the newest inhibit. */
+  public synchronized void recordLossOfAllDisks() {
+    lossCount++;
     acknowledgedUnixMs = NOT_INHIBITED;
   }
 
@@ -95,13 +92,13 @@ public final class InhibitScenario {
   }
 
   void runRound(SplittableRandom random) throws InterruptedException {
-    int startEpoch;
+    int startLossCount;
     synchronized (this) {
-      startEpoch = lossEpoch;
+      startLossCount = lossCount;
     }
     boolean acknowledged = postAction("inhibit", random);
     synchronized (this) {
-      if (acknowledged && lossEpoch == startEpoch && lossEpoch % 2 == 0) {
+      if (acknowledged && lossCount == startLossCount) {
         acknowledgedUnixMs = System.currentTimeMillis();
         checkedCount++;
       }

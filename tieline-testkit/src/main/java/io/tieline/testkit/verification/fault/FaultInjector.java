@@ -179,16 +179,10 @@ public final class FaultInjector implements AutoCloseable {
               () -> nodes.flipBit(node, random),
               () -> nodes.replaceDiskIfRefused(node));
       case OLD_DISK_WITH_LAGGING_PEER -> injectOldDiskWithLaggingPeer(siteNodes);
-      case SITE_ROLLBACK -> {
-        clients.getInhibitScenario().toggleLossOfHistory();
-        injectRollback(site, siteNodes, wait);
-        clients.getInhibitScenario().toggleLossOfHistory();
-      }
+      case SITE_ROLLBACK -> injectRollback(site, siteNodes, wait);
       case SITE_TAKEOVER -> {
         if (sites.size() > 1) {
-          clients.getInhibitScenario().toggleLossOfHistory();
           new SiteFaults(nodes, topology, clients).runTakeover(site, siteNodes, random, wait);
-          clients.getInhibitScenario().toggleLossOfHistory();
         }
       }
       case SITE_MOVE -> {
@@ -336,7 +330,15 @@ public final class FaultInjector implements AutoCloseable {
       throws IOException, InterruptedException {
     Map<Meter, List<Integer>> lostSequences = new HashMap<>();
     recorder.startRollback(site, recorder.readClockMs());
-    nodes.runRollback(siteNodes, wait, () -> lostSequences.putAll(recorder.finishRollback(site)));
+    nodes.runRollback(
+        siteNodes,
+        wait,
+        () -> {
+          lostSequences.putAll(recorder.finishRollback(site));
+          if (cluster.getOptions().sites().size() == 1) {
+            clients.getInhibitScenario().recordLossOfAllDisks();
+          }
+        });
     clients.resendReadings(lostSequences);
     // Only a node that kept running can reveal the loss.
     if (cluster.getOptions().sites().size() > 1
