@@ -46,16 +46,26 @@ final class Extraction {
   }
 
   /** The origin's owner has the files of {@code segments}. See {@link ImportProgress}. */
-  record Result(List<Segment> segments, RemoteRange remainder, long retainedFromMs) {
+  record Result(
+      List<Segment> segments, RemoteRange remainder, long retainedFromMs, RemoteRange lostRange) {
+    /** Returns a step that copies nothing. */
+    static Result createEmpty(RemoteRange remainder) {
+      return new Result(List.of(), remainder, 0, remainder.withoutRemainder());
+    }
+
     WireWriter write(WireWriter output) {
-      return remainder
-          .write(output.writeList(segments, (writer, segment) -> segment.write(writer)))
-          .writeVarLong(retainedFromMs);
+      return lostRange.write(
+          remainder
+              .write(output.writeList(segments, (writer, segment) -> segment.write(writer)))
+              .writeVarLong(retainedFromMs));
     }
 
     static Result read(WireReader input) {
       return new Result(
-          input.readList(Segment::read), RemoteRange.read(input), input.readVarLong());
+          input.readList(Segment::read),
+          RemoteRange.read(input),
+          input.readVarLong(),
+          RemoteRange.read(input));
     }
   }
 
@@ -67,6 +77,7 @@ final class Extraction {
   private final List<Segment> rowInputs = new ArrayList<>();
   private final List<Segment> rangeInputs = new ArrayList<>();
   private final RemoteRange remainder;
+  private final RemoteRange lostRange;
   private long retainedFromMs;
   private TimeRanges lostTimestamps = TimeRanges.EMPTY;
 
@@ -77,28 +88,30 @@ final class Extraction {
     originSeries = request.sources().stream().mapToLong(MovedSeries::originSeries).toArray();
     series = request.sources().stream().mapToLong(MovedSeries::series).toArray();
     batches = state.listUnsealedBatches();
-    retainedFromMs = state.getCatalog().retainedFromMs();
+    retainedFromMs = state.getCatalog().expiredBeforeMs();
     if (!state.containsRange(request.range())) {
       lostTimestamps = request.range().timestamps();
       retainedFromMs = Math.max(retainedFromMs, request.range().throughMs() + 1);
     }
     ArrayDeque<Segment> olderSegments = new ArrayDeque<>();
+    List<Segment> lostSegments = new ArrayList<>();
     for (Segment segment : state.getCatalog().listPrimarySegments().reversed()) {
-      if (segment.kind() == Segment.Kind.ROWS
-          && segment.minSavedMs() > request.range().throughMs()) {
-        continue;
-      }
-      if (segment.lost()) {
+      if (segment.kind() == Segment.Kind.ROWS) {
+        if (overlapsPeriod(segment, request.range().afterMs(), request.range().throughMs())) {
+          (segment.lost() ? lostSegments : olderSegments).add(segment);
+        }
+      } else if (segment.lost()) {
         lostTimestamps = lostTimestamps.withRanges(segment.timestamps());
       } else {
-        (segment.kind() == Segment.Kind.ROWS ? olderSegments : rangeInputs).add(segment);
+        rangeInputs.add(segment);
       }
     }
     takeNewestSegments(olderSegments);
     remainder =
         olderSegments.isEmpty()
-            ? request.range().withRemainder(RemoteRange.NO_TIME, TimeRanges.EMPTY)
+            ? request.range().withoutRemainder()
             : computeRemainder(state, olderSegments.element().maxSavedMs());
+    lostRange = computeLostRange(state, lostSegments);
     // Retention can turn any older segment into deleted ranges, so those go with the last step.
     if (!remainder.isEmpty()) {
       rangeInputs.clear();
@@ -118,9 +131,44 @@ final class Extraction {
                 ? request.range().timestamps()
                 : state.getCatalog().listPrimarySegments().stream()
                     .filter(segment ->
-                        segment.kind() != Segment.Kind.ROWS || segment.minSavedMs() <= throughMs)
+                        segment.kind() != Segment.Kind.ROWS
+                            || overlapsPeriod(segment, request.range().afterMs(), throughMs))
                     .map(Segment::timestamps)
                     .reduce(TimeRanges.EMPTY, TimeRanges::withRanges));
+  }
+
+  private static boolean overlapsPeriod(Segment segment, long afterMs, long throughMs) {
+    return segment.maxSavedMs() > afterMs && segment.minSavedMs() <= throughMs;
+  }
+
+  /** Returns the saved time after which this step takes the rows. */
+  private long getStepAfterMs() {
+    return Math.max(request.range().afterMs(), remainder.throughMs());
+  }
+
+  /** Describes the rows of this step that are in {@code lostSegments}, whose files may return. */
+  private RemoteRange computeLostRange(ReadingHistory state, List<Segment> lostSegments) {
+    long minSavedMs = Long.MAX_VALUE;
+    long maxSavedMs = RemoteRange.NO_TIME;
+    TimeRanges timestamps = TimeRanges.EMPTY;
+    boolean acknowledged = true;
+    for (Segment segment : lostSegments) {
+      if (segment.maxSavedMs() > getStepAfterMs()) {
+        minSavedMs = Math.min(minSavedMs, segment.minSavedMs());
+        maxSavedMs = Math.max(maxSavedMs, segment.maxSavedMs());
+        timestamps = timestamps.withRanges(segment.timestamps());
+        acknowledged &= state.isLossFinal(segment);
+      }
+    }
+    return maxSavedMs == RemoteRange.NO_TIME
+        ? request.range().withoutRemainder()
+        : request
+            .range()
+            .withPeriod(
+                Math.max(getStepAfterMs(), minSavedMs - 1),
+                Math.min(request.range().throughMs(), maxSavedMs),
+                timestamps)
+            .withLoss(state.computeLossDigest(), acknowledged);
   }
 
   private void takeNewestSegments(ArrayDeque<Segment> segments) {
@@ -157,7 +205,8 @@ final class Extraction {
                 new Result(
                     Stream.concat(rows.stream(), ranges.stream()).toList(),
                     remainder,
-                    retainedFromMs));
+                    retainedFromMs,
+                    lostRange));
   }
 
   /** The result is empty if {@code job} has no row. */
@@ -204,7 +253,7 @@ final class Extraction {
       while (output.getCount() == startCount && allRows.readRows(rows.clear())) {
         for (int row = 0; row < rows.getCount(); row++) {
           long savedMs = rows.get(row, Rows.SAVED);
-          if (savedMs > remainder.throughMs() && savedMs <= request.range().throughMs()) {
+          if (savedMs > getStepAfterMs() && savedMs <= request.range().throughMs()) {
             output.addRows(rows, row, row + 1);
           }
         }

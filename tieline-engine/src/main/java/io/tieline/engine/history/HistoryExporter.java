@@ -19,6 +19,9 @@ final class HistoryExporter {
    */
   static final String EXTRACT_METHOD = "history.extract";
 
+  /** The request is a partition id. The reply is its {@link ReadingHistory#computeLossDigest}. */
+  static final String LOSSES_METHOD = "history.losses";
+
   private static final long REPLY_WAIT_NS = 1_000_000_000;
 
   /**
@@ -57,6 +60,16 @@ final class HistoryExporter {
             reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
           }
         });
+  }
+
+  void handleLosses(WireReader input, ControlCallback reply) {
+    int partitionId = input.readVarInt();
+    PartitionHistory history = service.findHistory(partitionId);
+    if (history == null || !history.host.isProvenOwner()) {
+      reply.onFailure("this node does not own partition " + partitionId);
+    } else {
+      reply.onSuccess(new WireWriter().writeLong(history.getState().computeLossDigest()));
+    }
   }
 
   private CompletableFuture<Extraction.Result> startExtraction(Extraction.Request request) {

@@ -5,16 +5,18 @@ import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.CatalogEdit;
+import io.tieline.store.RowBatch;
 import io.tieline.store.Segment;
-import io.tieline.store.TimeRanges;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  * extract segments, copies and lists them, and then logs its progress. A step that is repeated
  * after a failure stores equal rows twice, which reads and merges collapse.
  *
- * <p>Each origin has one step at a time, so an unreachable one delays no other.
+ * <p>Each origin has one step at a time, so an unreachable one delays no other. A lost range is
+ * imported again whenever the origin's lost segments have changed.
  */
 final class HistoryImporter {
   private static final long POLL_INTERVAL_NS = 20_000_000;
   private static final long RETRY_DELAY_NS = 250_000_000;
+
+  private static final long LOSS_POLL_INTERVAL_NS = 1_000_000_000;
 
   /** A step beyond the recent history is followed by a pause of this many times its duration. */
   private static final int PAUSE_PER_STEP_DURATION = 3;
@@ -37,6 +42,7 @@ final class HistoryImporter {
     boolean running;
     long retryNs = Long.MIN_VALUE;
     long pauseEndNs = Long.MIN_VALUE;
+    long nextLossPollNs = Long.MIN_VALUE;
   }
 
   private final HistoryService service;
@@ -68,74 +74,156 @@ final class HistoryImporter {
     if (publisher.isClosed()) {
       return;
     }
-    Map<Integer, PendingImports.Import> newestByOrigin = new TreeMap<>();
-    for (PendingImports.Import pending : history.getState().imports.listImports()) {
-      newestByOrigin.merge(
-          pending.range.partitionId(),
-          pending,
-          (first, second) -> second.range.throughMs() >= first.range.throughMs() ? second : first);
-    }
-    newestByOrigin.forEach((originId, pending) -> {
+    Map<Integer, List<PendingImports.Import>> importsByOrigin =
+        history.getState().imports.listImports().stream()
+            .collect(
+                Collectors.groupingBy(
+                    pending -> pending.range.partitionId(), TreeMap::new, Collectors.toList()));
+    importsByOrigin.forEach((originId, imports) -> {
       Origin origin = originsById.computeIfAbsent(originId, _ -> new Origin());
-      boolean urgent = pending.range.throughMs() >= service.getRecentFromMs();
-      if (!origin.running
-          && loop.getNowNs() >= origin.retryNs
-          && (urgent || loop.getNowNs() >= origin.pauseEndNs)) {
-        runStep(origin, pending, urgent);
+      if (origin.running || loop.getNowNs() < origin.retryNs) {
+        return;
+      }
+      PendingImports.Import newest =
+          imports.stream()
+              .filter(pending -> !pending.range.isLost())
+              .reduce((first, second) ->
+                  second.range.throughMs() >= first.range.throughMs() ? second : first)
+              .orElse(null);
+      if (newest == null) {
+        pollLosses(origin, imports);
+        return;
+      }
+      boolean urgent = newest.range.throughMs() >= service.getRecentFromMs();
+      if (urgent || loop.getNowNs() >= origin.pauseEndNs) {
+        runJob(origin, runStep(origin, newest, urgent), urgent);
       }
     });
     scheduleSteps();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void runStep(Origin origin, PendingImports.Import pending, boolean urgent) {
+  private void runJob(Origin origin, CompletableFuture<?> job, boolean urgent) {
     origin.running = true;
     long startNs = loop.getNowNs();
+    job.whenComplete((ignored, failure) -> {
+      origin.running = false;
+      if (failure != null) {
+        origin.owner = null;
+        origin.retryNs = loop.getNowNs() + RETRY_DELAY_NS;
+      } else if (!urgent) {
+        origin.pauseEndNs = loop.getNowNs() + PAUSE_PER_STEP_DURATION * (loop.getNowNs() - startNs);
+      }
+    });
+  }
+
+  /** Makes each of {@code lostImports} pending again if it may have a file now, or no source. */
+  private void pollLosses(Origin origin, List<PendingImports.Import> lostImports) {
+    if (loop.getNowNs() < origin.nextLossPollNs) {
+      return;
+    }
+    origin.nextLossPollNs = loop.getNowNs() + LOSS_POLL_INTERVAL_NS;
+    int originId = lostImports.getFirst().range.partitionId();
+    WireWriter request = new WireWriter().writeVarLong(originId);
+    CompletableFuture<?> job =
+        findOwner(origin, originId)
+            .thenCompose(owner ->
+                service.admin.call(
+                    owner, HistoryExporter.LOSSES_METHOD, request, WireReader::readLong))
+            .thenCompose(digest ->
+                AdminClient.runForEach(
+                    lostImports.stream()
+                        .filter(lost -> lost.range.lossDigest() != digest || !hasOwnedSource(lost))
+                        .toList(),
+                    lost ->
+                        logProgress(
+                            lost.id,
+                            lost.sources.size(),
+                            Extraction.Result.createEmpty(
+                                lost.range.withLoss(RemoteRange.NO_LOSS, false)))));
+    runJob(origin, job, true);
+  }
+
+  private boolean hasOwnedSource(PendingImports.Import pending) {
+    return pending.sources.keySet().stream().anyMatch(history::ownsSeries);
+  }
+
+  private CompletableFuture<Boolean> runStep(
+      Origin origin, PendingImports.Import pending, boolean urgent) {
     int sourceCount = pending.sources.size();
     // A source that has moved on has taken its part of this import along.
     List<MovedSeries> sources =
         pending.sources.values().stream()
             .filter(source -> history.ownsSeries(source.series()))
             .toList();
-    (sources.isEmpty()
+    return (sources.isEmpty()
             ? CompletableFuture.completedFuture(
-                new Extraction.Result(
-                    List.of(),
-                    pending.range.withRemainder(RemoteRange.NO_TIME, TimeRanges.EMPTY),
-                    0))
+                Extraction.Result.createEmpty(pending.range.withoutRemainder()))
             : importSegments(
                 origin, new Extraction.Request(partitionId, pending.range, sources), urgent))
-        .thenCompose(result ->
-            logProgress(
-                new ImportProgress(
-                    pending.id, sourceCount, result.remainder(), result.retainedFromMs())))
-        .whenComplete((ignored, failure) -> {
-          origin.running = false;
-          if (failure != null) {
-            origin.owner = null;
-            origin.retryNs = loop.getNowNs() + RETRY_DELAY_NS;
-          } else if (!urgent) {
-            origin.pauseEndNs =
-                loop.getNowNs() + PAUSE_PER_STEP_DURATION * (loop.getNowNs() - startNs);
-          }
-        });
+        .thenCompose(result -> logProgress(pending.id, sourceCount, result));
+  }
+
+  private CompletableFuture<Endpoint> findOwner(Origin origin, int originId) {
+    return origin.owner != null
+        ? CompletableFuture.completedFuture(origin.owner)
+        : service.findOwner(originId).thenApply(owner -> origin.owner = owner);
   }
 
   private CompletableFuture<Extraction.Result> importSegments(
       Origin origin, Extraction.Request request, boolean urgent) {
-    return (origin.owner == null
-            ? service.findOwner(request.range().partitionId())
-            : CompletableFuture.completedFuture(origin.owner))
-        .thenCompose(owner -> {
-          origin.owner = owner;
-          return requestExtraction(
-                  owner, request.write(new WireWriter().writeLong(loop.getRandom().nextLong())))
-              .thenCompose(result ->
-                  AdminClient.runForEach(
-                          result.segments(), segment -> fetchSegment(owner, segment, urgent))
-                      .thenCompose(ignored -> listSegments(result.segments()))
-                      .thenApply(ignored -> result));
-        });
+    return findOwner(origin, request.range().partitionId())
+        .thenCompose(owner ->
+            requestExtraction(
+                    owner, request.write(new WireWriter().writeLong(loop.getRandom().nextLong())))
+                .thenCompose(result ->
+                    AdminClient.runForEach(
+                            result.segments(),
+                            segment ->
+                                fetchSegment(owner, segment, urgent)
+                                    .thenCompose(ignored -> omitResends(segment, request.range())))
+                        .thenCompose(this::listSegments)
+                        .thenApply(ignored -> result)));
+  }
+
+  /** Returns {@code segment} without the readings that were stored again while they were lost. */
+  private CompletableFuture<Segment> omitResends(Segment segment, RemoteRange range) {
+    if (!range.lossAcknowledged() || segment.kind() != Segment.Kind.ROWS) {
+      return CompletableFuture.completedFuture(segment);
+    }
+    // Each resend that was proposed before the range became pending precedes this entry.
+    return publishEdit(List.of()).thenCompose(ignored -> filterSegment(segment));
+  }
+
+  private CompletableFuture<Segment> filterSegment(Segment segment) {
+    ReadingHistory state = history.getState();
+    List<Segment> overlapping =
+        state.getCatalog().listSegments(Segment.Kind.ROWS).stream()
+            .filter(other -> !other.lost())
+            .filter(other ->
+                segment.timestamps().ranges().stream()
+                    .anyMatch(range -> other.timestamps().overlaps(range.fromMs(), range.toMs())))
+            .toList();
+    requireSuccess(overlapping.stream().allMatch(history::prepareSegment));
+    List<RowBatch> batches = state.listUnsealedBatches();
+    CompletableFuture<Segment> result = new CompletableFuture<>();
+    service
+        .getFiles()
+        .buildSegment(
+            Segment.Origin.createUnnumbered(partitionId, Segment.Kind.ROWS),
+            opener ->
+                new FoundSegmentFilter(
+                    opener.openSegment(segment).openAllRows(),
+                    overlapping.stream().map(opener::openSegment).toList(),
+                    batches),
+            filtered -> {
+              if (filtered == null) {
+                result.completeExceptionally(new AdminException("a segment is corrupt"));
+              } else {
+                result.complete(filtered);
+              }
+            });
+    return result;
   }
 
   private CompletableFuture<Extraction.Result> requestExtraction(
@@ -166,15 +254,21 @@ final class HistoryImporter {
   }
 
   private CompletableFuture<Boolean> listSegments(List<Segment> segments) {
-    if (segments.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
+    List<Segment> added = segments.stream().filter(segment -> segment.rowCount() > 0).toList();
+    return added.isEmpty() ? CompletableFuture.completedFuture(true) : publishEdit(added);
+  }
+
+  private CompletableFuture<Boolean> publishEdit(List<Segment> added) {
     CompletableFuture<Boolean> listed = new CompletableFuture<>();
-    publisher.publishEdit(new CatalogEdit(List.of(), segments, 0), listed::complete);
+    publisher.publishEdit(new CatalogEdit(List.of(), added, 0), listed::complete);
     return listed.thenApply(HistoryImporter::requireSuccess);
   }
 
-  private CompletableFuture<Boolean> logProgress(ImportProgress progress) {
+  private CompletableFuture<Boolean> logProgress(
+      long importId, int sourceCount, Extraction.Result result) {
+    ImportProgress progress =
+        new ImportProgress(
+            importId, sourceCount, result.remainder(), result.retainedFromMs(), result.lostRange());
     long index =
         publisher.isClosed()
             ? -1

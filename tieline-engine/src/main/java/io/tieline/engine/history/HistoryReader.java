@@ -76,6 +76,15 @@ final class HistoryReader {
 
   void readReadings(SeriesRead.Request request, Consumer<SeriesPage> callback) {
     ReadingHistory state = stateSupplier.get();
+    List<RemoteRange> missingRanges =
+        state.imports.listParts(request.series()).stream()
+            .map(HistoryReference.Part::range)
+            .toList();
+    long lostBeforeMs =
+        missingRanges.stream()
+            .filter(RemoteRange::isLost)
+            .mapToLong(range -> range.throughMs() + 1)
+            .reduce(0, Math::max);
     SeriesRead read =
         new SeriesRead(
             files,
@@ -84,10 +93,15 @@ final class HistoryReader {
             missingSegmentListener,
             page -> {
               service.runningReadCount--;
-              callback.accept(page);
+              callback.accept(
+                  new SeriesPage(
+                      page.available(),
+                      page.rows(),
+                      page.nextCursor(),
+                      Math.max(page.retainedFromMs(), lostBeforeMs)));
             });
-    if (state.imports.listParts(request.series()).stream()
-            .anyMatch(part -> part.range().throughMs() >= request.fromMs())
+    if (missingRanges.stream()
+            .anyMatch(range -> !range.isLost() && range.throughMs() >= request.fromMs())
         || service.runningReadCount >= HistoryService.MAX_RUNNING_READ_COUNT) {
       service.runLater(0, () -> callback.accept(SeriesPage.createUnavailable()));
     } else {

@@ -149,8 +149,9 @@ public final class HistoryService {
         MissingSegments.METHOD,
         Role.ADMIN,
         (request, reply) -> MissingSegments.handleRequest(this, request, reply));
-    server.register(
-        HistoryExporter.EXTRACT_METHOD, Role.NODE, new HistoryExporter(this)::handleExtract);
+    HistoryExporter exporter = new HistoryExporter(this);
+    server.register(HistoryExporter.EXTRACT_METHOD, Role.NODE, exporter::handleExtract);
+    server.register(HistoryExporter.LOSSES_METHOD, Role.NODE, exporter::handleLosses);
     server.register(
         COPY_METHOD,
         Role.NODE,

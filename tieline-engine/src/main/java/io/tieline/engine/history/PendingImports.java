@@ -4,14 +4,17 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * The readings of moved sources that are still in their former partitions. This is replicated
  * state: from the entry that adds a source on, each of its saved readings is stored here, lies in a
- * deleted range, or belongs to an import.
+ * deleted range, or belongs to an import. An import whose range {@linkplain RemoteRange#isLost is
+ * lost} stays until its files return to the origin, or expire there.
  */
 final class PendingImports {
   /** Keeps the request for one import within a frame. */
@@ -70,16 +73,43 @@ final class PendingImports {
 
   /** Passes the series of the import to {@code listener}. */
   void applyProgress(ImportProgress progress, LongConsumer listener) {
-    for (Import pending : imports) {
+    for (Import pending : List.copyOf(imports)) {
       // A step that was prepared for fewer sources has not imported the readings of the others.
       if (pending.id == progress.importId()
           && pending.sources.size() == progress.sourceCount()
-          && progress.remainder().throughMs() < pending.range.throughMs()) {
+          && (progress.remainder().throughMs() < pending.range.throughMs()
+              || pending.range.isLost())) {
         pending.range = progress.remainder();
+        addLostRange(pending.sources, progress.lostRange());
         pending.sources.keySet().forEach(listener::accept);
       }
     }
     imports.removeIf(pending -> pending.range.isEmpty());
+  }
+
+  private void addLostRange(Map<Long, MovedSeries> sources, RemoteRange range) {
+    if (range.isEmpty()) {
+      return;
+    }
+    for (Import pending : imports) {
+      RemoteRange joined = pending.range.joinRange(range);
+      if (joined != null && pending.sources.equals(sources)) {
+        pending.range = joined;
+        return;
+      }
+    }
+    imports.add(new Import(++lastId, range));
+    imports.getLast().sources.putAll(sources);
+  }
+
+  Stream<RemoteRange> listLostRanges() {
+    return imports.stream().map(pending -> pending.range).filter(RemoteRange::isLost);
+  }
+
+  void acknowledgeLosses() {
+    for (Import pending : imports) {
+      pending.range = pending.range.withLoss(pending.range.lossDigest(), pending.range.isLost());
+    }
   }
 
   void writeSnapshot(WireWriter output) {

@@ -236,6 +236,7 @@ public final class ReadingHistory {
   public void acknowledgeLosses() {
     acknowledgedLostIds.clear();
     acknowledgedLostIds.addAll(catalog.listLostIds());
+    imports.acknowledgeLosses();
   }
 
   /**
@@ -247,7 +248,21 @@ public final class ReadingHistory {
   }
 
   public long countUnacknowledgedLosses() {
-    return catalog.listLostIds().stream().filter(id -> !acknowledgedLostIds.contains(id)).count();
+    return catalog.listLostIds().stream().filter(id -> !acknowledgedLostIds.contains(id)).count()
+        + imports.listLostRanges().filter(range -> !range.lossAcknowledged()).count();
+  }
+
+  /** Returns a value that changes with the set of lost segments, and is never {@code NO_LOSS}. */
+  long computeLossDigest() {
+    return catalog.listLostIds().stream().mapToLong(Long::longValue).sum() | 1;
+  }
+
+  /** Like {@link SegmentCatalog#retainedFromMs}, and covers the lost ranges of imports too. */
+  public long getRetainedFromMs() {
+    return imports
+        .listLostRanges()
+        .mapToLong(range -> range.throughMs() + 1)
+        .reduce(catalog.retainedFromMs(), Math::max);
   }
 
   public SegmentCatalog getCatalog() {

@@ -534,10 +534,22 @@ public final class ReadingLookup {
           group.gap.discardKeys();
         }
         for (int index = group.start; index < group.end; index++) {
-          if (mayMatchPart(timeOrder[index], part)) {
+          if (part.range().isLost()) {
+            addLostPart(timeOrder[index], part);
+          } else if (mayMatchPart(timeOrder[index], part)) {
             addFact(timeOrder[index], Fact.UNAVAILABLE);
           }
         }
+      }
+    }
+  }
+
+  private void addLostPart(int probe, HistoryReference.Part part) {
+    long timestampMs = getTimestampMs(probe);
+    if (part.range().timestamps().overlaps(timestampMs, timestampMs) && mayMatchPart(probe, part)) {
+      addDeletion(probe, true);
+      if (!part.range().lossAcknowledged()) {
+        addFact(probe, Fact.RECOVERABLE);
       }
     }
   }

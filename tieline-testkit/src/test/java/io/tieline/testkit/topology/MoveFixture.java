@@ -21,9 +21,13 @@ import java.util.Objects;
 
 /** A {@link MovingGrid} in the sites a, b and c, whose fixed meters report every second. */
 final class MoveFixture {
+  /** Frequent checkpoints keep a restarted replica from sealing deleted segments again. */
+  private static final ReplicationLimits LIMITS =
+      new ReplicationLimits(1 << 10, 4 << 10, 256 << 10, 32 << 10, 128 << 10);
+
   final SimulatedWorld world = new SimulatedWorld(1);
   final SimulatedCluster cluster =
-      new SimulatedCluster(world, new GridApplication(), 1 << 20, ReplicationLimits.DEFAULT);
+      new SimulatedCluster(world, new GridApplication(), 16 << 10, LIMITS);
   final MovingGrid grid;
   final ReadingLedger ledger;
 

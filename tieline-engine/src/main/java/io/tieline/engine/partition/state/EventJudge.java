@@ -195,7 +195,7 @@ public final class EventJudge {
             sources.getFormerEvents(),
             graph.types.getSourceType(events.getTypeIndex()).allowsRestarts(),
             wallClockMs,
-            sources.getHistory().getCatalog().retainedFromMs(),
+            sources.getHistory().getRetainedFromMs(),
             graph.getSettings().silentAfterMs());
     Verdict[] verdicts = new Verdict[events.getCount()];
     IntHashSet visitedHandles = new IntHashSet();

@@ -74,6 +74,7 @@ public final class ReadingLedger {
   private final Map<String, Long> backlogEndsByMeter = new HashMap<>();
   private final Map<String, Integer> currentCountsByMeter = new HashMap<>();
   private long nextTag;
+  private boolean resendsMayBeSaved;
 
   public ReadingLedger(SimulatedCluster cluster, String site) {
     this.cluster = cluster;
@@ -83,6 +84,11 @@ public final class ReadingLedger {
     currentStream = client.getIngestRouter().openStream(0, "", false, this::recordResult);
     backfillStream = client.getIngestRouter().openStream(0, "", true, this::recordResult);
     firstBacklogMs = getWallClockMs() - BACKLOG_AGE_MS;
+  }
+
+  /** A resend into an acknowledged loss is stored again. It must still not count. */
+  public void setResendsMayBeSaved(boolean allowed) {
+    resendsMayBeSaved = allowed;
   }
 
   public long getSentCount() {
@@ -214,7 +220,7 @@ public final class ReadingLedger {
   private void recordResult(long tag, EventResult result) {
     Reading reading = Objects.requireNonNull(readingsByTag.remove(tag));
     reading.pending = false;
-    if (reading.acknowledged && result.isSaved()) {
+    if (reading.acknowledged && result.isSaved() && !resendsMayBeSaved) {
       throw new Violation("SAVED_TWICE", "a resend of " + reading + " is saved");
     }
     // A backlog can lie between two deleted ranges that were joined.
