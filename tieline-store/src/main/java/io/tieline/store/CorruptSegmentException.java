@@ -6,7 +6,7 @@ public final class CorruptSegmentException extends RuntimeException {
 
   private final String fileName;
 
-  CorruptSegmentException(String fileName, String problem) {
+  public CorruptSegmentException(String fileName, String problem) {
     super("segment " + fileName + " is corrupt: " + problem);
     this.fileName = fileName;
   }

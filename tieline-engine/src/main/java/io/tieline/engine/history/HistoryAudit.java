@@ -11,10 +11,12 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
+import io.tieline.store.file.SegmentFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Compares the owners' catalogs with the files that a site's nodes have. */
 public final class HistoryAudit {
@@ -131,18 +133,16 @@ public final class HistoryAudit {
   }
 
   static void registerMethods(ControlServer server, HistoryService service) {
+    SegmentFiles files = service.getFiles();
     server.register(
         FIND_METHOD,
         Role.ADMIN,
-        (request, reply) ->
-            reply.onSuccess(
-                new WireWriter()
-                    .writeList(
-                        request.readList(Segment::read).stream()
-                            .filter(service.getFiles()::hasFile)
-                            .map(Segment::id)
-                            .toList(),
-                        WireWriter::writeLong)));
+        (request, reply) -> {
+          List<Segment> segments = request.readList(Segment::read);
+          files.probeFiles(
+              segments,
+              () -> reply.onSuccess(writeIds(new WireWriter(), segments, files::hasFile)));
+        });
     server.register(
         OWNER_METHOD,
         Role.ADMIN,
@@ -156,20 +156,26 @@ public final class HistoryAudit {
             reply.onFailure("this node does not own partition " + partitionId);
             return;
           }
-          List<Segment> absent =
-              history.getCommittedCatalog().segments().stream()
-                  .filter(
-                      segment -> segment.byteCount() > 0 && !service.getFiles().hasFile(segment))
-                  .toList();
-          reply.onSuccess(
-              new WireWriter()
-                  .writeList(absent, (output, segment) -> segment.write(output))
-                  .writeList(
-                      absent.stream()
-                          .filter(
-                              segment -> segment.lost() && history.getState().isLossFinal(segment))
-                          .toList(),
-                      (output, segment) -> output.writeLong(segment.id())));
+          files.probeFiles(
+              history.getCommittedCatalog().segments(),
+              () -> reply.onSuccess(encodeOwnerReport(history, files)));
         });
+  }
+
+  private static WireWriter encodeOwnerReport(PartitionHistory history, SegmentFiles files) {
+    List<Segment> absent =
+        history.getCommittedCatalog().segments().stream()
+            .filter(segment -> segment.byteCount() > 0 && !files.hasFile(segment))
+            .toList();
+    return writeIds(
+        new WireWriter().writeList(absent, (output, segment) -> segment.write(output)),
+        absent,
+        segment -> segment.lost() && history.getState().isLossFinal(segment));
+  }
+
+  private static WireWriter writeIds(
+      WireWriter output, List<Segment> segments, Predicate<Segment> filter) {
+    return output.writeList(
+        segments.stream().filter(filter).map(Segment::id).toList(), WireWriter::writeLong);
   }
 }

@@ -61,6 +61,28 @@ public final class SegmentFiles {
     return inventory.getIntactLength(segment.getName()) == segment.byteCount();
   }
 
+  /**
+   * Runs {@code callback} once {@link #hasFile} is false for each of {@code segments} whose file
+   * was deleted or truncated while the node ran.
+   */
+  public void probeFiles(List<Segment> segments, Runnable callback) {
+    List<Segment> expected = segments.stream().filter(this::hasFile).toList();
+    List<CorruptSegmentException> failures = new ArrayList<>();
+    disk.submit(
+        Disk.JobQueue.HISTORY_WRITE,
+        files ->
+            expected.stream()
+                .filter(segment -> files.getFileLength(segment.getFileName()) < segment.byteCount())
+                .forEach(segment ->
+                    failures.add(
+                        new CorruptSegmentException(
+                            segment.getFileName(), "its file is missing or truncated"))),
+        () -> {
+          failures.forEach(inventory::markCorrupt);
+          callback.run();
+        });
+  }
+
   /** Writes a segment's {@code bytes}. {@code callback} gets false if the checksum differs. */
   public void storeSegment(Segment segment, byte[] bytes, Consumer<Boolean> callback) {
     String temporaryName = createTemporaryName();

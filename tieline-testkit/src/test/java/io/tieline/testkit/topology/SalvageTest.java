@@ -23,7 +23,6 @@ import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -286,24 +285,20 @@ final class SalvageTest {
         .noneMatch(node -> node.name().equals(name));
   }
 
-  /** After 30 s, the segments count as lost. */
+  /** The holders do not notice the deletion. After 30 s, the segments count as lost. */
   @ParameterizedTest
   @ValueSource(ints = {0, 30_000})
   void aDirectoryBringsTheSegmentsThatTheStandbyLacked(int delayMs) {
     world.runFor(20_000 * MS);
     fixture.destroySite("a");
     for (SimulatedNode holder : cluster.listNodes("b")) {
-      holder.losePower();
-      Map<String, byte[]> files = new HashMap<>(holder.getDisk().captureImage());
-      files
-          .keySet()
-          .removeIf(fileName ->
+      FileOperations files = holder.getDisk().getFiles();
+      files.listFiles().stream()
+          .filter(fileName ->
               SegmentName.parse(fileName) instanceof SegmentName name
-                  && PartitionInfo.getSiteIndex(name.groupId()) == 0);
-      holder.getDisk().restoreImage(files);
+                  && PartitionInfo.getSiteIndex(name.groupId()) == 0)
+          .forEach(files::deleteFile);
     }
-    cluster.listNodes("b").forEach(SimulatedNode::start);
-    world.runFor(5_000 * MS);
     cluster.waitForResult(fixture.startTakeover("a"));
     world.runFor(delayMs * MS);
 

@@ -13,7 +13,9 @@ import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.List;
 import java.util.Objects;
 
-/** Checks that a backup has every listed segment and acknowledged reading, or names what it lacks. */
+/**
+ * Checks that a backup has every listed segment and acknowledged reading, or names what it lacks.
+ */
 public final class BackupChecker {
   private BackupChecker() {}
 

@@ -2,7 +2,7 @@ package io.tieline.testkit.simulation.storage;
 
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.PartitionHost;
-import io.tieline.engine.partition.PartitionOwner;
+import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
