@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Usage: create-format-data.py format-2|format-3 [--recovered|--irregular]
+"""Usage: create-format-data.py format-2|format-3|format-4 [--recovered|--irregular|--dispatched]
 
 Writes data.zip and answers.json to that directory beside this script. Run it from the root of a built checkout of the release that
-writes the format: commit a99bac65 for format 2, and 4b3d09e4 for format 3.
+writes the format: commit a99bac65 for format 2, 4b3d09e4 for format 3, and a6d85e14 for format 4.
 
 data.zip has a backup, and the data directories of nine nodes that got SIGKILL. Site c is hosted by site b, every site has a standby
 copy, and the armed rule on transformer/Ta0 has shed. Ma30 moved to site b before the backup, and Mb30 to site a after it.
@@ -13,6 +13,10 @@ rounds of readings. Those were replayed, a-2 has returned, and a-3 still has its
 
 With --irregular it writes irregular-data.zip and irregular-answers.json: one site whose meters have faulty clocks and counters, and whose
 gateway reorders and repeats readings. The answers also have readings that were never sent.
+
+With --dispatched, from format 4 on, it writes dispatched-data.zip and dispatched-answers.json: one site with a wildcard rule. Its shed has
+lowered the load of Ta0, Ta1 is overloaded and inhibited, a dispatcher has shed Ta2, and Ta3 had an outage. The answers also have the
+events' ids, the region's samples and each meter's last sequence, instead of the rows and readings.
 """
 import http.server
 import json
@@ -86,7 +90,7 @@ def write_recovered_data(cluster, is_control):
     cluster.start_nodes("a2")
     harness.require(not gateway.replay_readings(0), "the replay was not acknowledged")
     gateway.send_rounds(20)
-    if OUTPUT_DIRECTORY.name == "format-3":
+    if OUTPUT_DIRECTORY.name != "format-2":
         cluster.run_command("cluster", "acknowledge-loss")
     return write_files(cluster, gateway, {node.name: node.data_directory for node in cluster.nodes.values()}, {}, "recovered-")
 
@@ -135,6 +139,39 @@ def write_irregular_data(cluster: harness.Cluster, is_control: bool) -> list[str
     return write_archive(cluster, directories, answers, "irregular-")
 
 
+def write_dispatched_data(cluster: harness.Cluster, is_control: bool) -> list[str]:
+    cluster.create("a")
+    gateway = harness.Gateway(cluster)
+    start_ms = int(time.time() * 1000)
+
+    def send_rounds(round_count: int, powers_w: list[int]) -> None:
+        for _ in range(round_count):
+            readings = [gateway.create_reading(meter) | {"power_w": powers_w[int(meter[2])]} for meter in cluster.topology]
+            gateway.send_readings([reading | {"voltage_mv": 230_000 if reading["power_w"] else 0} for reading in readings])
+            time.sleep(1)
+
+    webhook = http.server.HTTPServer(("127.0.0.1", 0), WebhookHandler)
+    threading.Thread(target=webhook.serve_forever, daemon=True).start()
+    rule = {"name": "overload", "view": "transformer/*", "shed_above": 6000, "restore_below": 5000, "hold_ms": 0, "mode": "armed",
+            "shed_effect_ms": 5000, "webhook": f"http://127.0.0.1:{webhook.server_port}/"}
+    cluster.run_command("rules", "apply", cluster.write_file("rules.yaml", [json.dumps({"rules": [rule]})]))
+    send_rounds(3, [500, 500, 500, 500])
+    cluster.run_command("rules", "inhibit", "overload", "--view", "transformer/Ta1", "--reason", "crew on site")
+    cluster.run_command("rules", "shed", "overload", "--view", "transformer/Ta2", "--reason", "oil temperature")
+    send_rounds(3, [2000, 2000, 500, 0])
+    send_rounds(70, [500, 2000, 500, 500])
+    end_ms = int(time.time() * 1000) // 10_000 * 10_000 - 20_001
+    node = cluster.nodes["a1"]
+    answers = {
+        "event_ids": [event["id"] for event in node.send_request("GET", "/v1/events?limit=1000")[1]["events"]],
+        "samples": node.send_request("GET", f"/v1/history/region/R1?field=power_w&from_unix_ms={start_ms + 20_000}&to_unix_ms={end_ms}")[1]["samples"],
+    }
+    directories = {"backup": cluster.directory + "/backup"} | {node.name: node.data_directory for node in cluster.nodes.values()}
+    cluster.run_command("cluster", "backup", "--output", directories["backup"])
+    answers["sequences"] = gateway.sequences
+    return write_archive(cluster, directories, answers, "dispatched-")
+
+
 def write_files(cluster, gateway, directories, answers, name_prefix):
     answers["rows"] = read_rows(cluster, gateway)
     answers["readings"] = [list(reading.values()) for _, reading in gateway.acknowledgements]
@@ -152,4 +189,5 @@ def write_archive(cluster: harness.Cluster, directories: dict[str, str], answers
 
 
 harness.Node = SimulatorNamedNode  # type: ignore[misc]
-harness.run_scenario({"--recovered": write_recovered_data, "--irregular": write_irregular_data}.get(sys.argv[-1], write_data))
+WRITERS = {"--recovered": write_recovered_data, "--irregular": write_irregular_data, "--dispatched": write_dispatched_data}
+harness.run_scenario(WRITERS.get(sys.argv[-1], write_data))

@@ -46,7 +46,7 @@ abstract class FormatDataChecks {
   final SimulatedCluster cluster =
       new SimulatedCluster(world, new GridApplication(), 64 << 10, ReplicationLimits.DEFAULT);
 
-  private final List<Action> sentActions = new ArrayList<>();
+  final List<String> sentCommands = new ArrayList<>();
   private String clientSite = "b";
 
   FormatDataChecks(String directory) throws IOException {
@@ -57,7 +57,7 @@ abstract class FormatDataChecks {
         node.getNode()
             .getPartitionHost()
             .setWebhookSender((rule, command, callback) -> {
-              sentActions.add(command.action());
+              sentCommands.add(command.action() + " " + rule.view());
               node.getLoop()
                   .createTimer(() -> callback.accept(""))
                   .scheduleBy(node.getLoop().getNowNs());
@@ -110,7 +110,7 @@ abstract class FormatDataChecks {
           .isEqualTo(EventResult.SAVED);
       world.runFor(SECOND_NS / 4);
     }
-    assertThat(sentActions).containsExactly(Action.RESTORE);
+    assertThat(sentCommands).containsExactly("RESTORE transformer/Ta0");
   }
 
   @ParameterizedTest
