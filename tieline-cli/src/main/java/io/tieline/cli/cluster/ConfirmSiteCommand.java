@@ -3,6 +3,8 @@ package io.tieline.cli.cluster;
 import io.tieline.admin.AdminSession;
 import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -24,8 +26,11 @@ final class ConfirmSiteCommand extends ClusterSubcommand {
   @Override
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
     ClusterMap map = session.fetchMap(connection.getUrls());
+    SiteMap site = SiteConfirmation.getSite(map, siteName);
+    // The catalog that would record a new address may be waiting for this command.
+    List<NodeInfo> nodes = session.fetchPresentAddresses(site.nodes(), connection.getUrls());
     List<String> nodeNames =
-        session.runOperation(admin -> SiteConfirmation.confirmSite(admin, map, siteName));
+        session.runOperation(admin -> SiteConfirmation.confirmSite(admin, site, nodes));
     printProgress("confirmed site " + siteName + " on the nodes " + nodeNames);
     session.runOperation(admin -> SiteConfirmation.waitForOwners(admin, map, siteName));
     return map;

@@ -31,7 +31,13 @@ public final class SiteConfirmation {
   public static CompletableFuture<List<String>> confirmSite(
       AdminClient admin, ClusterMap map, String siteName) {
     SiteMap site = getSite(map, siteName);
-    return sendConfirmation(admin, site.nodes(), site, true);
+    return confirmSite(admin, site, site.nodes());
+  }
+
+  /** Confirms {@code site} on {@code nodes}, which may have other addresses than in the map. */
+  public static CompletableFuture<List<String>> confirmSite(
+      AdminClient admin, SiteMap site, List<NodeInfo> nodes) {
+    return sendConfirmation(admin, nodes, site, true);
   }
 
   /**
@@ -91,7 +97,8 @@ public final class SiteConfirmation {
         .handle((owners, failure) -> failure == null);
   }
 
-  private static SiteMap getSite(ClusterMap map, String siteName) {
+  /** Throws {@link IllegalArgumentException} if {@code map} lacks {@code siteName}. */
+  public static SiteMap getSite(ClusterMap map, String siteName) {
     SiteMap site = map.findSite(siteName);
     if (site == null) {
       throw new IllegalArgumentException(

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.node.Node;
+import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.GroupStatus;
 import io.tieline.runtime.Peer;
@@ -109,6 +111,12 @@ final class AddressChangeTest {
     grid.world.runFor(5 * SECOND);
     hostNodes.forEach(node -> restartAtNewAddress(grid, node));
     grid.world.runFor(5 * SECOND);
+    // A host of every other site has no standby to confirm its restart.
+    for (SiteMap site : grid.getMap().getSites()) {
+      grid.cluster.waitForResult(
+          SiteConfirmation.confirmSite(
+              grid.admin, site, hostNodes.stream().map(SimulatedNode::getInfo).toList()));
+    }
     addNodesAndWaitUntilHealthy(grid, hostNodes);
 
     NodeInfo moved = hostNodes.getFirst().getInfo();

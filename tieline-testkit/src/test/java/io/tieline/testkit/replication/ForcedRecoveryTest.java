@@ -158,8 +158,7 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
       assertThat(a.getStatus(GROUP).conflictingMembers()).containsExactly("b", "c");
     }
     assertThat(history.getLeaderCount()).isEqualTo(leaderCount);
-    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount)
-        .isEqualTo(hasStandby ? 1 : 0);
+    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isEqualTo(1);
   }
 
   @Test

@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.book.Inhibit;
+import io.tieline.engine.salvage.SalvageOptions;
 import io.tieline.engine.timeline.SampleRequest;
 import io.tieline.engine.timeline.SampleSeries;
 import io.tieline.engine.timeline.TimelineService;
+import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.protocol.event.EventQuery;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
 import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,12 +92,38 @@ final class Format4DataTest extends FormatDataChecks {
     assertThat(sentCommands).containsExactly("SHED transformer/Ta3");
   }
 
+  /** From format 4 on, the log of a-3 shows writes that the recovery lacks, so the groups wait. */
+  @Override
+  void startRecoveredSite() throws IOException {
+    super.startRecoveredSite();
+    cluster.getWorld().runFor(5 * SECOND_NS);
+    ReplicationHost host = cluster.getNode("a-1").getNode().getReplicationHost();
+    for (GroupStatus status : host.getStatuses()) {
+      if (status.leaderName().isEmpty()) {
+        assertThat(status.conflictingMembers()).containsExactly("a-3");
+        CompletableFuture<String> failure = new CompletableFuture<>();
+        host.forceRecovery(
+            status, ControlCallback.of(reply -> failure.complete(""), failure::complete));
+        assertThat(cluster.waitForResult(failure)).isEmpty();
+      }
+    }
+    cluster.getWorld().runFor(10 * SECOND_NS);
+    new SimulatedSalvage(cluster, "a").salvageHistories(SalvageOptions.DEFAULT);
+    cluster.waitForResult(
+        LossAcknowledgement.acknowledgeLosses(
+            cluster.createAdminClient("a"), cluster.getNewestMap("a")));
+  }
+
   private void checkSamples(TimelineService timeline) {
     List<JsonNode> expected = answers.get("samples").valueStream().toList();
     ActorAddress region = new ActorAddress(GridTypes.REGION, "R1");
     int field =
         cluster.getNewestMap("a").getSettings().schemas().stream()
-.filter(schema -> schema.name().equals(region.type())).findFirst().orElseThrow().fields().indexOf("power_w");
+            .filter(schema -> schema.name().equals(region.type()))
+            .findFirst()
+            .orElseThrow()
+            .fields()
+            .indexOf("power_w");
     SampleRequest request =
         new SampleRequest(
             region,

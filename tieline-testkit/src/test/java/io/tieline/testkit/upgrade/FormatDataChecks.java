@@ -142,7 +142,7 @@ abstract class FormatDataChecks {
 
   @Test
   void keepsAForcedRecoveryBesideALogThatPrecedesIt() throws IOException {
-    selectSingleSite("recovered-").startNodes(cluster, "a");
+    startRecoveredSite();
     checkHealthy();
     checkRows("rows");
     cluster.listNodes().forEach(SimulatedNode::losePower);
@@ -171,6 +171,10 @@ abstract class FormatDataChecks {
     assertThat(replayReadings()).allMatch(EventResult::isAcknowledged);
     checkRows("rows");
     assertThat(listCommands()).containsExactly(Action.SHED);
+  }
+
+  void startRecoveredSite() throws IOException {
+    selectSingleSite("recovered-").startNodes(cluster, "a");
   }
 
   /** Continues with the resources whose names start with {@code prefix}. */

@@ -186,7 +186,10 @@ public final class SiteTakeover {
         new Result(
             site.name(), site.getHostName(), loss.startUnixMs(), List.of(), survey.map(), true),
         site,
-        () -> CompletableFuture.completedFuture(true));
+        () ->
+            SiteConfirmation.confirmSitesForTakeover(
+                    admin, survey.map(), site, survey.listReachableNodes(site.getHostName()))
+                .thenApply(ignored -> true));
   }
 
   /** Returns who reaches which nodes of {@code site}, if anyone does. */
