@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A node's history, for its metrics.
  *
- * @param sealedReadingCount of the partitions that the node owns, as are the next three values
+ * @param sealedReadingCount of the partitions that the node owns, as are the next four values
  * @param sealedBytes includes the deleted ranges
  * @param missingBytes what the node's replicas have yet to fetch
  */
@@ -16,6 +16,7 @@ public record HistoryStatistics(
     long sealedBytes,
     long unsealedReadingCount,
     long lostSegmentCount,
+    long unappliedReadingCount,
     long missingBytes) {
   static HistoryStatistics collect(Collection<PartitionHistory> histories) {
     List<ReadingHistory> owned =
@@ -33,6 +34,7 @@ public record HistoryStatistics(
         segments.stream().filter(segment -> !segment.lost()).mapToLong(Segment::byteCount).sum(),
         owned.stream().mapToLong(ReadingHistory::getUnsealedReadingCount).sum(),
         owned.stream().mapToLong(state -> state.getCatalog().countLostSegments()).sum(),
+        owned.stream().mapToLong(ReadingHistory::getUnappliedReadingCount).sum(),
         histories.stream().mapToLong(PartitionHistory::getOverdueBytes).sum());
   }
 }

@@ -50,6 +50,10 @@ public final class ReadingHistory {
   private int catalogOffset;
   private long unsealedBytes;
   private long unsealedReadingCount;
+  private long unappliedReadingCount;
+
+  /** It is not part of a snapshot. */
+  private int lastUnappliedHandle;
 
   /** Counts the imports since this object was created. It is not part of a snapshot. */
   private long importCount;
@@ -265,6 +269,20 @@ public final class ReadingHistory {
         .reduce(catalog.retainedFromMs(), Math::max);
   }
 
+  /** Counts a reading that is stored but not applied, since a lost segment may have had it. */
+  public void recordUnappliedReading(int handle) {
+    unappliedReadingCount++;
+    lastUnappliedHandle = handle;
+  }
+
+  public long getUnappliedReadingCount() {
+    return unappliedReadingCount;
+  }
+
+  public int getLastUnappliedHandle() {
+    return lastUnappliedHandle;
+  }
+
   public SegmentCatalog getCatalog() {
     return catalog;
   }
@@ -344,6 +362,7 @@ public final class ReadingHistory {
     fastClocks.writeSnapshot(output);
     takeoverBounds.write(output);
     output.writeList(List.copyOf(acknowledgedLostIds), WireWriter::writeLong);
+    output.writeVarLong(unappliedReadingCount);
   }
 
   /**
@@ -372,5 +391,6 @@ public final class ReadingHistory {
     fastClocks.restoreSnapshot(input);
     takeoverBounds = TakeoverBounds.read(input);
     acknowledgedLostIds.addAll(input.readList(WireReader::readLong));
+    unappliedReadingCount = formatVersion >= 5 ? input.readVarLong() : 0;
   }
 }

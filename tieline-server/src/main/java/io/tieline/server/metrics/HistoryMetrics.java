@@ -53,6 +53,10 @@ final class HistoryMetrics {
         "lost.segments",
         "Segments of those partitions that no node has",
         HistoryStatistics::lostSegmentCount);
+    addGauge(
+        "unapplied.readings",
+        "Readings that those partitions have stored in a lost segment's range, and not applied",
+        HistoryStatistics::unappliedReadingCount);
     addCounter(
         "corrupt.segments",
         "Segment files that this node has found corrupt",

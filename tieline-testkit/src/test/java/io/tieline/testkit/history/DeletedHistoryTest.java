@@ -158,6 +158,26 @@ final class DeletedHistoryTest {
   }
 
   @Test
+  void aReadingThatIsStoredWithoutBeingAppliedIsCountedAndLogged() {
+    Reading late = createReading(0, 1, getNowMs());
+    saveReading(createReading(0, 2, getNowMs()));
+    loseSegments();
+    acknowledgeLosses();
+    List<String> logLines = new ArrayList<>();
+    site.world.setLogSink(logLines::add);
+
+    assertThat(sendReading(late, true)).isEqualTo(SAVED);
+    site.world.runFor(2 * SECOND);
+
+    assertThat(getReadingCount(0)).isOne();
+    assertThat(logLines)
+        .anyMatch(line -> line.contains("stored 1 readings without applying them, 1 in all, the last of meter/" + late.meterId()));
+    replaceLogByCheckpoint();
+    restartNode(_ -> {});
+    assertThat(getStatistics().unappliedReadingCount()).isOne();
+  }
+
+  @Test
   void aSecondLossOfASegmentNeedsItsOwnAcknowledgement() {
     Reading reading = createReading(0, 1, getNowMs());
     saveReading(reading);
@@ -228,11 +248,8 @@ final class DeletedHistoryTest {
   private Map<String, byte[]> loseSegments() {
     sealReadings();
     List<Segment> segments = site.getCatalog().listSegments(Segment.Kind.ROWS);
-    // Rejected readings fill the log until a checkpoint replaces it, so that nothing is resealed.
-    for (int count = 0; count < 1_000; count++) {
-      sendReading(createReading(7, NULL, getNowMs() + DAY_MS), false);
-    }
-    site.world.runFor(2 * SECOND);
+    // Otherwise the node would seal them again from its log.
+    replaceLogByCheckpoint();
     Map<String, byte[]> deletedFiles = new HashMap<>();
     restartNode(files ->
         segments.forEach(segment ->
@@ -242,6 +259,14 @@ final class DeletedHistoryTest {
     site.waitUntil(
         "the loss is logged", () -> site.getCatalog().countLostSegments() == segments.size());
     return deletedFiles;
+  }
+
+  /** Fills the log with rejected readings. */
+  private void replaceLogByCheckpoint() {
+    for (int count = 0; count < 1_000; count++) {
+      sendReading(createReading(7, NULL, getNowMs() + DAY_MS), false);
+    }
+    site.world.runFor(2 * SECOND);
   }
 
   private void returnSegments(Map<String, byte[]> returnedFiles) {

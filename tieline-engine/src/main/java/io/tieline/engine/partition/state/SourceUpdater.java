@@ -176,6 +176,7 @@ final class SourceUpdater {
         values[EventStage.SEQUENCES + index],
         timestampMs);
     sources.identities.compactMarks(handle);
+    sources.getHistory().recordUnappliedReading(handle);
     buffers.refuseEvent(index, Verdict.STORED_ONLY);
     if (!backfill) {
       buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
