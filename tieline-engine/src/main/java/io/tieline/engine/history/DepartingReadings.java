@@ -7,6 +7,9 @@ import io.tieline.store.file.SegmentOpener;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Caches the recent sealed readings of all sources that one change takes from a partition. Each
@@ -30,6 +33,7 @@ public final class DepartingReadings {
   private long lastFreezeId = -1;
   private long freezeSeenNs;
   private boolean hasOmission;
+  private @Nullable CompletableFuture<Boolean> prefetch;
 
   /** Holds the readings of the ascending {@code series} that were saved after {@code afterMs}. */
   DepartingReadings(HistoryService service, long[] series, long afterMs, int originCount) {
@@ -37,6 +41,17 @@ public final class DepartingReadings {
     this.afterMs = afterMs;
     budget = new ExportBudget(service.loop, originCount, series.length);
     freeRowCount = service.loop.varyConstant(MAX_ROW_COUNT, 16, 256);
+  }
+
+  /**
+   * Runs {@code starter} once. A request that is repeated after its timeout waits for the same
+   * prefetch, because a new one would time out too.
+   */
+  CompletableFuture<Boolean> joinPrefetch(Supplier<CompletableFuture<Boolean>> starter) {
+    if (prefetch == null) {
+      prefetch = starter.get();
+    }
+    return prefetch;
   }
 
   int getSourceCount() {

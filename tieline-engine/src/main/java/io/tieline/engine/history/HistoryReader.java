@@ -75,39 +75,36 @@ final class HistoryReader {
   }
 
   void readReadings(SeriesRead.Request request, Consumer<SeriesPage> callback) {
-    ReadingHistory state = stateSupplier.get();
+    // This precedes the wait, because a source that leaves meanwhile loses its pending imports.
     List<RemoteRange> missingRanges =
-        state.imports.listParts(request.series()).stream()
+        stateSupplier.get().imports.listParts(request.series()).stream()
             .map(HistoryReference.Part::range)
             .toList();
+    if (missingRanges.stream()
+        .anyMatch(range -> !range.isLost() && range.throughMs() >= request.fromMs())) {
+      service.runLater(0, () -> callback.accept(SeriesPage.createUnavailable()));
+      return;
+    }
     long lostBeforeMs =
         missingRanges.stream()
             .filter(RemoteRange::isLost)
             .mapToLong(range -> range.throughMs() + 1)
             .reduce(0, Math::max);
-    SeriesRead read =
-        new SeriesRead(
-            files,
-            state.getCatalog(),
-            request,
-            missingSegmentListener,
-            page -> {
-              service.runningReadCount--;
-              callback.accept(
-                  new SeriesPage(
-                      page.available(),
-                      page.rows(),
-                      page.nextCursor(),
-                      Math.max(page.retainedFromMs(), lostBeforeMs)));
-            });
-    if (missingRanges.stream()
-            .anyMatch(range -> !range.isLost() && range.throughMs() >= request.fromMs())
-        || service.runningReadCount >= HistoryService.MAX_RUNNING_READ_COUNT) {
-      service.runLater(0, () -> callback.accept(SeriesPage.createUnavailable()));
-    } else {
-      service.runningReadCount++;
-      read.start(state.listUnsealedBatches(), batchIndex);
-    }
+    service.listingQueue.submitRead(
+        pageConsumer -> startRead(request, pageConsumer),
+        page ->
+            callback.accept(
+                new SeriesPage(
+                    page.available(),
+                    page.rows(),
+                    page.nextCursor(),
+                    Math.max(page.retainedFromMs(), lostBeforeMs))));
+  }
+
+  private void startRead(SeriesRead.Request request, Consumer<SeriesPage> callback) {
+    ReadingHistory state = stateSupplier.get();
+    new SeriesRead(files, state.getCatalog(), request, missingSegmentListener, callback)
+        .start(state.listUnsealedBatches(), batchIndex);
   }
 
   private boolean isRecoverable(Segment lostSegment) {

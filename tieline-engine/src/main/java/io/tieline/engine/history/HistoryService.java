@@ -49,8 +49,6 @@ public final class HistoryService {
   /** The request is a partition id. The reply is the missing bytes and a cutoff for each kind. */
   static final String STATUS_METHOD = "history.status";
 
-  static final int MAX_RUNNING_READ_COUNT = 64;
-
   private static final int RECENT_PERIOD_MS = 15 * 60_000;
   private static final int HEAP_PER_KEY_CACHE_BYTE = 12;
 
@@ -59,12 +57,12 @@ public final class HistoryService {
   final HistoryLease.Table leases;
   final String nodeName;
   final LookupQueue lookupQueue = new LookupQueue();
+  final ListingQueue listingQueue;
   final KeyCache keyCache;
 
   /** The nodes that failed to copy a segment in time. No edit waits for them beyond a majority. */
   final Set<String> lateNodes = new HashSet<>();
 
-  int runningReadCount;
   long resealCount;
   long nextHistoryId;
 
@@ -85,6 +83,7 @@ public final class HistoryService {
       String nodeName,
       Supplier<@Nullable ClusterMap> mapSupplier) {
     this.loop = loop;
+    listingQueue = new ListingQueue(loop);
     this.client = client;
     this.nodeName = nodeName;
     this.mapSupplier = mapSupplier;

@@ -169,6 +169,10 @@ public final class PartitionHistory {
 
   /** Reads one segment at a time, so that look-ups pass. The export meets any problem again. */
   public CompletableFuture<Boolean> prefetchReadings(DepartingReadings departing) {
+    return departing.joinPrefetch(() -> loadRecentSegments(departing));
+  }
+
+  private CompletableFuture<Boolean> loadRecentSegments(DepartingReadings departing) {
     CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
     for (Segment segment : getState().getCatalog().segments()) {
       if (departing.getSourceCount() > 0 && departing.isRecent(segment)) {

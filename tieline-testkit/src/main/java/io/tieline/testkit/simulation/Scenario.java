@@ -20,6 +20,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -36,6 +37,7 @@ public record Scenario(
     ReplicationLimits replicationLimits,
     int frameLimitBytes,
     long maxSyncUs,
+    long maxSearchUs,
     long inSiteDelayUs,
     long crossSiteDelayMs,
     long silentAfterMs,
@@ -47,6 +49,10 @@ public record Scenario(
   private static final int[] SITE_COUNTS = {1, 1, 1, 2, 2, 2, 3, 4};
   private static final int[] NODE_COUNTS = {3, 3, 3, 6, 4, 5};
   private static final int RACK_COUNT = 3;
+
+  /** A step of a search that reads several cold pages can take this long. */
+  private static final long MAX_SEARCH_US = 40_000;
+
   private static final Set<FaultKind> CROSS_SITE_KINDS =
       EnumSet.range(FaultKind.SITE_SPLIT, FaultKind.DEGRADED_SITE_LINK);
 
@@ -61,6 +67,7 @@ public record Scenario(
         ReplicationLimits.DEFAULT,
         4096,
         1_500,
+        0,
         200,
         20,
         ClusterSettings.DEFAULT_SILENT_AFTER_MS,
@@ -84,6 +91,8 @@ public record Scenario(
     boolean isLong = random.nextInt(60) == 0;
     List<FaultKind> enabledKinds =
         kinds.stream().limit(drawLogUniform(random, 2, 20)).sorted().toList();
+    // A generator of its own keeps the other draws of the seeds that tests name.
+    RandomGenerator searchRandom = new SplittableRandom(kinds.toString().hashCode());
     // Only a rack of three nodes can hold a majority of five voters.
     boolean hasLargeRacks = enabledKinds.contains(FaultKind.RACK_CRASH) && random.nextInt(3) == 0;
     return new Scenario(
@@ -108,6 +117,7 @@ public record Scenario(
                 : ReplicationLimits.DEFAULT.backlogBytes()),
         (int) drawLogUniform(random, 16, 1024),
         drawLogUniform(random, 300, 30_000),
+        drawLogUniform(searchRandom, 500, MAX_SEARCH_US),
         drawLogUniform(random, 100, 3_000),
         random.nextLong(15, 41),
         random.nextLong(2_500, 6_001),
@@ -135,6 +145,7 @@ public record Scenario(
         replicationLimits,
         frameLimitBytes,
         maxSyncUs,
+        maxSearchUs,
         inSiteDelayUs,
         crossSiteDelayMs,
         random.nextBoolean()
@@ -173,6 +184,7 @@ public record Scenario(
         replicationLimits,
         frameLimitBytes,
         maxSyncUs,
+        maxSearchUs,
         inSiteDelayUs,
         crossSiteDelayMs,
         silentAfterMs,
@@ -194,6 +206,7 @@ public record Scenario(
         replicationLimits,
         frameLimitBytes,
         maxSyncUs,
+        maxSearchUs,
         inSiteDelayUs,
         crossSiteDelayMs,
         random.nextLong(2_500, 3_300),
@@ -220,6 +233,7 @@ public record Scenario(
       List<SimulatedNode> nodes = cluster.addNodes(sites.get(index), nodeCounts.get(index));
       for (SimulatedNode node : nodes) {
         node.getDisk().setSyncLatency(maxSyncUs * 100, maxSyncUs * 1_000);
+        node.getDisk().setSearchLatency(0, maxSearchUs * 1_000);
         if (faultKinds.contains(FaultKind.RACK_CRASH)) {
           // Half of these scenarios have three hosts with consecutive nodes, and no racks.
           node.setInfo(

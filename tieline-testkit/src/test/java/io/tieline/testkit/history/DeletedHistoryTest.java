@@ -171,7 +171,10 @@ final class DeletedHistoryTest {
 
     assertThat(getReadingCount(0)).isOne();
     assertThat(logLines)
-        .anyMatch(line -> line.contains("stored 1 readings without applying them, 1 in all, the last of meter/" + late.meterId()));
+        .anyMatch(line ->
+            line.contains(
+                "stored 1 readings without applying them, 1 in all, the last of meter/"
+                    + late.meterId()));
     replaceLogByCheckpoint();
     restartNode(_ -> {});
     assertThat(getStatistics().unappliedReadingCount()).isOne();

@@ -136,6 +136,10 @@ public final class ReadingLedger {
     }
   }
 
+  public boolean hasAllResults() {
+    return readingsByTag.isEmpty();
+  }
+
   public void waitForResults() {
     if (!world.runUntil(readingsByTag::isEmpty, TIMEOUT_NS)) {
       throw new Violation("NO_RESULT", readingsByTag.values().iterator().next() + " has no result");
