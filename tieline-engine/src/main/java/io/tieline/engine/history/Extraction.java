@@ -97,7 +97,8 @@ final class Extraction {
     List<Segment> lostSegments = new ArrayList<>();
     for (Segment segment : state.getCatalog().listPrimarySegments().reversed()) {
       if (segment.kind() == Segment.Kind.ROWS) {
-        if (overlapsPeriod(segment, request.range().afterMs(), request.range().throughMs())) {
+        if (ReadingHistory.overlapsPeriod(
+            segment, request.range().afterMs(), request.range().throughMs())) {
           (segment.lost() ? lostSegments : olderSegments).add(segment);
         }
       } else if (segment.lost()) {
@@ -118,27 +119,10 @@ final class Extraction {
     }
   }
 
-  /**
-   * Describes everything that was saved up to {@code throughMs}. Segments and batches overlap in
-   * saved time, so that includes rows of this step's own inputs.
-   */
   private RemoteRange computeRemainder(ReadingHistory state, long throughMs) {
-    return request
-        .range()
-        .withRemainder(
-            throughMs,
-            state.mayHaveUnsealedRows(originSeries, throughMs)
-                ? request.range().timestamps()
-                : state.getCatalog().listPrimarySegments().stream()
-                    .filter(segment ->
-                        segment.kind() != Segment.Kind.ROWS
-                            || overlapsPeriod(segment, request.range().afterMs(), throughMs))
-                    .map(Segment::timestamps)
-                    .reduce(TimeRanges.EMPTY, TimeRanges::withRanges));
-  }
-
-  private static boolean overlapsPeriod(Segment segment, long afterMs, long throughMs) {
-    return segment.maxSavedMs() > afterMs && segment.minSavedMs() <= throughMs;
+    RemoteRange range = request.range();
+    TimeRanges timestamps = state.findTimestamps(originSeries, range.afterMs(), throughMs);
+    return range.withRemainder(throughMs, timestamps == null ? range.timestamps() : timestamps);
   }
 
   /** Returns the saved time after which this step takes the rows. */

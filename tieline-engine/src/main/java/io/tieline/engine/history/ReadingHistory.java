@@ -7,6 +7,7 @@ import io.tieline.store.CatalogEdit;
 import io.tieline.store.RowBatch;
 import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
+import io.tieline.store.TimeRanges;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -105,8 +106,26 @@ public final class ReadingHistory {
     return findMinSavedMs(listBatches());
   }
 
-  /** Returns false if no unsealed row of any of {@code series} was saved by {@code throughMs}. */
-  boolean mayHaveUnsealedRows(long[] series, long throughMs) {
+  /**
+   * Covers the timestamps of all deleted ranges, and of the rows of {@code series} that were saved
+   * after {@code afterMs} and up to {@code throughMs}; null if such a row may be unsealed. Segments
+   * overlap in saved time, so a segment that also has later rows counts too.
+   */
+  @Nullable TimeRanges findTimestamps(long[] series, long afterMs, long throughMs) {
+    return mayHaveUnsealedRows(series, throughMs)
+        ? null
+        : catalog.listPrimarySegments().stream()
+            .filter(segment ->
+                segment.kind() != Segment.Kind.ROWS || overlapsPeriod(segment, afterMs, throughMs))
+            .map(Segment::timestamps)
+            .reduce(TimeRanges.EMPTY, TimeRanges::withRanges);
+  }
+
+  static boolean overlapsPeriod(Segment segment, long afterMs, long throughMs) {
+    return segment.maxSavedMs() > afterMs && segment.minSavedMs() <= throughMs;
+  }
+
+  private boolean mayHaveUnsealedRows(long[] series, long throughMs) {
     LongHashSet movedSeries = new LongHashSet();
     for (UnsealedBatch batch : listBatches()) {
       if (batch instanceof MovedBatch moved) {

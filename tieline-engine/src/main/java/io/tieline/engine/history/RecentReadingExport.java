@@ -10,6 +10,7 @@ import io.tieline.store.RowSorter;
 import io.tieline.store.RowSource;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
+import io.tieline.store.TimeRanges;
 import io.tieline.store.file.SegmentOpener;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,8 +125,13 @@ final class RecentReadingExport {
         readableAfterMs = Math.max(readableAfterMs, segment.maxSavedMs());
       }
     }
-    Selector preferred = new Selector(preferredAfterMs, readableAfterMs);
-    Selector required = new Selector(requiredAfterMs, readableAfterMs);
+    long[] fastClockSeries =
+        references.stream()
+            .filter(complete -> complete.hasFastClock)
+            .mapToLong(complete -> complete.parts.getLast().series())
+            .toArray();
+    Selector preferred = new Selector(preferredAfterMs, readableAfterMs, fastClockSeries);
+    Selector required = new Selector(requiredAfterMs, readableAfterMs, fastClockSeries);
     List<Source> sources =
         references.stream()
             .map(complete ->
@@ -185,13 +191,19 @@ final class RecentReadingExport {
     private final boolean hasOlderSegments;
     private final List<Segment> laterSegments;
 
+    /**
+     * Neither the bounds nor the saved times of a source with a fast clock exclude its current
+     * readings from the older ones, so its part names their timestamps.
+     */
+    private final @Nullable TimeRanges fastClockTimestamps;
+
     /** The readable segments of the last sealed batches, without a gap, newest first. */
     private final List<Segment> lastSealedSegments = new ArrayList<>();
 
     /** The first batch of those. */
     private long readableBatch = state.getCatalog().lastSealedBatch() + 1;
 
-    Selector(long timeMs, long readableAfterMs) {
+    Selector(long timeMs, long readableAfterMs, long[] fastClockSeries) {
       long unsealedFromMs = state.findUnsealedFromMs();
       afterMs = Math.max(readableAfterMs, Math.min(timeMs, unsealedFromMs - 1));
       seal = state.seals.findCoveringSeal(afterMs);
@@ -201,6 +213,10 @@ final class RecentReadingExport {
               || segments.stream()
                   .anyMatch(segment ->
                       segment.kind() != Segment.Kind.ROWS || segment.minSavedMs() <= afterMs);
+      fastClockTimestamps =
+          fastClockSeries.length == 0
+              ? null
+              : state.findTimestamps(fastClockSeries, RemoteRange.NO_TIME, afterMs);
       List<Segment> rowSegments = state.getCatalog().listSegments(Segment.Kind.ROWS);
       laterSegments =
           rowSegments.stream().filter(segment -> segment.maxSavedMs() > afterMs).toList();
@@ -220,7 +236,7 @@ final class RecentReadingExport {
       SealLog.Arrival arrival = state.seals.findLaterArrival(own.series(), seal);
       if (arrival == null) {
         return hasOlderSegments
-            ? selectLaterRows(pendingParts, own, sealId)
+            ? selectLaterRows(pendingParts, complete, sealId)
             : new Selection(pendingParts, laterSegments, afterMs);
       }
       // The standby may lack the import, so the former partitions remain the source of its rows.
@@ -239,14 +255,20 @@ final class RecentReadingExport {
       return firstBatch != SealLog.UNKNOWN_BATCH
               && firstBatch <= seal.lastBatch()
               && formerParts.size() <= MAX_REPEATED_PART_COUNT
-          ? selectLaterRows(formerParts, own, sealId)
-          : selectLaterRows(pendingParts, own, SealLog.UNKNOWN_ID);
+          ? selectLaterRows(formerParts, complete, sealId)
+          : selectLaterRows(pendingParts, complete, SealLog.UNKNOWN_ID);
     }
 
-    private Selection selectLaterRows(List<Part> otherParts, Part own, long ownSealId) {
+    private Selection selectLaterRows(
+        List<Part> otherParts, HistoryReference complete, long ownSealId) {
+      Part own = complete.parts.getLast();
       List<Part> parts = new ArrayList<>(otherParts);
       long throughMs = Math.min(afterMs, own.range().throughMs());
-      parts.add(new Part(own.range().withEnd(throughMs, ownSealId), own.series(), own.bounds()));
+      RemoteRange range = own.range().withEnd(throughMs, ownSealId);
+      if (complete.hasFastClock && fastClockTimestamps != null) {
+        range = range.withRemainder(throughMs, fastClockTimestamps);
+      }
+      parts.add(new Part(range, own.series(), own.bounds()));
       return new Selection(parts, laterSegments, afterMs);
     }
   }

@@ -52,6 +52,7 @@ public final class IngestStream {
   private Lane[] lanesByQueueIndex = new Lane[0];
   private LongSupplier watermark = () -> Long.MAX_VALUE;
   private long pendingCount;
+  private int refusedCount;
   private boolean closed;
 
   IngestStream(
@@ -154,6 +155,9 @@ public final class IngestStream {
       row[EventBuffer.TAG] = tag;
       deferredEvents.appendEvent(source, row);
       return Admission.ACCEPTED;
+    }
+    if (backfill && refusedCount > 0 && !hasSpaceForRefusedEvents()) {
+      return Admission.BUSY;
     }
     long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
     if (route == SourceTable.NO_ROUTE || locator.hasEarlierLookup(source)) {
@@ -274,6 +278,9 @@ public final class IngestStream {
     if (locator.findOldestNs(siteIndex) <= barrierNs) {
       return true;
     }
+    if (refusedCount > 0 && lanes.stream().anyMatch(lane -> lane.resendMovedEvents(barrierNs))) {
+      return true;
+    }
     if (!verifier.getOutdatedRoutes().hasRoutes()) {
       return false;
     }
@@ -325,17 +332,34 @@ public final class IngestStream {
     }
     long route = sources.getRoute(source);
     for (long[] row : deferredEvents.removeSource(source)) {
-      if (route == SourceTable.NO_ROUTE) {
-        locator.addUnroutedEvent(source, row, acceptedNs);
-      } else {
-        getLane((int) (route >>> 32))
-            .addEvent(source, (int) route, row, 0, row[EventBuffer.TAG], acceptedNs, feedNs);
-      }
+      resendEvent(source, row, acceptedNs, feedNs);
     }
     if (deferredEvents.refusedSources.get(source) && route != SourceTable.NO_ROUTE) {
       deferredEvents.refusedSources.clear(source);
       getLane((int) (route >>> 32)).refusalNs = router.loop.getNowNs();
     }
+  }
+
+  /** Sends an event that the stream has already accepted. */
+  void resendEvent(int source, long[] row, long acceptedNs, long feedNs) {
+    long route = sources.getRoute(source);
+    if (route == SourceTable.NO_ROUTE) {
+      locator.addUnroutedEvent(source, row, acceptedNs);
+    } else {
+      getLane((int) (route >>> 32))
+          .addEvent(source, (int) route, row, 0, row[EventBuffer.TAG], acceptedNs, feedNs);
+    }
+  }
+
+  /** Counts the events that enter or leave the {@link RefusedEvents} of the lanes. */
+  void countRefusedEvents(int count) {
+    refusedCount += count;
+    router.addBufferedEvents(count);
+  }
+
+  /** Without space, backfill waits, and a refused current event returns to its caller. */
+  boolean hasSpaceForRefusedEvents() {
+    return refusedCount < router.getFreeCount() / 2 && router.hasSpaceForBlockedEvents();
   }
 
   void reportResult(long tag, EventResult result) {

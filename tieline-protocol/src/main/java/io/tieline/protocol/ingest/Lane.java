@@ -15,6 +15,7 @@ final class Lane {
   final PartitionQueue queue;
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
   private @Nullable BatchBuilder builder;
+  private @Nullable RefusedEvents refusedEvents;
   private long oldestNs = Long.MAX_VALUE;
   private long feedNs = Long.MAX_VALUE;
 
@@ -155,17 +156,28 @@ final class Lane {
 
   /** Returns whether the events without a result are all in one sealed batch. */
   boolean hasSingleBatch() {
-    return builder == null && batches.size() == 1;
+    return builder == null
+        && batches.size() == 1
+        && (refusedEvents == null || refusedEvents.isEmpty());
   }
 
   /** Returns when the oldest event without a result was accepted, or {@link Long#MAX_VALUE}. */
   long findOldestNs() {
-    return findMinimum(oldestNs, Batch::oldestNs);
+    return findMinimum(
+        refusedEvents == null ? oldestNs : Math.min(oldestNs, refusedEvents.getOldestNs()),
+        Batch::oldestNs);
   }
 
   /** Like {@link #findOldestNs}, but an event of a moving source counts from its latest attempt. */
   long findOldestFeedNs() {
-    return findMinimum(feedNs, Batch::feedNs);
+    return findMinimum(
+        refusedEvents == null ? feedNs : Math.min(feedNs, refusedEvents.getOldestFeedNs()),
+        Batch::feedNs);
+  }
+
+  /** See {@link RefusedEvents#resendIfMoved}. */
+  boolean resendMovedEvents(long barrierNs) {
+    return refusedEvents != null && refusedEvents.resendIfMoved(barrierNs);
   }
 
   /** Returns whether an event from up to {@code barrierNs} may have its source in the site. */
@@ -206,13 +218,18 @@ final class Lane {
         if (decoded == null) {
           decoded = decodeBatch(batch);
         }
-        stream.locator.relocateEvent(
-            batch.sources()[index],
-            queue,
-            createRow(batch, decoded, index),
-            batch.oldestNs(),
-            result,
-            result == EventResult.MOVED && stride != 0);
+        long[] row = createRow(batch, decoded, index);
+        if (result == EventResult.OVERLOADED && hasCurrentRoute(batch.sources()[index])) {
+          delayEvent(batch, index, row);
+        } else {
+          stream.locator.relocateEvent(
+              batch.sources()[index],
+              queue,
+              row,
+              batch.oldestNs(),
+              result,
+              result == EventResult.MOVED && stride != 0);
+        }
       } else {
         reportResult(batch, index, result);
       }
@@ -220,6 +237,26 @@ final class Lane {
     if (decoded == null) {
       stream.verifier.getOutdatedRoutes().onBatchApplied(batch);
     }
+  }
+
+  private boolean hasCurrentRoute(int source) {
+    return stream.sources.getRoute(source) >>> 32 == queue.queueIndex
+        && !stream.verifier.getOutdatedRoutes().containsSource(source);
+  }
+
+  private void delayEvent(Batch batch, int index, long[] row) {
+    if (!stream.isBackfill() && !stream.hasSpaceForRefusedEvents()) {
+      refusalNs = stream.router.loop.getNowNs();
+      reportResult(batch, index, EventResult.OVERLOADED);
+      return;
+    }
+    if (refusedEvents == null) {
+      refusedEvents = new RefusedEvents(stream);
+    }
+    int source = batch.sources()[index];
+    refusedEvents.addEvent(source, row, batch.oldestNs(), batch.feedNs());
+    stream.releaseDeferredEvents(source, batch.oldestNs(), batch.feedNs());
+    stream.locator.reportDelay(row[EventBuffer.TAG]);
   }
 
   /** Gives the events of {@code batch} the result {@link EventResult#OVERLOADED}. */
@@ -299,6 +336,9 @@ final class Lane {
 
   /** Drops every event without a result, and passes its tag to {@code tagConsumer}. */
   void discardEvents(LongConsumer tagConsumer) {
+    if (refusedEvents != null) {
+      refusedEvents.discardEvents(tagConsumer);
+    }
     sealBatch();
     for (Batch batch : batches.values()) {
       queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());

@@ -113,7 +113,7 @@ final class SourceLocator {
     timer = router.loop.createTimer(this::startLookups);
   }
 
-  /** {@code listener} gets the tag of each event that {@link #relocateEvent} takes back. */
+  /** {@code listener} gets the tag of each event that an owner has refused. */
   void setRelocationListener(LongConsumer listener) {
     relocationListener = listener;
   }
@@ -232,10 +232,15 @@ final class SourceLocator {
       countLookup(lookup, 1);
     }
     addEvent(lookup, row, 0, row[EventBuffer.TAG], acceptedNs);
-    if (router.loop.getNowNs() - acceptedNs >= OwnerRoute.STALL_DELAY_NS) {
+    if (reason != EventResult.OVERLOADED
+        && router.loop.getNowNs() - acceptedNs >= OwnerRoute.STALL_DELAY_NS) {
       stream.deferredEvents.addSource(source);
     }
-    relocationListener.accept(row[EventBuffer.TAG]);
+    reportDelay(row[EventBuffer.TAG]);
+  }
+
+  void reportDelay(long tag) {
+    relocationListener.accept(tag);
   }
 
   /** Takes an event that the stream has already accepted. */

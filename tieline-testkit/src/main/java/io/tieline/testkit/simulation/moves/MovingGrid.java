@@ -48,7 +48,8 @@ public final class MovingGrid {
     cluster.getWorld().setFrameFilter((from, to, service, frame) -> filterFrame(frame));
   }
 
-  private byte[] filterFrame(byte[] frame) {
+  /** Implements {@link #limitImportSteps}. A filter that replaces this one must call it. */
+  public byte[] filterFrame(byte[] frame) {
     if (allowedStepCount == Long.MAX_VALUE) {
       return frame;
     }
