@@ -432,9 +432,14 @@ final class Election {
     startVote(term);
   }
 
-  /** Returns the members that may be running a forced recovery, and must answer first. */
+  /**
+   * Returns the members that may be running a forced recovery, and must answer first. The operator
+   * of a recovery on this replica has attested that there is none.
+   */
   List<String> listAwaitedMembers() {
-    return startedFromDisk && context.epochPolicy.requiresAllMembers(group.getGroupId())
+    return startedFromDisk
+            && !group.isNewlyRecovered()
+            && context.epochPolicy.requiresAllMembers(group.getGroupId())
         ? ballots.listSilentMembersAfterRestart()
         : List.of();
   }

@@ -243,7 +243,9 @@ final class HistoryArbiter {
     }
     if (isMember) {
       Leader leader = group.findLeader();
-      if (leader != null && !peerIsLed && (order > 0 || (order == 0 && !sharesRecovery))) {
+      if (leader != null
+          && message instanceof Message.VoteRequest
+          && (order > 0 || (order == 0 && !sharesRecovery))) {
         // That member waits with its log, and may be emptied before it reports the loss itself.
         leader.reportLostCommits(peer.getName(), header);
       }

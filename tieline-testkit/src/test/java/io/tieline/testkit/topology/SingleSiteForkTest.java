@@ -127,6 +127,18 @@ final class SingleSiteForkTest {
   }
 
   @Test
+  void aRestartedNodeServesAfterItsForcedRecoveryWithoutAConfirmation() {
+    MeterGateway gateway = initializeCluster();
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.getLast().start();
+    world.runFor(3_000 * MS);
+
+    forceRecovery(nodes.getLast());
+
+    waitForAcknowledgements(gateway);
+  }
+
+  @Test
   void allFiveRestartUnaided() {
     initializeCluster();
     nodes.forEach(SimulatedNode::losePower);
