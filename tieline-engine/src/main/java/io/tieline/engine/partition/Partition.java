@@ -8,6 +8,7 @@ import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.replica.HistoryEntries;
 import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.SourceEditor;
 import io.tieline.engine.partition.state.EditPreparation;
 import io.tieline.engine.recorder.Recorder;
 import io.tieline.engine.recording.Recording;
@@ -485,6 +486,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
           (target, graph) -> {
             new HistoryEntries(graph, target.getChange())
                 .applyForcedRecovery(index, discontinuity, 0);
+            SourceEditor.holdSlowSources(graph, index, Long.MAX_VALUE);
             target
                 .getRules()
                 .forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());

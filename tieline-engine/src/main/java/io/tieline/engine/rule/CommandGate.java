@@ -17,8 +17,10 @@ import io.tieline.engine.rule.book.RuleStatus.Reason;
 record CommandGate(RuleContext context, RuleBook book) {
   /** Who asks for a command. */
   enum Origin {
-    /** The rule's condition or timer. */
+    /** The rule's condition. */
     RULE,
+    /** The end of {@code restore_after_ms}. */
+    TIMER,
     /** {@link RuleState#requestedRestore}. */
     STORED_REQUEST,
     /** An operator's present action on one view. */
@@ -47,13 +49,22 @@ record CommandGate(RuleContext context, RuleBook book) {
     if (findRefusal(state, Action.RESTORE, origin) != Reason.NONE) {
       return RestoreSpread.NEVER;
     }
-    if (origin != Origin.RULE) {
+    long minShedMs = state.rule.restoration().minShedMs();
+    if (!isAutomatic(origin) || minShedMs == 0) {
       return 0;
     }
     // The minimum counts from the end of the delivery, which is not yet known.
-    return state.pendingSequence != 0 && state.rule.restoration().minShedMs() > 0
-        ? RestoreSpread.NEVER
-        : state.getEarliestRestoreMs();
+    if (state.pendingSequence != 0) {
+      return RestoreSpread.NEVER;
+    }
+    boolean mayHaveLostShed =
+        state.lastAction == Action.NONE && state.unconfirmedAction == Action.NONE;
+    long restartMs = context.owner().getGraph().getSources().getLastRestartMs();
+    return Math.max(state.getEarliestRestoreMs(), mayHaveLostShed ? restartMs + minShedMs : 0);
+  }
+
+  private static boolean isAutomatic(Origin origin) {
+    return origin == Origin.RULE || origin == Origin.TIMER;
   }
 
   /**
@@ -65,16 +76,16 @@ record CommandGate(RuleContext context, RuleBook book) {
     if (state.isSuspended(context.getClusterId())) {
       return Reason.RESTORED_FROM_BACKUP;
     }
-    if (state.isDisarmed() && (origin == Origin.RULE || action == Action.SHED)) {
+    if (state.isDisarmed() && (isAutomatic(origin) || action == Action.SHED)) {
       return Reason.DISARMED;
     }
     if (origin == Origin.OPERATOR) {
       return Reason.NONE;
     }
-    if (origin == Origin.RULE ? book.isInhibited(state) : state.isRequestBlocked(book.policy)) {
+    if (isAutomatic(origin) ? book.isInhibited(state) : state.isRequestBlocked(book.policy)) {
       return Reason.INHIBITED;
     }
-    if (origin == Origin.RULE && action == Action.RESTORE && state.needsOperator()) {
+    if (isAutomatic(origin) && action == Action.RESTORE && (state.needsOperator() || (origin == Origin.TIMER && state.shedUnknown))) {
       return Reason.MANUAL_RESTORE;
     }
     return mayLackInhibits() ? Reason.INHIBITS_UNCONFIRMED : Reason.NONE;

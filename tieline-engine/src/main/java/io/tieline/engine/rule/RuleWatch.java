@@ -8,7 +8,6 @@ import io.tieline.engine.rule.CommandGate.Origin;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.CommandStatus;
 import io.tieline.engine.rule.book.Condition;
-import io.tieline.engine.rule.book.Decision.Cause;
 import io.tieline.engine.rule.book.Decision.Justification;
 import io.tieline.engine.rule.book.Decision.Outcome;
 import io.tieline.engine.rule.book.DecisionProposal;
@@ -567,7 +566,7 @@ final class RuleWatch {
     return Math.max(
         state.awaitingSinceMs + Math.max(rule.restoreAfterMs(), reportMs),
         Math.max(
-            gate.getEarliestRestoreMs(state, Origin.RULE),
+            gate.getEarliestRestoreMs(state, Origin.TIMER),
             reportWindow.getEndMs(reportMs, context.getSettings().silentAfterMs())));
   }
 
@@ -596,8 +595,13 @@ final class RuleWatch {
   /** Proposes a command if the gate permits it, and returns whether this watch has proposed one. */
   private boolean proposeCommand(
       Action decided, Justification justification, long ageMs, @Nullable ShedBaseline baseline) {
-    Origin origin = justification.cause() == Cause.OPERATOR ? Origin.STORED_REQUEST : Origin.RULE;
-    RestoreSpread spread = justification.cause() == Cause.CONDITION ? holdSpread : timerSpread;
+    Origin origin =
+        switch (justification.cause()) {
+          case CONDITION -> Origin.RULE;
+          case RESTORE_AFTER -> Origin.TIMER;
+          case OPERATOR -> Origin.STORED_REQUEST;
+        };
+    RestoreSpread spread = origin == Origin.RULE ? holdSpread : timerSpread;
     if (!finished && !state.moving && gate.permitsDecision(state, decided, origin, spread)) {
       DecisionProposal proposal = createProposal(decided, justification, Outcome.PENDING, ageMs);
       finished = context.replica().propose(RuleEntries.encodeDecision(proposal, baseline)) >= 0;

@@ -107,7 +107,7 @@ final class SourceAssessor {
         !held
             && type.isHeldWhileSilent()
             && (outdated || sources.getClockLagMs(handle) > request.condition().maxClockLagMs());
-    boolean old = knownZero && mayHaveLostEvents(handle, nowMs);
+    boolean old = (knownZero || (!held && intervalMs > 0)) && mayHaveLostEvents(handle, knownZero, nowMs);
     if (request.scope() != ScanRequest.Scope.COUNTS) {
       weight = weigher.computeWeight(type, row, sources.isSilent(handle));
       view = sources.getView(handle);
@@ -187,17 +187,17 @@ final class SourceAssessor {
   }
 
   /**
-   * Old disks or a standby copy may lack the events after a known zero. Its source would then
-   * report again within the silence timeout.
+   * Old disks or a standby copy may lack the events after a value that outlasts a restart. A known
+   * zero stands if its source does not report again in time.
    */
-  private boolean mayHaveLostEvents(int handle, long nowMs) {
+  private boolean mayHaveLostEvents(int handle, boolean knownZero, long nowMs) {
     long restartMs = graph.getSources().getLastRestartMs();
     return graph.getSources().getActivityMs(handle) < restartMs
-        && nowMs < restartMs + graph.getSettings().silentAfterMs();
+        && (!knownZero || nowMs < restartMs + getReportMs(handle));
   }
 
   private boolean mayReportAgain(int handle, long nowMs) {
     return graph.getSources().getAmbiguousEventMs(handle)
-        > nowMs - graph.getSettings().silentAfterMs();
+        > nowMs - getReportMs(handle);
   }
 }

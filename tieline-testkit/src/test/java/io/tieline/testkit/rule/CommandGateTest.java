@@ -111,6 +111,41 @@ final class CommandGateTest {
     assertThat(fixture.listCommands()).contains(nextAction + " T3");
   }
 
+  /** North gets T3 some seconds before south drops it. */
+  @Test
+  void anOverloadedViewDoesNotEscapeItsInhibitByAMove() {
+    gateway.powerW = 10;
+    fixture.sites[2] = "b";
+    cluster.waitForResult(fixture.startTopologyChange());
+    fixture.applyRules(
+        createWildcard("north", "substation/S-a"), createWildcard("south", "substation/S-b"));
+    inhibitRules("south", "transformer/T3");
+    gateway.powerW = 200;
+    fixture.sites[3] = "a";
+    cluster.waitForResult(fixture.startTopologyChange());
+    fixture.runFor(15_000);
+    assertThat(fixture.listCommands()).contains("SHED T0").doesNotContain("SHED T3");
+  }
+
+  /** Each restart advances the owner time by 12 s. */
+  @ParameterizedTest
+  @CsvSource({"10, 40000, 900000", "0, 0, 40000"})
+  void restartsShortenNoWait(long powerW, long minShedMs, long restoreAfterMs) {
+    fixture.restoreAfterMs = restoreAfterMs;
+    fixture.restoration = new Restoration(500, minShedMs, 0, false);
+    fixture.applyPowerRule("transformer/T0", 500);
+    fixture.waitForCommand();
+    gateway.powerW = powerW;
+    for (int round = 0; round < 2; round++) {
+      fixture.runFor(5_000);
+      cluster.listNodes().forEach(SimulatedNode::kill);
+      cluster.listNodes().forEach(SimulatedNode::start);
+    }
+    fixture.waitForCommand();
+    assertThat(fixture.attemptTimesMs.getLast() - fixture.attemptTimesMs.getFirst())
+        .isBetween(40_000L, 44_000L);
+  }
+
   @ParameterizedTest
   @CsvSource({"'', false", "rule, false", "'', true"})
   void aSecondInhibitCancelsARestoreOfAllViews(String name, boolean moves) {

@@ -56,6 +56,10 @@ final class RuleFixture {
   final List<Long> attemptTimesMs = new ArrayList<>();
   final SimulatedCluster cluster;
   String name = "rule";
+
+  /** The administration uses the map in which this site is newest. */
+  String mapSite = "a";
+
   boolean armed = true;
   int transformerCount = 4;
   int criticalIndex = -1;
@@ -253,7 +257,7 @@ final class RuleFixture {
   }
 
   RuleAdministration createAdministration() {
-    return new RuleAdministration(cluster.createAdminClient("a"), cluster.getNewestMap("a"));
+    return new RuleAdministration(cluster.createAdminClient("a"), cluster.getNewestMap(mapSite));
   }
 
   /** Applies an armed rule that sheds above 1,000 W and restores below 800 W. */

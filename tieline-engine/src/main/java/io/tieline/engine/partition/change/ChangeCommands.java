@@ -73,7 +73,7 @@ public final class ChangeCommands {
   /** {@code loss} is null unless the partition may have lost entries. */
   public static byte[] encodeEpoch(EpochState epoch, @Nullable Discontinuity loss) {
     WireWriter output = epoch.write(startCommand(Operation.SET_EPOCH, ChangeStatus.INITIAL));
-    return (loss == null ? output : loss.write(output)).toByteArray();
+    return (loss == null ? output : loss.write(output).writeBoolean(true)).toByteArray();
   }
 
   /** Returns the state that {@code command} sets; null unless {@link #encodeEpoch} wrote it. */

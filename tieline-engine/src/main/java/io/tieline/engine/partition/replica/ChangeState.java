@@ -222,6 +222,10 @@ public final class ChangeState {
         Discontinuity loss = Discontinuity.read(input);
         new HistoryEntries(graph, this)
             .applyForcedRecovery(index, loss, loss.format2() ? input.readVarLong() : 0);
+        // An entry of disk format 4 ends here.
+        if (input.hasRemaining()) {
+          SourceEditor.holdSlowSources(graph, index, Long.MAX_VALUE);
+        }
         rules.forgetActions(index, graph.getHistory().getId(), loss.wallClockMs());
         SourceTable sources = graph.getSources();
         sources

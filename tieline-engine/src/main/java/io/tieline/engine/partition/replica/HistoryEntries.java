@@ -5,6 +5,7 @@ import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceAdditions;
+import io.tieline.engine.partition.state.SourceEditor;
 import io.tieline.engine.partition.state.VersionJump;
 import io.tieline.engine.rule.book.RuleBook;
 import io.tieline.protocol.link.HeldVersion;
@@ -44,7 +45,7 @@ public final class HistoryEntries {
   }
 
   public static byte[] encodeHeldVersion(Discontinuity discontinuity, HeldVersion held) {
-    return held.write(startEntry(EntryType.HELD_VERSION, discontinuity)).toByteArray();
+    return held.write(startEntry(EntryType.HELD_VERSION, discontinuity)).writeBoolean(true).toByteArray();
   }
 
   public static byte[] encodeDeferredJump(Discontinuity discontinuity) {
@@ -103,13 +104,18 @@ public final class HistoryEntries {
   void applyHeldVersion(long index, WireReader input, RuleBook rules) {
     Discontinuity discontinuity = Discontinuity.read(input);
     HeldVersion held = HeldVersion.read(input);
-    if (graph.getHistory().revealsLoss(held)) {
+    boolean revealsLoss = graph.getHistory().revealsLoss(held);
+    if (revealsLoss) {
       graph.getHistory().recordLoss(held, discontinuity.wallClockMs());
       rules.forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
     }
     if (needsJump(held)) {
       graph.startHistory(
           index, discontinuity.historyId(), createJump(discontinuity, held.version(), 0));
+    }
+    // An entry of disk format 4 ends here.
+    if (revealsLoss && input.hasRemaining()) {
+      SourceEditor.holdSlowSources(graph, index, graph.getSources().getLastRestartMs());
     }
   }
 

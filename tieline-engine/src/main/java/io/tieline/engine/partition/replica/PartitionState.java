@@ -172,7 +172,9 @@ public final class PartitionState {
    */
   public String applyEntry(EntryType type, long index, WireReader input) {
     if (graph != null && type.hasOwnerTime()) {
+      long shiftMs = graph.getSources().getClockShiftMs();
       graph.applyEntry(type, index, type.skipToOwnerTime(input));
+      rules.shiftTimers(graph.getSources().getClockShiftMs() - shiftMs);
       return "";
     }
     if (RuleBook.isHoldEntry(type)) {
@@ -228,7 +230,9 @@ public final class PartitionState {
     formerSettings = activation.formerSettings();
     graph =
         Objects.requireNonNull(graph).withSettings(this::createTypes, activation.settings(), index);
+    long shiftMs = graph.getSources().getClockShiftMs();
     graph.advanceTime(activation.timeMs(), activation.discontinuity().wallClockMs(), index);
+    rules.shiftTimers(graph.getSources().getClockShiftMs() - shiftMs);
     new HistoryEntries(graph, change).applyApplicationChange(index, activation.discontinuity());
   }
 

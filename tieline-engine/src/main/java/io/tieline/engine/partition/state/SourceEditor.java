@@ -128,6 +128,26 @@ public final class SourceEditor {
     }
   }
 
+  /**
+   * Holds each source with a long report interval that has not reported from the owner time {@code
+   * sinceMs} on. Lost entries may have replaced its value, and the step of the owner time after an
+   * outage makes only the other sources silent. A known zero stays, since no event may follow it.
+   */
+  public static void holdSlowSources(ActorGraph graph, long index, long sinceMs) {
+    SourceTable sources = graph.getSources();
+    SourceCursor source = new SourceCursor(sources, graph.types);
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      if ((sources.getMetadata(handle) & (SourceTable.FROZEN | SourceTable.REMOVED)) == 0
+          && !sources.isSilent(handle)
+          && sources.getActivityMs(handle) < sinceMs
+          && graph.getExtendedTimeoutMs(handle) > 0
+          && !graph.types.getSourceType(sources.getTypeIndex(handle)).isKnownZero(source.moveTo(handle))) {
+        graph.appliedIndex = index;
+        graph.statuses.markNotCurrent(handle, graph.getNewestVersion());
+      }
+    }
+  }
+
   /** Lets every frozen source accept events again, except those in {@code excludedActors}. */
   public static void releaseSources(ActorGraph graph, Set<ActorAddress> excludedActors) {
     SourceTable sources = graph.getSources();

@@ -208,6 +208,11 @@ public final class SourceTable {
     return identities.getActivityMs(handle);
   }
 
+  /** Returns by how much the owner time's steps over outages have exceeded their lengths. */
+  public long getClockShiftMs() {
+    return identities.getClock().getShiftMs();
+  }
+
   /** Returns the owner time at which the replicas last all restarted; 0 if they never have. */
   public long getLastRestartMs() {
     return identities.getClock().getOutageEndMs();

@@ -163,7 +163,13 @@ public final class RuleBook {
     markAllChanged();
     confirmedHistoryId = graph.getHistory().getId();
     // A moving state has been exported, and keeps the flag in its new partition.
-    for (RuleState state : byOperator ? getRules() : List.<RuleState>of()) {
+    for (RuleState state : byOperator ? List.copyOf(getRules()) : List.<RuleState>of()) {
+      if (state.shedUnknown && !state.moving) {
+        state.shedUnknown = false;
+        state.lastAction = Action.RESTORE;
+        state.cancelRequest(index);
+        completeRestore(state);
+      }
       if (state.mayLackCommands && !state.moving) {
         state.mayLackCommands = false;
         state.startRevision(index);
@@ -398,6 +404,7 @@ public final class RuleBook {
       state.startRevision(index);
       state.lastAction = proposal.action();
       state.mayLackCommands = false;
+      state.shedUnknown = false;
       state.unconfirmedAction = Action.NONE;
       state.delivery = Delivery.NONE;
       state.historyId = graph.getHistory().getId();
@@ -462,16 +469,16 @@ public final class RuleBook {
     markAllChanged();
     for (RuleState state : getRules()) {
       if (state.historyId != historyId) {
-        state.forgetShed();
-        state.baselineLost = true;
-        if (format5 && state.requestedRestore != null) {
-          // It may have been sent, or cancelled by an inhibit.
-          state.cancelRequest(index);
-        }
-        if (state.lastAction != Action.NONE) {
-          state.forgetAction(index, wallClockMs);
-        }
+        state.forgetHistory(index, wallClockMs, format5);
       }
+    }
+  }
+
+  /** Keeps a step of the owner time by {@code shiftMs} that did not pass from ending any wait. */
+  public void shiftTimers(long shiftMs) {
+    if (shiftMs != 0 && format5) {
+      Stream.concat(getRules().stream(), listArrivingRules().stream())
+          .forEach(state -> state.shiftTimers(shiftMs));
     }
   }
 

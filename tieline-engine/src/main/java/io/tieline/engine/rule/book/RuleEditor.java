@@ -53,6 +53,9 @@ public final class RuleEditor {
 
   private final Map<ActorAddress, List<InhibitedRemoval>> inhibitedRemovals = new HashMap<>();
 
+  /** The names in the merged policy's inhibits of single views; null until it is needed. */
+  private @Nullable Map<ActorAddress, List<String>> viewInhibits;
+
   /** {@code keepsSheds} is false for the entries of formats 1 to 3, which discard the state. */
   RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsSheds) {
     this.book = book;
@@ -431,11 +434,40 @@ public final class RuleEditor {
   private void putRule(Rule rule, @Nullable RuleState former, long clusterId, boolean wildcard) {
     List<String> names = former == null || !book.format5 ? List.of() : former.listNames();
     RuleState state = continueState(rule, former, clusterId);
+    if (book.format5 && state != former) {
+      names = Stream.concat(names.stream(), listInheritedNames(rule)).toList();
+    }
     state.retainFormerNames(names, book.policy);
     state.wildcard = wildcard;
     state.knownWildcard = null;
     state.percentBase = findPercentBase(rule);
     book.rules.add(state);
+  }
+
+  /**
+   * Returns the inhibited rules on the view of the new state of {@code rule} that it may replace. A
+   * moving view enters one {@link Rule#below} and leaves another in either order.
+   */
+  private Stream<String> listInheritedNames(Rule rule) {
+    if (viewInhibits == null) {
+      viewInhibits = new HashMap<>();
+      for (Inhibit inhibit : book.policy.listInhibits()) {
+        if (inhibit.view() != null) {
+          viewInhibits.computeIfAbsent(inhibit.view(), _ -> new ArrayList<>()).add(inhibit.rule());
+        }
+      }
+    }
+    return viewInhibits.getOrDefault(rule.view(), List.of()).stream()
+        .filter(name -> {
+          RuleState state = book.rules.get(new RuleKey(name, rule.view()));
+          return Stream.concat(
+                  Stream.ofNullable(state).map(RuleState::getCommandRule),
+                  book.policy.wildcards.stream()
+                      .filter(wildcard -> wildcard.name().equals(name))
+                      .map(wildcard -> wildcard.withView(rule.view())))
+              .limit(1)
+              .allMatch(inhibited -> isRenaming(rule, inhibited));
+        });
   }
 
   private RuleState continueState(Rule rule, @Nullable RuleState state, long clusterId) {

@@ -28,6 +28,7 @@ public final class RuleState {
   private static final int HAS_SHED = 8;
   private static final int HAS_FORMER_NAMES = 16;
   private static final int MAY_LACK_COMMANDS = 64;
+  private static final int SHED_UNKNOWN = 32;
 
   /** Bounds the {@link #formerNames} that no inhibit names. */
   private static final int MAX_FORMER_NAME_COUNT = 8;
@@ -67,6 +68,12 @@ public final class RuleState {
    * such breakers were never shed.
    */
   public boolean mayLackCommands;
+
+  /**
+   * Whether the state was restored before entries were lost. They may have had no shed, or a manual
+   * one, so the timer must not restore.
+   */
+  public boolean shedUnknown;
 
   /** The action of the last command if its retries ended unconfirmed; otherwise NONE. */
   public Action unconfirmedAction = Action.NONE;
@@ -240,6 +247,25 @@ public final class RuleState {
     lastActionUnixMs = wallClockMs;
   }
 
+  /** Call this if lost entries may have had commands. See {@link RuleBook#format5}. */
+  void forgetHistory(long index, long wallClockMs, boolean format5) {
+    forgetShed();
+    baselineLost = true;
+    shedUnknown |= format5 && rule.armed() && !isUnrestored();
+    if (format5 && requestedRestore != null) {
+      // It may have been sent, or cancelled by an inhibit.
+      cancelRequest(index);
+    }
+    if (lastAction != Action.NONE) {
+      forgetAction(index, wallClockMs);
+    }
+  }
+
+  void shiftTimers(long shiftMs) {
+    shedTimeMs += shedTimeMs == 0 ? 0 : shiftMs;
+    awaitingSinceMs += awaitingSinceMs == NOT_AWAITING ? 0 : shiftMs;
+  }
+
   void forgetShed() {
     baseline = null;
     baselineLost = false;
@@ -261,6 +287,7 @@ public final class RuleState {
         .writeByte(
             (moving ? MOVING : 0)
                 | (mayLackCommands ? MAY_LACK_COMMANDS : 0)
+                | (shedUnknown ? SHED_UNKNOWN : 0)
                 | HAS_CLUSTER_ID
                 | HAS_UNCONFIRMED_ACTION
                 | HAS_SHED
@@ -306,6 +333,7 @@ public final class RuleState {
       int flags = input.readIndex(2 * MAY_LACK_COMMANDS);
       state.moving = (flags & MOVING) != 0;
       state.mayLackCommands = (flags & MAY_LACK_COMMANDS) != 0;
+      state.shedUnknown = (flags & SHED_UNKNOWN) != 0;
       state.clusterId = (flags & HAS_CLUSTER_ID) == 0 ? NO_CLUSTER : input.readLong();
       state.unconfirmedAction =
           (flags & HAS_UNCONFIRMED_ACTION) == 0 ? Action.NONE : input.readEnum(Action.values());

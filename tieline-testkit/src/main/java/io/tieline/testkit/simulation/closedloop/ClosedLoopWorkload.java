@@ -243,7 +243,8 @@ public final class ClosedLoopWorkload {
     long durationNs = random.nextLong(1_000, 12_000) * NS_PER_MS;
     List<String> sites = cluster.listSites();
     faults.rollBackSite(sites.get(random.nextInt(sites.size())), durationNs, () -> {});
-    mayHaveUndetectedShed = sites.size() == 1;
+    // A lost shed may have been a manual one, so its restore is left to the dispatcher.
+    mayHaveUndetectedShed = sites.size() == 1 || losesShed;
     grid.setHighDemand(losesShed);
     world.runFor(durationNs + silentAfterNs + MAX_DELAY_NS + random.nextLong(10_000) * NS_PER_MS);
     switchBreaker(false);

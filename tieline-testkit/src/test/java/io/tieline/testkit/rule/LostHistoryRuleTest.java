@@ -1,0 +1,121 @@
+package io.tieline.testkit.rule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.rule.OperatorRequest;
+import io.tieline.engine.rule.RuleOperations;
+import io.tieline.engine.rule.book.Action;
+import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
+import io.tieline.grid.GridApplication;
+import io.tieline.testkit.rule.RuleFixture.Gateway;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Site b loses its last entries, which have changed what T3's rule must do. */
+final class LostHistoryRuleTest {
+  private static final String VIEW = "transformer/T3";
+
+  private final RuleFixture fixture =
+      new RuleFixture(new GridApplication(), List.of("a", "b", "c"));
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  private void loseEntries(String loss, List<Map<String, byte[]>> images) {
+    switch (loss) {
+      case "rollback" -> fixture.rollBackSite("b", images);
+      case "restart" -> fixture.rollBackSite("b", fixture.captureImages("b"));
+      default -> {
+        cluster.listNodes("b").forEach(SimulatedNode::kill);
+        fixture.runFor(15_000);
+        cluster.waitForResult(
+            new SiteTakeover(cluster.createAdminClient("a"), cluster.getNewestMap("a"), "b", null)
+                .takeOverSite());
+        fixture.mapSite = "b";
+      }
+    }
+  }
+
+  /** A plain restart cannot be told from one with old disks, so the rule waits there too. */
+  @ParameterizedTest
+  @CsvSource({"takeover, 10", "rollback, 10", "restart, 0"})
+  void aSlowMetersValueFromBeforeALossCausesNoShed(String loss, long expectedHeldCount) {
+    fixture.maxClockLagMs = 1_000_000;
+    fixture.reportIntervalsS =
+        IntStream.range(30, 40).boxed().collect(Collectors.toMap(meter -> "M" + meter, _ -> 900));
+    cluster.waitForResult(fixture.startTopologyChange());
+    Gateway gateway = fixture.startGateway(30, 40, 200, "feed");
+    fixture.applyPowerRule(VIEW, 30_000);
+    gateway.heartbeatsOnly = true;
+    fixture.runFor(20_000);
+    var images = fixture.captureImages("b");
+    if (loss.equals("rollback")) {
+      gateway.powerW = 10;
+      gateway.heartbeatsOnly = false;
+      fixture.runFor(1_000);
+      gateway.heartbeatsOnly = true;
+    }
+    loseEntries(loss, images);
+    fixture.runFor(45_000);
+    assertThat(fixture.commands).isEmpty();
+    RuleStatus status = fixture.getStatus();
+    assertThat(status.heldSourceCount()).isEqualTo(expectedHeldCount);
+    assertThat(status.reason()).isIn(Reason.TOO_MANY_HELD, Reason.DEPENDS_ON_OLD);
+
+    gateway.powerW = 200;
+    gateway.heartbeatsOnly = false;
+    assertThat(fixture.waitForCommand()).isBetween(30_000L, 33_000L);
+  }
+
+  @Test
+  void aConfirmationEndsTheWaitWithoutACommand() {
+    fixture.shedEffectMs = 1_000;
+    fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule(VIEW, 500);
+    fixture.runFor(20_000);
+    loseEntries("takeover", List.of());
+    fixture.runFor(10_000);
+    assertThat(fixture.getStatus().command().awaitingRestore()).isTrue();
+    cluster.waitForResult(
+        new RuleOperations(cluster.createAdminClient("a"), cluster.getNewestMap("b")).confirmRules(new OperatorRequest("", null, "", "checked")));
+    assertThat(fixture.getStatus().command().state()).isEqualTo(Action.RESTORE);
+    assertThat(fixture.commands).isEmpty();
+  }
+
+  /** The takeover loses no shed, and the rollback loses a manual one. The meters are dark in both. */
+  @ParameterizedTest
+  @ValueSource(strings = {"takeover", "rollback"})
+  void theTimerRestoresNoViewThatWasRestoredBeforeALoss(String loss) {
+    fixture.restoreAfterMs = 5_000;
+    Gateway gateway = fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule(VIEW, 500);
+    fixture.runFor(20_000);
+    var images = fixture.captureImages("b");
+    if (loss.equals("rollback")) {
+      OperatorRequest request =
+          new OperatorRequest("rule", ActorAddress.parse(VIEW), "alice", "oil temperature");
+      cluster.waitForResult(fixture.createOperations("a").decideAction(request, Action.SHED, true));
+    }
+    gateway.powerW = 0;
+    fixture.runFor(1_000);
+    loseEntries(loss, images);
+    fixture.runFor(30_000);
+    assertThat(fixture.listActions()).doesNotContain(Action.RESTORE);
+    assertThat(fixture.getStatus().command().state()).isEqualTo(Action.NONE);
+    assertThat(fixture.getStatus().command().awaitingRestore()).isTrue();
+
+    gateway.powerW = 200;
+    fixture.waitForCommand();
+    gateway.powerW = 0;
+    assertThat(fixture.waitForCommand()).isBetween(5_000L, 8_000L);
+  }
+}
