@@ -85,7 +85,9 @@ record CommandGate(RuleContext context, RuleBook book) {
     if (isAutomatic(origin) ? book.isInhibited(state) : state.isRequestBlocked(book.policy)) {
       return Reason.INHIBITED;
     }
-    if (isAutomatic(origin) && action == Action.RESTORE && (state.needsOperator() || (origin == Origin.TIMER && state.shedUnknown))) {
+    if (isAutomatic(origin)
+        && action == Action.RESTORE
+        && (state.needsOperator() || (origin == Origin.TIMER && state.shedUnknown))) {
       return Reason.MANUAL_RESTORE;
     }
     return mayLackInhibits() ? Reason.INHIBITS_UNCONFIRMED : Reason.NONE;

@@ -107,7 +107,8 @@ final class SourceAssessor {
         !held
             && type.isHeldWhileSilent()
             && (outdated || sources.getClockLagMs(handle) > request.condition().maxClockLagMs());
-    boolean old = (knownZero || (!held && intervalMs > 0)) && mayHaveLostEvents(handle, knownZero, nowMs);
+    boolean old =
+        (knownZero || (!held && intervalMs > 0)) && mayHaveLostEvents(handle, knownZero, nowMs);
     if (request.scope() != ScanRequest.Scope.COUNTS) {
       weight = weigher.computeWeight(type, row, sources.isSilent(handle));
       view = sources.getView(handle);
@@ -197,7 +198,6 @@ final class SourceAssessor {
   }
 
   private boolean mayReportAgain(int handle, long nowMs) {
-    return graph.getSources().getAmbiguousEventMs(handle)
-        > nowMs - getReportMs(handle);
+    return graph.getSources().getAmbiguousEventMs(handle) > nowMs - getReportMs(handle);
   }
 }

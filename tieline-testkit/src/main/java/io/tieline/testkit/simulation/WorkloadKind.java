@@ -51,7 +51,10 @@ public enum WorkloadKind {
             case HISTORY -> new Simulation(world, scenario);
             case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario, false);
             case ROLLED_BACK_COMMANDS -> new GroundTruthSimulation(world, scenario, true);
-            case CLOSED_LOOP -> new ClosedLoopSimulation(world, scenario);
+            case CLOSED_LOOP ->
+                seed % 2 == 0
+                    ? new AreaSimulation(world, scenario)
+                    : new ClosedLoopSimulation(world, scenario);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };

@@ -3,12 +3,12 @@ package io.tieline.testkit.rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.RuleOperations;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
+import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -86,12 +86,15 @@ final class LostHistoryRuleTest {
     fixture.runFor(10_000);
     assertThat(fixture.getStatus().command().awaitingRestore()).isTrue();
     cluster.waitForResult(
-        new RuleOperations(cluster.createAdminClient("a"), cluster.getNewestMap("b")).confirmRules(new OperatorRequest("", null, "", "checked")));
+        new RuleOperations(cluster.createAdminClient("a"), cluster.getNewestMap("b"))
+            .confirmRules(new OperatorRequest("", null, "", "checked")));
     assertThat(fixture.getStatus().command().state()).isEqualTo(Action.RESTORE);
     assertThat(fixture.commands).isEmpty();
   }
 
-  /** The takeover loses no shed, and the rollback loses a manual one. The meters are dark in both. */
+  /**
+   * The takeover loses no shed, and the rollback loses a manual one. The meters are dark in both.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"takeover", "rollback"})
   void theTimerRestoresNoViewThatWasRestoredBeforeALoss(String loss) {

@@ -45,7 +45,9 @@ public final class HistoryEntries {
   }
 
   public static byte[] encodeHeldVersion(Discontinuity discontinuity, HeldVersion held) {
-    return held.write(startEntry(EntryType.HELD_VERSION, discontinuity)).writeBoolean(true).toByteArray();
+    return held.write(startEntry(EntryType.HELD_VERSION, discontinuity))
+        .writeBoolean(true)
+        .toByteArray();
   }
 
   public static byte[] encodeDeferredJump(Discontinuity discontinuity) {

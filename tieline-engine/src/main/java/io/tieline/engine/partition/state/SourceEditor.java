@@ -141,7 +141,10 @@ public final class SourceEditor {
           && !sources.isSilent(handle)
           && sources.getActivityMs(handle) < sinceMs
           && graph.getExtendedTimeoutMs(handle) > 0
-          && !graph.types.getSourceType(sources.getTypeIndex(handle)).isKnownZero(source.moveTo(handle))) {
+          && !graph
+              .types
+              .getSourceType(sources.getTypeIndex(handle))
+              .isKnownZero(source.moveTo(handle))) {
         graph.appliedIndex = index;
         graph.statuses.markNotCurrent(handle, graph.getNewestVersion());
       }

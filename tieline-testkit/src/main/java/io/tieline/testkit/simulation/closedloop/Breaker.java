@@ -51,7 +51,8 @@ final class Breaker {
     return receivedIds.contains(command.id());
   }
 
-  void handleAttempt(SimulatedLoop sender, Decision command, WebhookSender.Callback callback) {
+  /** Returns whether this attempt has executed {@code command}. */
+  boolean handleAttempt(SimulatedLoop sender, Decision command, WebhookSender.Callback callback) {
     Delivery delivery =
         switch (behavior) {
           case ANSWERS, ANSWERS_LATE -> Delivery.CONFIRMED;
@@ -59,9 +60,9 @@ final class Breaker {
           case REJECTS -> Delivery.REJECTED;
           case REFUSES_CONNECTIONS -> Delivery.NOT_DELIVERED;
         };
-    if (delivery == Delivery.CONFIRMED || delivery == Delivery.NOT_CONFIRMED) {
-      executeCommand(command);
-    }
+    boolean executed =
+        (delivery == Delivery.CONFIRMED || delivery == Delivery.NOT_CONFIRMED)
+            && executeCommand(command);
     long delayMs =
         switch (behavior) {
           case HANGS -> command.expiryMs() + WebhookSender.LATE_ANSWER_MS;
@@ -73,16 +74,19 @@ final class Breaker {
             callback.completeAttempt(
                 delivery, delivery == Delivery.CONFIRMED ? "" : delivery.name(), 0))
         .scheduleBy(sender.getNowNs() + delayMs * NS_PER_MS);
+    return executed;
   }
 
-  private void executeCommand(Decision command) {
-    if (receivedIds.add(command.id()) && command.sequence() > highestSequence) {
-      highestSequence = command.sequence();
-      if (open != (command.action() == Action.SHED)) {
-        open = !open;
-        switchNs = world.getTimeNs();
-        world.writeLog("breaker", open ? "opens" : "closes");
-      }
+  private boolean executeCommand(Decision command) {
+    if (!receivedIds.add(command.id()) || command.sequence() <= highestSequence) {
+      return false;
     }
+    highestSequence = command.sequence();
+    if (open != (command.action() == Action.SHED)) {
+      open = !open;
+      switchNs = world.getTimeNs();
+      world.writeLog("breaker", open ? "opens" : "closes");
+    }
+    return true;
   }
 }

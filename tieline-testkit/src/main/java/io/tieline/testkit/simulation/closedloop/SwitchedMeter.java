@@ -18,7 +18,9 @@ final class SwitchedMeter {
     /** Its load is limited. */
     LIMITED_POWER,
     /** An appliance that draws half of its demand is disconnected. */
-    HALF_POWER;
+    HALF_POWER,
+    /** Its load is disconnected, and its solar panels export. */
+    EXPORT;
 
     long computePowerW(long demandW) {
       return switch (this) {
@@ -27,10 +29,12 @@ final class SwitchedMeter {
         case STANDBY_POWER -> 2;
         case LIMITED_POWER -> Math.min(demandW, 300);
         case HALF_POWER -> demandW / 2;
+        case EXPORT -> demandW - EXPORT_FALL_W;
       };
     }
   }
 
+  private static final long EXPORT_FALL_W = 4_000;
   private static final long VOLTAGE_MV = 230_000;
 
   final String id;
