@@ -3,6 +3,7 @@ package io.tieline.raft;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,13 @@ record Configuration(LogPosition position, List<Member> members, Lineage lineage
   boolean namesIncarnation(String name, long incarnation) {
     Member member = findMember(name);
     return member != null && member.incarnation() == incarnation;
+  }
+
+  /** See {@link Replica#findMajorityValue}. */
+  long findMajorityValue(ToLongFunction<String> valueByMember) {
+    long[] values = members.stream().map(Member::name).mapToLong(valueByMember).sorted().toArray();
+    int requiredCount = Math.min(members.size() / 2 + 1, getVoters().size());
+    return requiredCount == 0 ? Long.MIN_VALUE : values[values.length - requiredCount];
   }
 
   List<String> getVoters() {

@@ -96,6 +96,14 @@ final class PeerNetwork {
     return Math.max(0, clocksMs[clockCount / 2]);
   }
 
+  /** Returns 0 for a peer that this process has not heard. */
+  long estimateWallClockMs(String peerName) {
+    PeerChannel channel = channels.get(peerName);
+    return channel != null && channel.getPeerClock().hasSample()
+        ? channel.getPeerClock().estimateWallClockMs()
+        : 0;
+  }
+
   void requestFlush(PeerChannel channel) {
     unflushedChannels.add(channel);
     flushScheduler.run();

@@ -6,6 +6,7 @@ import io.tieline.raft.storage.RecoveredGroup;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -588,6 +589,21 @@ final class RaftGroup implements Replica {
   @Override
   public long getMedianWallClockMs() {
     return context.network.getMedianWallClockMs(log.getConfiguration());
+  }
+
+  @Override
+  public long findMajorityValue(ToLongFunction<String> valueByMember) {
+    return log.getConfiguration().findMajorityValue(valueByMember);
+  }
+
+  @Override
+  public long getMajorityWallClockMs() {
+    return Math.max(
+        0,
+        findMajorityValue(name ->
+            name.equals(context.nodeName)
+                ? context.loop.getWallClockMs()
+                : context.network.estimateWallClockMs(name)));
   }
 
   @Override

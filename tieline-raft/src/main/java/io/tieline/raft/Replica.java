@@ -3,6 +3,7 @@ package io.tieline.raft;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** This node's member of one group, as its state machine sees it. */
 public interface Replica {
@@ -128,6 +129,20 @@ public interface Replica {
    * values it returns the later one.
    */
   long getMedianWallClockMs();
+
+  /**
+   * Returns the highest value that more than half of the members have reached, for a decision that
+   * cannot be undone. Learners count, so that an outage that takes the votes of some members does
+   * not empower the others. If the voters are fewer than that, as after a forced recovery, their
+   * number suffices.
+   */
+  long findMajorityValue(ToLongFunction<String> valueByMember);
+
+  /**
+   * Returns {@link #findMajorityValue} of the wall clocks, in Unix milliseconds. A member that this
+   * process has not heard counts as 0, so no minority's fast clocks can advance the result.
+   */
+  long getMajorityWallClockMs();
 
   /** On a leader: logs a checkpoint soon, even if none is due. */
   default void requestCheckpoint() {}

@@ -153,7 +153,7 @@ final class Compactor {
   private boolean expireSegments(SegmentCatalog catalog) {
     long cutoffMs =
         Math.max(
-            replica.getMedianWallClockMs() - service.getRetentionMs(),
+            replica.getMajorityWallClockMs() - service.getRetentionMs(),
             reports.getExpiryCutoffMs(Segment.Kind.ROWS));
     List<Segment> expiring = new ArrayList<>();
     List<Segment> ranges = new ArrayList<>();

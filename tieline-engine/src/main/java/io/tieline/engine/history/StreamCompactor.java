@@ -128,7 +128,7 @@ final class StreamCompactor {
 
   /** Returns a prefix of {@code segments}, so that the remaining rows have no gap. */
   private List<Long> listExpiringIds(List<Segment> segments, long retentionMs) {
-    long cutoffMs = replica.getMedianWallClockMs() - retentionMs;
+    long cutoffMs = replica.getMajorityWallClockMs() - retentionMs;
     List<Long> ids = new ArrayList<>();
     for (Segment segment : segments) {
       if (segment.maxSavedMs() > cutoffMs

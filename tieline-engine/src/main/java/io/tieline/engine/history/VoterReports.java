@@ -77,18 +77,14 @@ final class VoterReports {
   }
 
   /**
-   * Returns the latest saved time of {@code kind} for which more than half of the voters have no
-   * room. A voter without a report counts as having room.
+   * Returns the latest saved time of {@code kind} for which a majority has no room. A member
+   * without a report, such as one that has lost its vote, counts as having room.
    */
   long getExpiryCutoffMs(Segment.Kind kind) {
-    long[] cutoffsMs =
-        replica.getVoters().stream()
-            .map(reports::get)
-            .mapToLong(report ->
-                report == null ? SegmentQuota.NO_CUTOFF : report.cutoffsMs().get(kind.ordinal()))
-            .sorted()
-            .toArray();
-    return cutoffsMs.length == 0 ? SegmentQuota.NO_CUTOFF : cutoffsMs[(cutoffsMs.length - 1) / 2];
+    return replica.findMajorityValue(member ->
+        reports.get(member) instanceof Report report
+            ? report.cutoffsMs().get(kind.ordinal())
+            : SegmentQuota.NO_CUTOFF);
   }
 
   boolean isCopyingSegments(String voter) {

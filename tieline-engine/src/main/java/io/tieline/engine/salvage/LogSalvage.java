@@ -8,6 +8,7 @@ import io.tieline.runtime.disk.FileOperations;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -49,6 +50,8 @@ final class LogSalvage {
         .thenCompose(log ->
             new SegmentSalvage(target, partitions, executor, partitionId, log::resolveFileName)
                 .restoreSegments()
+                // A source that was added again no longer reads its rows in the live segments.
+                .thenApply(ids -> options.includesReaddedSources() ? Set.<Long>of() : ids)
                 .thenCompose(liveSegmentIds ->
                     executor.computeResult(files ->
                         new StoredReadings(

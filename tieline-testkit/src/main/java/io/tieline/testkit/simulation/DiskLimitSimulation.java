@@ -22,10 +22,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** One or two sites with uneven loads and disks, restarts, and a backup that stalls. */
+/**
+ * One or two sites with uneven loads and disks, a restart, a fast clock, and a backup that stalls.
+ */
 final class DiskLimitSimulation implements SeedRun {
   private static final long SECOND_NS = 1_000_000_000L;
   private static final int[] NODE_COUNTS = {1, 2, 3, 3, 3, 4};
@@ -78,6 +81,9 @@ final class DiskLimitSimulation implements SeedRun {
       world.schedule(random.nextLong(20 * SECOND_NS), this::limitDisks);
     }
     world.schedule(random.nextLong(20 * SECOND_NS), this::restartNode);
+    if (random.nextInt(3) == 0) {
+      world.schedule(random.nextLong(20 * SECOND_NS), this::advanceClock);
+    }
     MemoryStorage storage = new MemoryStorage(new HashMap<>());
     CompletableFuture<Backup> backup = startStalledBackup(storage);
     world.runFor(25 * SECOND_NS);
@@ -126,6 +132,16 @@ final class DiskLimitSimulation implements SeedRun {
       world.writeLog("fault", node + " loses power");
       node.losePower();
       world.schedule(random.nextLong(SECOND_NS, 5 * SECOND_NS), node::start);
+    }
+  }
+
+  /** Sets a minority's clock beyond the retention period. */
+  private void advanceClock() {
+    SimulatedNode node = pickNode();
+    if (cluster.listNodes(node.getSite()).size() >= 2) {
+      faultCount++;
+      world.writeLog("fault", "the clock of " + node + " steps 8 days ahead");
+      node.getLoop().stepWallClock(TimeUnit.DAYS.toMillis(8));
     }
   }
 

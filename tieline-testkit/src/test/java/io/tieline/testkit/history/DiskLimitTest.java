@@ -5,10 +5,15 @@ import static io.tieline.testkit.history.HistoryFixture.SECOND;
 import static io.tieline.testkit.history.HistoryFixture.getFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.store.Segment;
 import io.tieline.testkit.history.HistoryFixture.Reading;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Only a majority of the voters deletes stored readings, and only through an expiry. */
@@ -25,6 +30,51 @@ final class DiskLimitTest {
 
     assertThat(site.getCatalog().expiredBeforeMs()).isZero();
     assertThat(getFiles(small).getInventory().getTotalBytes()).isLessThanOrEqualTo(4_000);
+    site.checkEveryReadingIsStoredOnce();
+  }
+
+  @Test
+  void twoOfFiveReplicasExpireNothingWhileTwoOthersHaveLostTheirVotes() {
+    HistoryFixture site = new HistoryFixture(1, 5, 0);
+    List<SimulatedNode> followers = site.listFollowers();
+    assertThat(followers).hasSize(4);
+    followers.subList(0, 2).forEach(node -> getFiles(node).getInventory().setMaxBytes(4_000));
+    sealSegments(site, 7);
+
+    ClusterMap map = site.cluster.getNewestMap(HistoryFixture.SITE);
+    site.cluster.waitForResult(
+        site.admin.changeSettings(
+            map, map.getSites().getFirst(), Map.of("replace_after_ms", "5000")));
+    followers.subList(2, 4).forEach(SimulatedNode::kill);
+    site.waitUntil("three voters remain", () -> site.listVoters().size() == 3);
+    site.world.runFor(5 * SECOND);
+
+    assertThat(site.getCatalog().expiredBeforeMs()).isZero();
+    site.checkEveryReadingIsStoredOnce();
+  }
+
+  @Test
+  void aFastOwnerThatHasHeardOnlyOneOtherClockExpiresNothing() {
+    HistoryFixture site = new HistoryFixture(1, 3, 0);
+    sealSegments(site, 2);
+    SimulatedNode owner = site.waitForOwner();
+    SimulatedNode absent = site.listFollowers().getFirst();
+    SimulatedNode fast = site.listFollowers().getLast();
+    site.cluster
+        .getNetwork()
+        .block(SimulatedNetwork.selectPaths(List.of(absent.getName()), List.of(fast.getName())));
+    fast.kill();
+    fast.start();
+    fast.getLoop().stepWallClock(TimeUnit.DAYS.toMillis(8));
+    site.world.runFor(2 * SECOND);
+    absent.kill();
+
+    Objects.requireNonNull(owner.getNode().getPartitionHost().findReplica(site.partitionId))
+        .transferLeadership(fast.getName());
+    site.waitUntil("the fast node is the owner", () -> site.findProvenOwner() == fast);
+    site.world.runFor(5 * SECOND);
+
+    assertThat(site.getCatalog().expiredBeforeMs()).isZero();
     site.checkEveryReadingIsStoredOnce();
   }
 

@@ -7,6 +7,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** A replica whose leadership a test sets, and whose proposals a test commits. */
 final class ScriptedReplica implements Replica {
@@ -101,6 +102,16 @@ final class ScriptedReplica implements Replica {
 
   @Override
   public long getMedianWallClockMs() {
+    return loop.getWallClockMs();
+  }
+
+  @Override
+  public long findMajorityValue(ToLongFunction<String> valueByMember) {
+    throw new UnsupportedOperationException("a scripted replica has no members");
+  }
+
+  @Override
+  public long getMajorityWallClockMs() {
     return loop.getWallClockMs();
   }
 

@@ -89,6 +89,9 @@ final class SalvageTest {
     SalvageReport forced = salvageDirectories(new SalvageOptions(true, false));
     assertThat(forced.isComplete()).as("%s", forced).isTrue();
     assertThat(forced.savedCount()).isPositive();
+    assertThat(StoredReadings.listSequences(new StoredReadings(topology).waitForPage(0)))
+        .as("the readings of a segment that the cluster still lists")
+        .contains(1, 2, 3);
   }
 
   @Test
