@@ -16,6 +16,9 @@ All options were compared by reasoning.
 The verdict uses three facts. A source's timestamp mark bounds all its saved readings. A deleted reading was saved before `retained_from_unix_ms`, so its timestamp is at most 120 s later unless its source is
 recorded as a fast clock. For such a source only a timely reading that is not backfill is new.
 
+The first version of that was wrong. `retained_from_unix_ms` falls when a lost segment returns, so a look-up that had seen the segment as lost was judged with a time before it, and a resend counted twice.
+The `retention` workload found that in 1 of 200 seeds. Such a look-up now runs again (`DeletedHistoryTest.aResendIsCountedOnceIfItsSegmentReturnsDuringItsLookup`).
+
 ## Clocks that restart at a default date
 
 Two histories send the same request: a meter reboots, and sends sequence 1 with its default date; or a gateway resends the first reading of the previous run, after retention and not as backfill.

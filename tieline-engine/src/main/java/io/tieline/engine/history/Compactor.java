@@ -54,7 +54,7 @@ final class Compactor {
   private final EditPublisher publisher;
   private final SegmentRepairer repairer;
   private final VoterReports reports;
-  private final SegmentRestorer restorer;
+  private final ResendFilter resendFilter;
   private final Timer timer;
   private boolean running;
 
@@ -65,7 +65,8 @@ final class Compactor {
       IntPredicate hasSource,
       EditPublisher publisher,
       SegmentRepairer repairer,
-      VoterReports reports) {
+      VoterReports reports,
+      ResendFilter resendFilter) {
     this.service = service;
     this.replica = replica;
     this.stateSupplier = stateSupplier;
@@ -74,7 +75,7 @@ final class Compactor {
     this.repairer = repairer;
     this.reports = reports;
     files = service.getFiles();
-    restorer = new SegmentRestorer(files, stateSupplier, publisher, repairer, this::finishJob);
+    this.resendFilter = resendFilter;
     timer = service.loop.createTimer(this::startNextJob);
     timer.scheduleBy(service.loop.getNowNs() + INTERVAL_NS);
   }
@@ -89,7 +90,7 @@ final class Compactor {
       reports.pollVoters();
       running =
           running
-              || restorer.restoreFoundSegment()
+              || restoreFoundSegment(catalog)
               || expireSegments(catalog)
               || mergeSegments(catalog);
     }
@@ -117,6 +118,36 @@ final class Compactor {
                             replica.getGroupId(), segment.getFileName(), segment.rowCount()));
           }
         });
+  }
+
+  /** From the moment that the owner has the file, look-ups let no further resend be stored. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private boolean restoreFoundSegment(SegmentCatalog catalog) {
+    ReadingHistory state = stateSupplier.get();
+    for (Segment segment : catalog.segments()) {
+      if (!segment.lost() || !files.hasFile(segment)) {
+        continue;
+      }
+      if (segment.kind() != Segment.Kind.ROWS
+          || (!state.isLossFinal(segment) && !state.hasAnyResends())) {
+        publisher.publishEdit(createRestoreEdit(segment, segment), this::finishJob);
+        return true;
+      }
+      if (resendFilter.prepareFilter(segment)) {
+        resendFilter
+            .publishFilteredSegment(segment, filtered -> createRestoreEdit(segment, filtered))
+            .thenAccept(this::finishJob);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static CatalogEdit createRestoreEdit(Segment lost, Segment filtered) {
+    return filtered.rowCount() == 0
+        ? new CatalogEdit(List.of(lost.id()), List.of(), 0)
+        : CatalogEdit.createReplacement(
+            List.of(lost), filtered.rowCount() == lost.rowCount() ? lost.withLost(false) : filtered);
   }
 
   private boolean mergeSegments(SegmentCatalog catalog) {

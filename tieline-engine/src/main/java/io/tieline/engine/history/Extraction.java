@@ -101,6 +101,8 @@ final class Extraction {
             segment, request.range().afterMs(), request.range().throughMs())) {
           (segment.lost() ? lostSegments : olderSegments).add(segment);
         }
+      } else if (segment.lost() && !state.isLossFinal(segment)) {
+        lostSegments.add(segment);
       } else if (segment.lost()) {
         lostTimestamps = lostTimestamps.withRanges(segment.timestamps());
       } else {
@@ -136,10 +138,16 @@ final class Extraction {
     long maxSavedMs = RemoteRange.NO_TIME;
     TimeRanges timestamps = TimeRanges.EMPTY;
     boolean acknowledged = true;
+    // Deleted ranges go with the last step of any period, whose end must bound their saved times.
+    long deletedThroughMs =
+        Math.min(
+            request.range().throughMs(),
+            Math.max(getStepAfterMs() + 1, state.getCatalog().expiredBeforeMs()));
     for (Segment segment : lostSegments) {
-      if (segment.maxSavedMs() > getStepAfterMs()) {
-        minSavedMs = Math.min(minSavedMs, segment.minSavedMs());
-        maxSavedMs = Math.max(maxSavedMs, segment.maxSavedMs());
+      boolean hasRows = segment.kind() == Segment.Kind.ROWS;
+      if (hasRows ? segment.maxSavedMs() > getStepAfterMs() : remainder.isEmpty()) {
+        minSavedMs = Math.min(minSavedMs, hasRows ? segment.minSavedMs() : deletedThroughMs);
+        maxSavedMs = Math.max(maxSavedMs, hasRows ? segment.maxSavedMs() : deletedThroughMs);
         timestamps = timestamps.withRanges(segment.timestamps());
         acknowledged &= state.isLossFinal(segment);
       }

@@ -9,20 +9,20 @@ import io.tieline.store.SegmentReader;
 import java.util.List;
 
 /**
- * The rows of a segment that was lost and is found again, without the readings that were resent and
- * stored meanwhile. Those have other saved times, so neither a merge nor a read would drop them.
+ * The rows of a returning or imported segment, without the readings that are stored elsewhere.
+ * Those have other saved times, so neither a merge nor a read would drop them.
  */
 final class FoundSegmentFilter implements RowSource {
   private final RowSource foundRows;
-  private final List<SegmentReader> laterSegments;
+  private final List<SegmentReader> otherSegments;
   private final BatchIndex batchIndex = new BatchIndex();
   private final Rows rows = new Rows();
   private final Rows storedRows = new Rows();
 
   FoundSegmentFilter(
-      RowSource foundRows, List<SegmentReader> laterSegments, List<RowBatch> unsealedBatches) {
+      RowSource foundRows, List<SegmentReader> otherSegments, List<RowBatch> unsealedBatches) {
     this.foundRows = foundRows;
-    this.laterSegments = laterSegments;
+    this.otherSegments = otherSegments;
     batchIndex.updateBatches(unsealedBatches);
   }
 
@@ -58,7 +58,7 @@ final class FoundSegmentFilter implements RowSource {
           (timestampMs, sequence) -> lookup.addStoredKey(group, timestampMs, sequence);
       batchIndex.readSeries(group.series, selector, storedRows.clear());
       lookup.addStoredRows(group, storedRows);
-      for (SegmentReader segment : laterSegments) {
+      for (SegmentReader segment : otherSegments) {
         RowSource source = segment.openSeries(group.series, selector);
         while (source.readRows(storedRows.clear())) {
           lookup.addStoredRows(group, storedRows);

@@ -8,7 +8,6 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.CatalogEdit;
-import io.tieline.store.RowBatch;
 import io.tieline.store.Segment;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,15 +50,17 @@ final class HistoryImporter {
   private final int partitionId;
   private final PartitionHistory history;
   private final EditPublisher publisher;
+  private final ResendFilter resendFilter;
   private final Timer timer;
   private final Map<Integer, Origin> originsById = new HashMap<>();
 
   HistoryImporter(
-      HistoryService service, int partitionId, PartitionHistory history, EditPublisher publisher) {
+      HistoryService service, int partitionId, PartitionHistory history, EditPublisher publisher, ResendFilter resendFilter) {
     this.service = service;
     this.partitionId = partitionId;
     this.history = history;
     this.publisher = publisher;
+    this.resendFilter = resendFilter;
     loop = service.loop;
     timer = loop.createTimer(this::startSteps);
   }
@@ -178,52 +180,10 @@ final class HistoryImporter {
                     owner, request.write(new WireWriter().writeLong(loop.getRandom().nextLong())))
                 .thenCompose(result ->
                     AdminClient.runForEach(
-                            result.segments(),
-                            segment ->
-                                fetchSegment(owner, segment, urgent)
-                                    .thenCompose(ignored -> omitResends(segment, request.range())))
-                        .thenCompose(this::listSegments)
+                            result.segments(), segment -> fetchSegment(owner, segment, urgent))
+                        .thenCompose(ignored -> listSegments(result.segments(), request))
+                        .thenApply(HistoryImporter::requireSuccess)
                         .thenApply(ignored -> result)));
-  }
-
-  /** Returns {@code segment} without the readings that were stored again while they were lost. */
-  private CompletableFuture<Segment> omitResends(Segment segment, RemoteRange range) {
-    if (!range.lossAcknowledged() || segment.kind() != Segment.Kind.ROWS) {
-      return CompletableFuture.completedFuture(segment);
-    }
-    // Each resend that was proposed before the range became pending precedes this entry.
-    return publishEdit(List.of()).thenCompose(ignored -> filterSegment(segment));
-  }
-
-  private CompletableFuture<Segment> filterSegment(Segment segment) {
-    ReadingHistory state = history.getState();
-    List<Segment> overlapping =
-        state.getCatalog().listSegments(Segment.Kind.ROWS).stream()
-            .filter(other -> !other.lost())
-            .filter(other ->
-                segment.timestamps().ranges().stream()
-                    .anyMatch(range -> other.timestamps().overlaps(range.fromMs(), range.toMs())))
-            .toList();
-    requireSuccess(overlapping.stream().allMatch(history::prepareSegment));
-    List<RowBatch> batches = state.listUnsealedBatches();
-    CompletableFuture<Segment> result = new CompletableFuture<>();
-    service
-        .getFiles()
-        .buildSegment(
-            Segment.Origin.createUnnumbered(partitionId, Segment.Kind.ROWS),
-            opener ->
-                new FoundSegmentFilter(
-                    opener.openSegment(segment).openAllRows(),
-                    overlapping.stream().map(opener::openSegment).toList(),
-                    batches),
-            filtered -> {
-              if (filtered == null) {
-                result.completeExceptionally(new AdminException("a segment is corrupt"));
-              } else {
-                result.complete(filtered);
-              }
-            });
-    return result;
   }
 
   private CompletableFuture<Extraction.Result> requestExtraction(
@@ -253,15 +213,32 @@ final class HistoryImporter {
     return fetched.thenApply(HistoryImporter::requireSuccess);
   }
 
-  private CompletableFuture<Boolean> listSegments(List<Segment> segments) {
-    List<Segment> added = segments.stream().filter(segment -> segment.rowCount() > 0).toList();
-    return added.isEmpty() ? CompletableFuture.completedFuture(true) : publishEdit(added);
+  /** {@code segments} start with the one of rows, if there is one. */
+  private CompletableFuture<Boolean> listSegments(
+      List<Segment> segments, Extraction.Request request) {
+    if (segments.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (segments.getFirst().kind() == Segment.Kind.ROWS && mayHaveResends(request)) {
+      return resendFilter.publishFilteredSegment(
+          segments.getFirst(),
+          filtered ->
+              new CatalogEdit(
+                  List.of(),
+                  Stream.concat(Stream.of(filtered), segments.stream().skip(1))
+                      .filter(segment -> segment.rowCount() > 0)
+                      .toList(),
+                  0));
+    }
+    CompletableFuture<Boolean> listed = new CompletableFuture<>();
+    publisher.publishEdit(new CatalogEdit(List.of(), segments, 0), listed::complete);
+    return listed;
   }
 
-  private CompletableFuture<Boolean> publishEdit(List<Segment> added) {
-    CompletableFuture<Boolean> listed = new CompletableFuture<>();
-    publisher.publishEdit(new CatalogEdit(List.of(), added, 0), listed::complete);
-    return listed.thenApply(HistoryImporter::requireSuccess);
+  private boolean mayHaveResends(Extraction.Request request) {
+    return request.range().lossAcknowledged()
+        || request.sources().stream()
+            .anyMatch(source -> history.getState().hasResends(source.series()));
   }
 
   private CompletableFuture<Boolean> logProgress(

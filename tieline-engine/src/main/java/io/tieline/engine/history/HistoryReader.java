@@ -118,6 +118,7 @@ final class HistoryReader {
     private final Runnable callback;
     private final ReadingHistory state = stateSupplier.get();
     private final long importCount = state.getImportCount();
+    private final long retainedFromMs = state.getRetainedFromMs();
     private final int maxStepCost = service.loop.varyConstant(MAX_STEP_ROW_COUNT, 100, 1_000);
     private final List<Segment> lostSegments =
         state.getCatalog().segments().stream().filter(Segment::lost).toList();
@@ -162,10 +163,14 @@ final class HistoryReader {
           this::continueSearch);
     }
 
-    /** Returns whether the file of a segment whose loss this run takes for final has arrived. */
+    /**
+     * Returns whether a verdict would be wrong for a segment that this run takes for lost: it needs
+     * a retained time that still covers the segment, and may store a resend only without the file.
+     */
     private boolean hasFoundSegment() {
-      return lostSegments.stream()
-          .anyMatch(segment -> !recoverableIds.contains(segment.id()) && isRecoverable(segment));
+      return state.getRetainedFromMs() < retainedFromMs
+          || lostSegments.stream()
+              .anyMatch(segment -> !recoverableIds.contains(segment.id()) && isRecoverable(segment));
     }
 
     private void continueSearch(boolean succeeded) {

@@ -11,9 +11,12 @@ import java.util.List;
  * recent readings themselves.
  */
 public final class HistoryReference {
-  public static final HistoryReference EMPTY = new HistoryReference(List.of(), false);
+  public static final HistoryReference EMPTY = new HistoryReference(List.of(), false, false);
 
   static final long NONE_INCLUDED_MS = -1;
+
+  private static final int HAS_FAST_CLOCK = 1;
+  private static final int HAS_RESENDS = 2;
 
   record Part(RemoteRange range, long series, KeyBounds bounds) {}
 
@@ -22,18 +25,22 @@ public final class HistoryReference {
   /** See {@link FastClocks}. */
   final boolean hasFastClock;
 
+  /** See {@link ReadingHistory#hasResends}. */
+  final boolean hasResends;
+
   /** {@link #readings} has at least those that the exporting partition has saved later. */
   final long includedAfterMs;
 
   final MovedBatch readings;
 
-  HistoryReference(List<Part> parts, boolean hasFastClock) {
-    this(parts, hasFastClock, NONE_INCLUDED_MS, MovedBatch.EMPTY);
+  HistoryReference(List<Part> parts, boolean hasFastClock, boolean hasResends) {
+    this(parts, hasFastClock, hasResends, NONE_INCLUDED_MS, MovedBatch.EMPTY);
   }
 
   HistoryReference(
-      List<Part> parts, boolean hasFastClock, long includedAfterMs, MovedBatch readings) {
+      List<Part> parts, boolean hasFastClock, boolean hasResends, long includedAfterMs, MovedBatch readings) {
     this.hasFastClock = hasFastClock;
+    this.hasResends = hasResends;
     this.parts = parts;
     this.includedAfterMs = includedAfterMs;
     this.readings = readings;
@@ -60,16 +67,16 @@ public final class HistoryReference {
             own.series(),
             own.bounds()));
     merged.addAll(parts);
-    return new HistoryReference(merged, hasFastClock, includedAfterMs, readings);
+    return new HistoryReference(merged, hasFastClock, hasResends, includedAfterMs, readings);
   }
 
   HistoryReference withoutReadings() {
-    return new HistoryReference(parts, hasFastClock, includedAfterMs, MovedBatch.EMPTY);
+    return new HistoryReference(parts, hasFastClock, hasResends, includedAfterMs, MovedBatch.EMPTY);
   }
 
   /** Returns a reference to {@code newParts}, which have all readings but {@code newReadings}. */
   HistoryReference withReadings(List<Part> newParts, long afterMs, MovedBatch newReadings) {
-    return new HistoryReference(newParts, hasFastClock, afterMs, newReadings);
+    return new HistoryReference(newParts, hasFastClock, hasResends, afterMs, newReadings);
   }
 
   public WireWriter write(WireWriter output) {
@@ -79,17 +86,21 @@ public final class HistoryReference {
             (writer, part) ->
                 part.bounds()
                     .write(MovedSeries.writeSeries(part.range().write(writer), part.series())))
-        .writeBoolean(hasFastClock)
+        .writeByte((hasFastClock ? HAS_FAST_CLOCK : 0) | (hasResends ? HAS_RESENDS : 0))
         .writeSignedVarLong(includedAfterMs);
     return readings.write(output);
   }
 
   public static HistoryReference read(WireReader input) {
-    return new HistoryReference(
+    List<Part> parts =
         input.readList(reader ->
             new Part(
-                RemoteRange.read(reader), MovedSeries.readSeries(reader), KeyBounds.read(reader))),
-        input.readBoolean(),
+                RemoteRange.read(reader), MovedSeries.readSeries(reader), KeyBounds.read(reader)));
+    int flags = input.readByte();
+    return new HistoryReference(
+        parts,
+        (flags & HAS_FAST_CLOCK) != 0,
+        (flags & HAS_RESENDS) != 0,
         input.readSignedVarLong(),
         MovedBatch.read(input));
   }

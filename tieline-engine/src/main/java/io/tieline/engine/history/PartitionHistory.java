@@ -342,15 +342,16 @@ public final class PartitionHistory {
   public void onLeadershipGained() {
     EditPublisher publisher = new EditPublisher(service, replica, host::proposeHistoryEdit);
     VoterReports reports = new VoterReports(service, replica);
+    ResendFilter resendFilter = new ResendFilter(service.getFiles(), this, publisher);
     leadership =
         new Leadership(
             publisher,
             new Sealer(service, replica.getGroupId(), this::getState, publisher),
             new Compactor(
-                service, replica, this::getState, host::hasSource, publisher, repairer, reports),
+                service, replica, this::getState, host::hasSource, publisher, repairer, reports, resendFilter),
             new StreamCompactor(service, replica, this, publisher, reports),
             reports,
-            new HistoryImporter(service, replica.getGroupId(), this, publisher));
+            new HistoryImporter(service, replica.getGroupId(), this, publisher, resendFilter));
   }
 
   /** Call this after a leader has applied entries. */

@@ -53,6 +53,9 @@ public final class ReadingHistory {
   private long unsealedReadingCount;
   private long unappliedReadingCount;
 
+  /** The sources that have stored a reading without applying it, here or in a former partition. */
+  private BitSet resentHandles = new BitSet(0);
+
   /** It is not part of a snapshot. */
   private int lastUnappliedHandle;
 
@@ -91,7 +94,7 @@ public final class ReadingHistory {
                 partitionId, freezeIds.getLastId(), freezeIds.getLastTimeMs()),
             getSeries(handle),
             bounds));
-    return new HistoryReference(parts, fastClocks.containsHandle(handle));
+    return new HistoryReference(parts, fastClocks.containsHandle(handle), resentHandles.get(handle));
   }
 
   /**
@@ -150,6 +153,9 @@ public final class ReadingHistory {
     seals.addArrival(getSeries(handle), getLastBatch() + 1, reference);
     if (reference.readings.getReadingCount() > 0) {
       addBatch(reference.readings.withSeries(getSeries(handle)));
+    }
+    if (reference.hasResends) {
+      resentHandles.set(handle);
     }
     if (reference.hasFastClock) {
       fastClocks.addHandle(handle);
@@ -292,6 +298,16 @@ public final class ReadingHistory {
   public void recordUnappliedReading(int handle) {
     unappliedReadingCount++;
     lastUnappliedHandle = handle;
+    resentHandles.set(handle);
+  }
+
+  /** Returns whether a reading of {@code series} may exist twice; see {@link ResendFilter}. */
+  boolean hasResends(long series) {
+    return resentHandles.get(getHandle(series));
+  }
+
+  boolean hasAnyResends() {
+    return !resentHandles.isEmpty();
   }
 
   public long getUnappliedReadingCount() {
@@ -381,7 +397,7 @@ public final class ReadingHistory {
     fastClocks.writeSnapshot(output);
     takeoverBounds.write(output);
     output.writeList(List.copyOf(acknowledgedLostIds), WireWriter::writeLong);
-    output.writeVarLong(unappliedReadingCount);
+    output.writeVarLong(unappliedReadingCount).writeBytes(resentHandles.toByteArray());
   }
 
   /**
@@ -410,6 +426,9 @@ public final class ReadingHistory {
     fastClocks.restoreSnapshot(input);
     takeoverBounds = TakeoverBounds.read(input);
     acknowledgedLostIds.addAll(input.readList(WireReader::readLong));
-    unappliedReadingCount = formatVersion >= 5 ? input.readVarLong() : 0;
+    if (formatVersion >= 5) {
+      unappliedReadingCount = input.readVarLong();
+      resentHandles = BitSet.valueOf(input.readBytes());
+    }
   }
 }

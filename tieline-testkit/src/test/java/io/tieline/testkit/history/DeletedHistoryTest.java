@@ -181,6 +181,37 @@ final class DeletedHistoryTest {
   }
 
   @Test
+  void aResendThatReturnsAfterItsOriginalIsListedOnce() {
+    Reading reading = createReading(0, 1, getNowMs());
+    saveReading(reading);
+    Map<String, byte[]> originalFiles = loseSegments();
+    acknowledgeLosses();
+    assertThat(sendReading(reading, true)).isEqualTo(SAVED);
+    Map<String, byte[]> resendFiles = loseSegments();
+
+    returnSegments(originalFiles);
+    returnSegments(resendFiles);
+
+    assertThat(site.readReadings(reading.meterId())).containsExactly(reading);
+  }
+
+  @Test
+  void aResendIsCountedOnceIfItsSegmentReturnsDuringItsLookup() {
+    Reading reading = createReading(0, 1, getNowMs());
+    saveReading(reading);
+    Map<String, byte[]> returnedFiles = loseSegments();
+    restartNode(files -> files.putAll(returnedFiles));
+    node.getDisk().setSearchLatency(3 * SECOND, 3 * SECOND);
+    assertThat(site.getCatalog().countLostSegments()).isOne();
+
+    assertThat(sendReading(reading, true).isRetryable()).isTrue();
+    site.world.runFor(10 * SECOND);
+
+    assertThat(site.getCatalog().countLostSegments()).isZero();
+    assertThat(getReadingCount(0)).isOne();
+  }
+
+  @Test
   void aSecondLossOfASegmentNeedsItsOwnAcknowledgement() {
     Reading reading = createReading(0, 1, getNowMs());
     saveReading(reading);
@@ -251,11 +282,12 @@ final class DeletedHistoryTest {
   private Map<String, byte[]> loseSegments() {
     sealReadings();
     List<Segment> segments = site.getCatalog().listSegments(Segment.Kind.ROWS);
+    List<Segment> readableSegments = segments.stream().filter(segment -> !segment.lost()).toList();
     // Otherwise the node would seal them again from its log.
     replaceLogByCheckpoint();
     Map<String, byte[]> deletedFiles = new HashMap<>();
     restartNode(files ->
-        segments.forEach(segment ->
+        readableSegments.forEach(segment ->
             deletedFiles.put(
                 segment.getFileName(),
                 Objects.requireNonNull(files.remove(segment.getFileName())))));
@@ -273,8 +305,9 @@ final class DeletedHistoryTest {
   }
 
   private void returnSegments(Map<String, byte[]> returnedFiles) {
+    long expectedCount = site.getCatalog().countLostSegments() - returnedFiles.size();
     restartNode(files -> files.putAll(returnedFiles));
-    site.waitUntil("no segment is lost", () -> site.getCatalog().countLostSegments() == 0);
+    site.waitUntil("they are listed", () -> site.getCatalog().countLostSegments() == expectedCount);
   }
 
   private void restartNode(Consumer<Map<String, byte[]>> editor) {

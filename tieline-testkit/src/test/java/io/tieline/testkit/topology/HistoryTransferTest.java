@@ -258,8 +258,6 @@ final class HistoryTransferTest {
     topology.checksCounts = false;
     assertThat(gateway.sendBackfill(0, uncopiedSequence)).isEqualTo(EventResult.SAVED);
     fixture.checkExactAfterReplay(takeOverWithoutSegments());
-    cluster.waitForResult(
-        LossAcknowledgement.acknowledgeLosses(cluster.createAdminClient("c"), fixture.getMap()));
     if (movesMeter) {
       topology.draft.transformers[0] = 6;
       TopologyEditor editor = topology.createEditor("c");
@@ -303,6 +301,9 @@ final class HistoryTransferTest {
         .isNotEmpty()
         .allMatch(segment -> segment.groupId() == partitionId);
     runForSeconds(30);
+    // The replay overlaps the lost segments, so it would wait for them.
+    cluster.waitForResult(
+        LossAcknowledgement.acknowledgeLosses(cluster.createAdminClient("c"), fixture.getMap()));
     return result.completeUnixMs();
   }
 
