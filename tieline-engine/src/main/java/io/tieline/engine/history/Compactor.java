@@ -147,7 +147,8 @@ final class Compactor {
     return filtered.rowCount() == 0
         ? new CatalogEdit(List.of(lost.id()), List.of(), 0)
         : CatalogEdit.createReplacement(
-            List.of(lost), filtered.rowCount() == lost.rowCount() ? lost.withLost(false) : filtered);
+            List.of(lost),
+            filtered.rowCount() == lost.rowCount() ? lost.withLost(false) : filtered);
   }
 
   private boolean mergeSegments(SegmentCatalog catalog) {

@@ -55,7 +55,11 @@ final class HistoryImporter {
   private final Map<Integer, Origin> originsById = new HashMap<>();
 
   HistoryImporter(
-      HistoryService service, int partitionId, PartitionHistory history, EditPublisher publisher, ResendFilter resendFilter) {
+      HistoryService service,
+      int partitionId,
+      PartitionHistory history,
+      EditPublisher publisher,
+      ResendFilter resendFilter) {
     this.service = service;
     this.partitionId = partitionId;
     this.history = history;

@@ -170,7 +170,8 @@ final class HistoryReader {
     private boolean hasFoundSegment() {
       return state.getRetainedFromMs() < retainedFromMs
           || lostSegments.stream()
-              .anyMatch(segment -> !recoverableIds.contains(segment.id()) && isRecoverable(segment));
+              .anyMatch(
+                  segment -> !recoverableIds.contains(segment.id()) && isRecoverable(segment));
     }
 
     private void continueSearch(boolean succeeded) {

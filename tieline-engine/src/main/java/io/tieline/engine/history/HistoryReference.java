@@ -38,7 +38,11 @@ public final class HistoryReference {
   }
 
   HistoryReference(
-      List<Part> parts, boolean hasFastClock, boolean hasResends, long includedAfterMs, MovedBatch readings) {
+      List<Part> parts,
+      boolean hasFastClock,
+      boolean hasResends,
+      long includedAfterMs,
+      MovedBatch readings) {
     this.hasFastClock = hasFastClock;
     this.hasResends = hasResends;
     this.parts = parts;

@@ -348,7 +348,14 @@ public final class PartitionHistory {
             publisher,
             new Sealer(service, replica.getGroupId(), this::getState, publisher),
             new Compactor(
-                service, replica, this::getState, host::hasSource, publisher, repairer, reports, resendFilter),
+                service,
+                replica,
+                this::getState,
+                host::hasSource,
+                publisher,
+                repairer,
+                reports,
+                resendFilter),
             new StreamCompactor(service, replica, this, publisher, reports),
             reports,
             new HistoryImporter(service, replica.getGroupId(), this, publisher, resendFilter));

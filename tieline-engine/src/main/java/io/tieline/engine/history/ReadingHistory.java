@@ -94,7 +94,8 @@ public final class ReadingHistory {
                 partitionId, freezeIds.getLastId(), freezeIds.getLastTimeMs()),
             getSeries(handle),
             bounds));
-    return new HistoryReference(parts, fastClocks.containsHandle(handle), resentHandles.get(handle));
+    return new HistoryReference(
+        parts, fastClocks.containsHandle(handle), resentHandles.get(handle));
   }
 
   /**

@@ -14,6 +14,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.fault.FaultKind;
 import io.tieline.testkit.simulation.fault.InitializationFaults;
 import io.tieline.testkit.simulation.oracle.MeterHistory;
+import io.tieline.testkit.simulation.retention.RetentionWorkload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -215,6 +216,28 @@ public record Scenario(
         List.of(FaultKind.TOPOLOGY_CHANGE, FaultKind.PARTITION_SPLIT),
         1_000,
         30_000);
+  }
+
+  /** Returns one or two sites of three nodes. The workload has its own faults. */
+  Scenario adaptToRetention(RandomGenerator random) {
+    return new Scenario(
+        Collections.nCopies(random.nextInt(1, 3), 3),
+        1,
+        false,
+        RetentionWorkload.METER_COUNT + 1,
+        segmentBytes,
+        replicationLimits,
+        frameLimitBytes,
+        maxSyncUs,
+        maxSearchUs,
+        inSiteDelayUs,
+        crossSiteDelayMs,
+        silentAfterMs,
+        30_000,
+        false,
+        List.of(),
+        0,
+        0);
   }
 
   /** Starts the nodes, with empty disks. */

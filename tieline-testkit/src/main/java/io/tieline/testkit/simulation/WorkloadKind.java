@@ -21,7 +21,9 @@ public enum WorkloadKind {
   /** The ground-truth workload with rollbacks that undo view moves and feed retirements. */
   ROLLED_BACK_COMMANDS,
   /** A rule that de-energizes its own meters, with faults of its webhook and edits of the rule. */
-  CLOSED_LOOP;
+  CLOSED_LOOP,
+  /** Expiry, lost segments and moves, beside wrong clocks and overlapping requests. */
+  RETENTION;
 
   /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
   public SeedResult runSeed(long seed, Consumer<String> log) {
@@ -40,6 +42,8 @@ public enum WorkloadKind {
       scenario = scenario.adaptToSiteLoss(world.getRandom());
     } else if (this == TRIGGERED_FAULTS) {
       scenario = scenario.adaptToTriggeredFaults(world.getRandom());
+    } else if (this == RETENTION) {
+      scenario = scenario.adaptToRetention(world.getRandom());
     }
     log.accept(scenario.toString());
     SeedRun run = null;
@@ -55,6 +59,7 @@ public enum WorkloadKind {
                 seed % 2 == 0
                     ? new AreaSimulation(world, scenario)
                     : new ClosedLoopSimulation(world, scenario);
+            case RETENTION -> new RetentionSimulation(world, scenario);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };

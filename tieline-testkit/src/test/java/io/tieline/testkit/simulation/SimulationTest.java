@@ -29,9 +29,14 @@ class SimulationTest {
             });
     assertThat(failures).isEmpty();
     assertThat(summary.faultCount()).isGreaterThan(100);
-    // The closed-loop workload checks rule states and commands, and no reads.
+    // Two workloads check no reads, but rule states and commands, or the results of readings.
     assertThat(summary.checkedOperationCount())
-        .isGreaterThan(workload == WorkloadKind.CLOSED_LOOP ? 4_000 : 100_000);
+        .isGreaterThan(
+            switch (workload) {
+              case CLOSED_LOOP -> 4_000;
+              case RETENTION -> 20_000;
+              default -> 100_000;
+            });
   }
 
   @ParameterizedTest
