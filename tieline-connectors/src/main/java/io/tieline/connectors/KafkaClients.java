@@ -9,8 +9,14 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -20,6 +26,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.SaslConfigs;
@@ -106,6 +113,38 @@ public final class KafkaClients {
           "the group {} is not readable, so a source that was added again gets its earlier records",
           group);
       return Map.of();
+    }
+  }
+
+  /**
+   * Returns where the committed records of {@code partitions} end, with the leader's epoch. It
+   * omits each partition whose leader has not answered within {@code timeout}.
+   */
+  static Map<TopicPartition, OffsetAndMetadata> readEndOffsets(
+      KafkaSource.Options options, Set<TopicPartition> partitions, Duration timeout)
+      throws InterruptedException {
+    Admin admin = Admin.create(createCommonProperties(options));
+    try {
+      ListOffsetsResult result =
+          admin.listOffsets(
+              partitions.stream().collect(Collectors.toMap(key -> key, key -> OffsetSpec.latest())),
+              new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+      long deadlineNs = System.nanoTime() + timeout.toNanos();
+      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+      for (TopicPartition partition : partitions) {
+        try {
+          ListOffsetsResultInfo end =
+              result
+                  .partitionResult(partition)
+                  .get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+          offsets.put(partition, new OffsetAndMetadata(end.offset(), end.leaderEpoch(), ""));
+        } catch (ExecutionException | java.util.concurrent.TimeoutException exception) {
+          LOGGER.debug("the end of {} is unknown", partition, exception);
+        }
+      }
+      return offsets;
+    } finally {
+      admin.close(Duration.ZERO);
     }
   }
 

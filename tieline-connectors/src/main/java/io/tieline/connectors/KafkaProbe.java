@@ -91,6 +91,11 @@ final class KafkaProbe {
         : new KafkaTopic(clusterId, topicId, Set.copyOf(partitions.keySet()));
   }
 
+  /** Returns the leader epoch of {@code partition} as the brokers last described it. */
+  Optional<Integer> findLeaderEpoch(TopicPartition partition) {
+    return Optional.ofNullable(partitions.get(partition)).flatMap(known -> known.leaderEpoch);
+  }
+
   /**
    * Starts a round for the partitions that pass {@code filter}, if one is due.
    *

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -195,7 +196,8 @@ public final class KafkaSource implements Source {
   }
 
   /** Follows added partitions and a recreated topic. A timeout changes nothing. */
-  private void assignPartitions(KafkaConsumer<byte[], byte[]> consumer, KafkaTopic described) {
+  private void assignPartitions(
+      KafkaConsumer<byte[], byte[]> consumer, KafkaTopic described, KafkaProbe probe) {
     Set<TopicPartition> partitions =
         described.partitions().stream()
             .filter(options::selectsPartition)
@@ -242,8 +244,7 @@ public final class KafkaSource implements Source {
         consumer.seekToBeginning(List.of(partition));
       }
       if (offset != null && continues) {
-        consumer.seek(partition, offset);
-        nextOffsets.put(partition, offset);
+        continuePartition(consumer, partition, offset, probe);
         monitor.continuePartition(partition, offset);
       } else if (offset != null || recreated) {
         LOGGER.warn(
@@ -253,6 +254,22 @@ public final class KafkaSource implements Source {
         consumer.seekToBeginning(List.of(partition));
       }
     }
+  }
+
+  /**
+   * An {@code offset} without an epoch, as Kafka's tools and a reset give it, refers to the log of
+   * the present leader.
+   */
+  private void continuePartition(
+      KafkaConsumer<byte[], byte[]> consumer,
+      TopicPartition partition,
+      OffsetAndMetadata offset,
+      KafkaProbe probe) {
+    OffsetAndMetadata nextOffset =
+        new OffsetAndMetadata(
+            offset.offset(), offset.leaderEpoch().or(() -> probe.findLeaderEpoch(partition)), "");
+    consumer.seek(partition, nextOffset);
+    nextOffsets.put(partition, nextOffset);
   }
 
   /** Closes {@code formerConsumer}. The result continues after the last written records. */
@@ -313,7 +330,7 @@ public final class KafkaSource implements Source {
         Thread.sleep(POLL_TIMEOUT);
         continue;
       }
-      boolean hasMoreRecords = pollRecords(consumer, described) >= maxPollRecordCount;
+      boolean hasMoreRecords = pollRecords(consumer, described, probe) >= maxPollRecordCount;
       if (described.equals(topic)) {
         groupOffsets.pollOffsets(described).ifPresent(monitor::setGroupOffsets);
         if (sample != null) {
@@ -323,6 +340,7 @@ public final class KafkaSource implements Source {
           monitor.pollFeedMark(positions).ifPresent(sink::advanceFeed);
           if (!hasMoreRecords || System.nanoTime() - replayedNs >= MAX_REPLAY_PAUSE_NS) {
             replayer.replayRecords(positions);
+            replayer.getNextOffsets().forEach(this::adoptRecordEpoch);
             replayedNs = System.nanoTime();
           }
         }
@@ -330,16 +348,32 @@ public final class KafkaSource implements Source {
     }
   }
 
+  /**
+   * The epoch of a skipped backlog's last record also reveals an election that lies between that
+   * record and the present leader's epoch.
+   */
+  private void adoptRecordEpoch(TopicPartition partition, OffsetAndMetadata replayed) {
+    nextOffsets.computeIfPresent(
+        partition,
+        (key, next) ->
+            next.offset() == replayed.offset()
+                    && replayed.leaderEpoch().orElse(Integer.MAX_VALUE)
+                        < next.leaderEpoch().orElse(-1)
+                ? replayed
+                : next);
+  }
+
   /** Returns the number of records that were written. */
-  private int pollRecords(KafkaConsumer<byte[], byte[]> consumer, KafkaTopic described)
+  private int pollRecords(
+      KafkaConsumer<byte[], byte[]> consumer, KafkaTopic described, KafkaProbe probe)
       throws IOException, InterruptedException {
     try {
       if (!described.equals(topic)) {
-        assignPartitions(consumer, described);
+        assignPartitions(consumer, described, probe);
       }
       recordTopologyVersions(consumer);
       if (!checkedBacklog) {
-        skipBacklog(consumer);
+        skipBacklog(consumer, probe);
       }
       consumer.pause(
           consumer.assignment().stream()
@@ -361,7 +395,13 @@ public final class KafkaSource implements Source {
             .ifPresent(position -> {
               positions.put(partition, position);
               // Without an offset, a later process could not tell that retention deleted records.
-              nextOffsets.computeIfAbsent(partition, key -> new OffsetAndMetadata(position));
+              if (!nextOffsets.containsKey(partition)) {
+                continuePartition(
+                    consumer,
+                    partition,
+                    divergentOffsets.getOrDefault(partition, new OffsetAndMetadata(position)),
+                    probe);
+              }
             });
       }
       commitOffsets(consumer);
@@ -450,18 +490,32 @@ public final class KafkaSource implements Source {
   /**
    * Continues at the end of a long backlog, which {@link #replayer} then reads. That is safe only
    * before this process has written: the values from before the backlog are another instance's, so
-   * this feed's marks do not make them live.
+   * this feed's marks do not make them live. A partition whose end is unknown is read in order.
    */
-  private void skipBacklog(KafkaConsumer<byte[], byte[]> consumer) {
-    Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment(), STOP_TIMEOUT);
+  private void skipBacklog(KafkaConsumer<byte[], byte[]> consumer, KafkaProbe probe)
+      throws InterruptedException {
+    // A missing offset throws here, before the slower request for the ends.
+    consumer.assignment().forEach(partition -> KafkaClients.findPosition(consumer, partition));
+    Map<TopicPartition, OffsetAndMetadata> endOffsets =
+        KafkaClients.readEndOffsets(options, consumer.assignment(), STOP_TIMEOUT);
+    if (endOffsets.isEmpty()) {
+      throw new TimeoutException("no leader has reported the end of its partition");
+    }
     Map<TopicPartition, Long> startOffsets = new HashMap<>();
-    endOffsets.forEach((partition, endOffset) ->
-        startOffsets.put(
-            partition, Math.min(endOffset, consumer.position(partition, STOP_TIMEOUT))));
-    long recordCount =
-        endOffsets.values().stream().mapToLong(Long::longValue).sum()
-            - startOffsets.values().stream().mapToLong(Long::longValue).sum();
+    long recordCount = 0;
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> end : endOffsets.entrySet()) {
+      long startOffset = consumer.position(end.getKey(), STOP_TIMEOUT);
+      if (startOffset < end.getValue().offset()) {
+        startOffsets.put(end.getKey(), startOffset);
+        recordCount += end.getValue().offset() - startOffset;
+      }
+    }
     checkedBacklog = true;
+    if (endOffsets.size() < consumer.assignment().size()) {
+      LOGGER.warn(
+          "the leaders of {} do not answer; reading the other partitions meanwhile",
+          consumer.assignment().stream().filter(key -> !endOffsets.containsKey(key)).toList());
+    }
     if (recordCount < MIN_SKIPPED_RECORD_COUNT) {
       return;
     }
@@ -469,14 +523,16 @@ public final class KafkaSource implements Source {
         "reading current records first, and a backlog of {} records beside them", recordCount);
     long firstRunNumber = nextRunNumber;
     startOffsets.forEach((partition, startOffset) -> {
-      long endOffset = Objects.requireNonNull(endOffsets.get(partition));
-      if (startOffset < endOffset) {
-        unansweredRuns.put(
-            nextRunNumber++, new RunStart(partition, new OffsetAndMetadata(startOffset)));
-        replayer.getReplay(partition).skipRecords(startOffset, endOffset);
-        nextOffsets.put(partition, new OffsetAndMetadata(endOffset));
-        consumer.seek(partition, endOffset);
-      }
+      OffsetAndMetadata end = Objects.requireNonNull(endOffsets.get(partition));
+      Optional<Integer> startEpoch =
+          Optional.ofNullable(nextOffsets.getOrDefault(partition, divergentOffsets.get(partition)))
+              .flatMap(OffsetAndMetadata::leaderEpoch)
+              .or(end::leaderEpoch);
+      unansweredRuns.put(
+          nextRunNumber++,
+          new RunStart(partition, new OffsetAndMetadata(startOffset, startEpoch, "")));
+      replayer.getReplay(partition).skipRecords(startOffset, end.offset());
+      continuePartition(consumer, partition, end, probe);
     });
     long endRunNumber = nextRunNumber;
     sink.startSkippedBacklog(() -> unansweredRuns.subMap(firstRunNumber, endRunNumber).clear());

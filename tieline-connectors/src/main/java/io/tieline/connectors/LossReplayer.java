@@ -5,6 +5,7 @@ import io.tieline.protocol.cluster.SiteEpoch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -107,6 +108,7 @@ final class LossReplayer implements AutoCloseable {
     offsets.forEach(this::seekPartition);
   }
 
+  /** {@code offset} needs no epoch: the source's own consumer detects a truncation, and rewinds. */
   private void seekPartition(TopicPartition partition, OffsetAndMetadata offset) {
     if (consumer == null) {
       consumer = consumerFactory.get();
@@ -164,6 +166,11 @@ final class LossReplayer implements AutoCloseable {
 
   private boolean hasSkippedRecords() {
     return replays.values().stream().anyMatch(PartitionReplay::hasSkippedRecords);
+  }
+
+  /** Returns where the running passes continue. */
+  Map<TopicPartition, OffsetAndMetadata> getNextOffsets() {
+    return Collections.unmodifiableMap(nextOffsets);
   }
 
   boolean isRunning() {

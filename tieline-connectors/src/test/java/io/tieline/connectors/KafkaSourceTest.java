@@ -39,6 +39,8 @@ class KafkaSourceTest extends SourceTestBase {
 
   private String address = "";
   private int securePort;
+  private int controllerPort;
+  private final Uuid kafkaClusterId = Uuid.randomUuid();
   private @Nullable JavaProcess broker;
   private @Nullable KafkaProducer<String, String> producer;
   private int messageCount;
@@ -48,6 +50,7 @@ class KafkaSourceTest extends SourceTestBase {
     PortAllocator ports = new PortAllocator();
     address = "127.0.0.1:" + ports.allocatePort();
     securePort = ports.allocatePort();
+    controllerPort = ports.allocatePort();
     Files.writeString(
         directory.resolve("keystore.pem"),
         Files.readString(directory.resolve("broker.key"))
@@ -76,24 +79,27 @@ class KafkaSourceTest extends SourceTestBase {
         """
             .formatted(
                 address,
-                ports.allocatePort(),
+                controllerPort,
                 directory.resolve("kafka"),
                 securePort,
                 PlainLoginModule.class.getName()));
-    StorageTool.execute(
-        new String[] {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + configuration},
-        System.out);
-    broker =
-        JavaProcess.start(
-            directory.resolve("kafka.log"),
-            List.of(),
-            "kafka.Kafka",
-            List.of(configuration.toString()));
+    broker = startKafkaProcess(configuration);
     Map<String, Object> properties = Map.of("bootstrap.servers", address);
     try (Admin admin = Admin.create(properties)) {
       admin.createTopics(List.of(new NewTopic(TOPIC, 2, (short) 1))).all().get();
     }
     producer = createProducer();
+  }
+
+  private JavaProcess startKafkaProcess(Path configuration) throws Exception {
+    StorageTool.execute(
+        new String[] {"format", "--cluster-id=" + kafkaClusterId, "--config=" + configuration},
+        System.out);
+    return JavaProcess.start(
+        Path.of(configuration + ".log"),
+        List.of(),
+        "kafka.Kafka",
+        List.of(configuration.toString()));
   }
 
   @Override
@@ -180,6 +186,80 @@ class KafkaSourceTest extends SourceTestBase {
     waitUntil(() -> assertThat(getTransformer().getField("power_w")).isEqualTo(5_307));
     next.stop();
     assertThat(next.sink.getCounts()).isEqualTo(new SourceCounts(1, 1, 0, 0, 0));
+  }
+
+  /** Without an epoch, a later process skips the records that follow an unclean election. */
+  @Test
+  @Tag("slow")
+  void commitsEveryOffsetWithItsLeaderEpoch() throws Exception {
+    publishBacklog();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+      RunningSource first = new RunningSource(this::createSource);
+      waitUntil(() ->
+          assertThat(listOffsets(admin).values())
+              .extracting(OffsetAndMetadata::offset)
+              .containsExactlyInAnyOrder(KafkaSource.MIN_SKIPPED_RECORD_COUNT, 0L));
+      first.stop();
+      assertThat(listOffsets(admin).values()).allMatch(offset -> offset.leaderEpoch().isPresent());
+
+      TopicPartition partition = new TopicPartition(TOPIC, 0);
+      OffsetAndMetadata operatorOffset =
+          new OffsetAndMetadata(KafkaSource.MIN_SKIPPED_RECORD_COUNT);
+      admin.alterConsumerGroupOffsets("test", Map.of(partition, operatorOffset)).all().get();
+      RunningSource second = new RunningSource(this::createSource);
+      waitUntil(() ->
+          assertThat(listOffsets(admin).values()).noneMatch(offset -> offset.metadata().isEmpty()));
+      second.stop();
+      assertThat(listOffsets(admin).values()).allMatch(offset -> offset.leaderEpoch().isPresent());
+    }
+  }
+
+  private static Map<TopicPartition, OffsetAndMetadata> listOffsets(Admin admin) throws Exception {
+    return admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get();
+  }
+
+  /** Appends so many empty messages to partition 0 that a starting source skips them. */
+  private void publishBacklog() {
+    for (int index = 0; index < KafkaSource.MIN_SKIPPED_RECORD_COUNT; index++) {
+      var unused = Objects.requireNonNull(producer).send(new ProducerRecord<>(TOPIC, 0, "", "[]"));
+    }
+    Objects.requireNonNull(producer).flush();
+  }
+
+  @Test
+  @Tag("slow")
+  void startsWhileOnePartitionHasNoLeader() throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+      // This creates the topic of the offsets while only the first broker runs.
+      assertThat(listOffsets(admin)).isEmpty();
+    }
+    JavaProcess secondBroker =
+        startKafkaProcess(
+            Files.writeString(
+                directory.resolve("second.properties"),
+                """
+                process.roles=broker
+                node.id=2
+                listeners=PLAINTEXT://127.0.0.1:%d
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=1@127.0.0.1:%d
+                log.dirs=%s
+                log.cleaner.dedupe.buffer.size=2000000
+                """
+                    .formatted(
+                        new PortAllocator().allocatePort(),
+                        controllerPort,
+                        directory.resolve("second"))));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+      NewPartitions addition = NewPartitions.increaseTo(3, List.of(List.of(2)));
+      waitUntil(() -> admin.createPartitions(Map.of(TOPIC, addition)).all().get());
+    } finally {
+      secondBroker.kill();
+    }
+    publishReadings();
+    RunningSource source = startSource("broker", List.of(), Map.of());
+    waitForReadings();
+    source.stop();
   }
 
   @Override
