@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ final class StoredCopy {
   private final StandbyHistory history;
   private final AtomicFile manifest;
   private final List<SiteCopy> incomingCopies = new ArrayList<>();
+
+  /** The copy that each download reads, although another download may replace it meanwhile. */
+  private final List<SiteCopy> baseCopies = new ArrayList<>();
+
   private @Nullable SiteCopy copy;
   private List<CheckpointInfo> damagedCheckpoints = List.of();
 
@@ -88,7 +93,9 @@ final class StoredCopy {
     nextVerificationNs = loop.getNowNs();
     backoffEndNs = loop.getNowNs();
     store.addRetainer(id ->
-        hasFile(copy, id) || incomingCopies.stream().anyMatch(incoming -> hasFile(incoming, id)));
+        hasFile(copy, id)
+            || Stream.concat(incomingCopies.stream(), baseCopies.stream())
+                .anyMatch(retained -> hasFile(retained, id)));
   }
 
   private static boolean hasFile(@Nullable SiteCopy held, long fileId) {
@@ -227,6 +234,7 @@ final class StoredCopy {
     List<CheckpointInfo> missing =
         incoming.equals(former) ? damagedCheckpoints : incoming.checkpoints();
     incomingCopies.add(incoming);
+    Optional.ofNullable(former).ifPresent(baseCopies::add);
     return AdminClient.runInLanes(
             located.listReusedCheckpoints().iterator(),
             1,
@@ -272,6 +280,7 @@ final class StoredCopy {
         })
         .whenComplete((result, failure) -> {
           incomingCopies.remove(incoming);
+          Optional.ofNullable(former).ifPresent(baseCopies::remove);
           store.deleteUnusedFiles();
         });
   }

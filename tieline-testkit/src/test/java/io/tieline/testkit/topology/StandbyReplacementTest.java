@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.engine.history.HistoryAudit;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.store.SegmentName;
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -46,5 +50,40 @@ final class StandbyReplacementTest {
                 new HistoryAudit(cluster.createAdminClient("c"), hosted)
                     .findMissingSegments(List.of(hosted.getSites().getFirst()))))
         .isEmpty();
+  }
+
+  /** The second holder gets a copy from the first while its own deltas cross a slow link. */
+  @Test
+  void theBaseOfADeltaOutlastsACopyFromTheOtherHolder() {
+    fixture.world.runFor(10_000 * MS);
+    List<String> warnings = new ArrayList<>();
+    fixture.world.setLogSink(line -> {
+      if (line.contains("does not match its checksum")) {
+        warnings.add(line);
+      }
+    });
+    AtomicInteger deltaRequestCount = new AtomicInteger();
+    fixture.world.setFrameFilter((from, to, service, frame) -> {
+      if (from.getHost().equals("b-3")
+          && to.getHost().startsWith("a-")
+          && new String(frame, StandardCharsets.ISO_8859_1).contains("checkpoint.create-delta")) {
+        deltaRequestCount.incrementAndGet();
+      }
+      return frame;
+    });
+    fixture.world.runFor(5_000 * MS);
+    cluster.getNode("b-1").kill();
+    cluster.getNode("b-2").getLoop().pause();
+    cluster.waitUntil("b-3 requests a delta", 20_000 * MS, () -> deltaRequestCount.get() > 0);
+
+    cluster
+        .getNetwork()
+        .addRule(
+            SimulatedNetwork.selectPaths(List.of("a"), List.of("b-3")),
+            conditions -> PathConditions.withDelay(1_700 * MS));
+    cluster.getNode("b-2").getLoop().resume();
+    fixture.world.runFor(20_000 * MS);
+
+    assertThat(warnings).isEmpty();
   }
 }
