@@ -22,6 +22,8 @@ public interface TopologyChanges {
   /**
    * Returns the whole topology after the changes. It is called if they add, change or empty a view.
    *
+   * @param current may first list only one source of each view that no link names. If the result
+   *     changes such a view's parameters or sources, the call is repeated with every source
    * @throws IllegalArgumentException if the changes do not fit {@code current}
    */
   Graph applyTo(Graph current);

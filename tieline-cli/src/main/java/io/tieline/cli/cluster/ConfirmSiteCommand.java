@@ -32,7 +32,10 @@ final class ConfirmSiteCommand extends ClusterSubcommand {
     List<String> nodeNames =
         session.runOperation(admin -> SiteConfirmation.confirmSite(admin, site, nodes));
     printProgress("confirmed site " + siteName + " on the nodes " + nodeNames);
-    session.runOperation(admin -> SiteConfirmation.waitForOwners(admin, map, siteName));
+    // A site without a quorum is confirmed before its forced recovery, so this is no failure.
+    if (!session.runOperation(admin -> SiteConfirmation.waitForOwners(admin, map, siteName))) {
+      printProgress("site " + siteName + " does not serve yet; the status names the cause");
+    }
     return map;
   }
 }

@@ -35,6 +35,8 @@ final class RestoreCommand extends ClusterSubcommand {
 
   private List<MissingHistory> missingHistory = List.of();
 
+  private boolean serving;
+
   @Override
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
     Backup backup = BackupDirectory.openBackup(inputDirectory);
@@ -42,7 +44,12 @@ final class RestoreCommand extends ClusterSubcommand {
     long startUnixMs = System.currentTimeMillis();
     ClusterMap map =
         session.runOperation(admin -> new ClusterRestorer(admin, backup, nodes).restoreCluster());
-    session.runOperation(admin -> PartitionVerifier.waitUntilVerified(admin, map, map.getSites()));
+    serving =
+        session.runOperation(
+            admin -> PartitionVerifier.waitUntilVerified(admin, map, map.getSites()));
+    if (!serving) {
+      printProgress("the cluster does not serve yet; the status names the cause");
+    }
     SiteEpoch.Loss loss = map.getSites().getFirst().epoch().findInitialLoss();
     if (loss == null || loss.endUnixMs() < startUnixMs) {
       printProgress("an earlier command has restored this backup, so this one changed no data");
@@ -81,6 +88,6 @@ final class RestoreCommand extends ClusterSubcommand {
 
   @Override
   int getExitCode(ClusterStatus status) {
-    return missingHistory.isEmpty() ? 0 : 1;
+    return serving && missingHistory.isEmpty() ? 0 : 1;
   }
 }

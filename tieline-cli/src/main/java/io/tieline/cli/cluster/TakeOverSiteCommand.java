@@ -81,7 +81,7 @@ final class TakeOverSiteCommand extends SessionSubcommand {
             + formatResult(result)
             + (unverified ? "\nIt does not serve yet; 'cluster status' names the cause." : ""));
     // A standby's copy is the best that remains, whereas another backup may be complete.
-    return backup == null || result.missingHistory().isEmpty() ? 0 : 1;
+    return !unverified && (backup == null || result.missingHistory().isEmpty()) ? 0 : 1;
   }
 
   private List<Segment> findMissingSegments(

@@ -169,15 +169,44 @@ final class ApplyCommand implements Callable<Integer> {
     }
     confirmRemovals(plan.diff());
     ChangeStatus change = runRetryableStep(session, () -> editor.commitPlanOnce(plan));
+    boolean finished;
     try {
-      session.runOperation(admin -> editor.waitUntilFinished(plan, change));
+      finished = session.runOperation(admin -> editor.waitUntilFinished(plan, change));
     } catch (IOException exception) {
       throw new IOException(
-          "the change is committed, and the cluster will finish it when its sites can reach each other: "
+          "the outcome is unknown: the change is committed, and finishes when its sites can reach each other, unless a recovery loses it. Check it with --dry-run: "
               + exception.getMessage(),
           exception);
     }
-    return plan.diff().isPreliminary() ? planAndApply(session, editor, planner) : plan;
+    if (plan.diff().isPreliminary()) {
+      return planAndApply(session, editor, planner);
+    }
+    if (!finished) {
+      requireFileInForce(planner);
+    }
+    return plan;
+  }
+
+  /** Does not apply the file again, because that could undo another operator's later change. */
+  private void requireFileInForce(Planner planner) throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    while (true) {
+      try {
+        if (planner.createPlan().isEmpty()) {
+          return;
+        }
+        throw new IOException(
+            file
+                + " is not in force: a recovery has lost its change, or a later change has replaced it. Compare it with --dry-run, and apply it again");
+      } catch (AdminException exception) {
+        if (System.nanoTime() - deadlineNs >= 0) {
+          throw new IOException(
+              "the outcome is unknown; check it with --dry-run: " + exception.getMessage(),
+              exception);
+        }
+        Thread.sleep(MIN_RETRY_DELAY_MS);
+      }
+    }
   }
 
   private static <T> T runRetryableStep(AdminSession session, Supplier<CompletableFuture<T>> step)

@@ -2,7 +2,9 @@ package io.tieline.engine.partition;
 
 import io.tieline.engine.partition.replica.VersionedState;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.Role;
@@ -94,12 +96,29 @@ public final class VoterVersions {
 
   /**
    * Lets each partition that waits for a former version's code continue with the effects that its
-   * nodes' version gives the latest events.
+   * nodes' version gives the latest events. Fails unless a majority of each partition's replicas
+   * has accepted that.
    */
   public static CompletableFuture<?> acceptReplay(AdminClient admin, ClusterMap map) {
     return AdminClient.collectResults(
-        map.getSites().stream().flatMap(site -> site.nodes().stream()).toList(),
-        node -> admin.call(node.endpoint(), ACCEPT_METHOD, new WireWriter(0)));
+            map.getSites().stream().flatMap(site -> site.nodes().stream()).toList(),
+            node ->
+                admin.call(node.endpoint(), ACCEPT_METHOD, new WireWriter(0), reply -> node.name()))
+        .thenAccept(nodeNames -> {
+          List<Integer> partitionIds =
+              map.getSites().stream()
+                  .flatMap(site -> site.partitions().stream())
+                  .filter(partition ->
+                      2 * partition.replicas().stream().filter(nodeNames::contains).count()
+                          <= partition.replicas().size())
+                  .map(PartitionInfo::id)
+                  .toList();
+          if (!partitionIds.isEmpty()) {
+            throw new AdminException(
+                "only the nodes %s have accepted the replay, which is no majority of the partitions %s"
+                    .formatted(nodeNames, partitionIds));
+          }
+        });
   }
 
   private void handleAcceptance(ControlCallback reply) {

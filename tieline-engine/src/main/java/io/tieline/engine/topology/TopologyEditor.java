@@ -182,7 +182,8 @@ public final class TopologyEditor {
 
   /**
    * Reads, plans and applies a change, and returns the plan once it is finished. Starts again
-   * whenever another change comes first, or {@code planner} throws {@link AdminException}.
+   * whenever another change comes first or hides the outcome, or {@code planner} throws {@link
+   * AdminException}.
    */
   public CompletableFuture<TopologyPlan> applyChange(
       IntPredicate listsSources, Function<ClusterTopology, TopologyPlan> planner) {
@@ -202,10 +203,16 @@ public final class TopologyEditor {
                 .thenCompose(plan ->
                     commitPlanOnce(plan)
                         .thenCompose(change -> waitUntilFinished(plan, change))
-                        .thenApply(ignored -> plan)));
+                        .thenApply(finished -> {
+                          if (!finished) {
+                            throw new AdminException(
+                                "a later change has replaced change " + plan.version());
+                          }
+                          return plan;
+                        })));
   }
 
-  /** Applies {@code plan}, and waits until the change is finished. */
+  /** Applies {@code plan}, and returns the result of {@link #waitUntilFinished}. */
   public CompletableFuture<Boolean> applyPlan(TopologyPlan plan) {
     return commitPlan(plan).thenCompose(change -> waitUntilFinished(plan, change));
   }
@@ -284,7 +291,10 @@ public final class TopologyEditor {
         });
   }
 
-  /** Waits for a change that {@link #commitPlan} returned for {@code plan}. */
+  /**
+   * Waits for a change that {@link #commitPlan} returned for {@code plan}. The result is false if
+   * its outcome is unknown; see {@link PartitionClient#waitUntilFinished}.
+   */
   public CompletableFuture<Boolean> waitUntilFinished(TopologyPlan plan, ChangeStatus change) {
     return plan.isEmpty()
         ? CompletableFuture.completedFuture(true)

@@ -9,6 +9,7 @@ import static io.tieline.grid.topology.TopologyReader.SUBSTATION;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.TopologyChanges;
+import io.tieline.api.ViewDefinition;
 import io.tieline.csv.CsvTable;
 import io.tieline.csv.Ids;
 import io.tieline.grid.actors.GridTypes;
@@ -210,7 +211,36 @@ public final class MeterChanges implements TopologyChanges {
       }
     }
     checkIds(updated);
-    return GridGraph.build(new Topology(updated), sites, settings);
+    return keepUnnamedTransformers(
+        current, GridGraph.build(new Topology(updated), sites, settings));
+  }
+
+  /**
+   * Returns {@code target} with the present parameters of each transformer that the file neither
+   * names nor takes a meter from. {@code current} may list only one of its meters, and parameters
+   * that are built from that list would lack the report intervals of the others.
+   */
+  private Graph keepUnnamedTransformers(Graph current, Graph target) {
+    Map<ActorAddress, List<Long>> keptParameters = new HashMap<>();
+    for (ViewDefinition view : current.views()) {
+      if (view.sourceIds().stream().noneMatch(links::containsKey)) {
+        keptParameters.put(view.address(), view.parameters());
+      }
+    }
+    links.values().forEach(link -> keptParameters.remove(link.view()));
+    return new Graph(
+        target.views().stream()
+            .map(view ->
+                new ViewDefinition(
+                    view.address(),
+                    view.site(),
+                    view.placementPath(),
+                    keptParameters.getOrDefault(view.address(), view.parameters()),
+                    view.sourceType(),
+                    view.sourceIds(),
+                    view.inputs(),
+                    view.attributes()))
+            .toList());
   }
 
   private void checkIds(List<Transformer> transformers) {

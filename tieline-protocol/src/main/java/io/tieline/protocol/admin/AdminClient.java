@@ -276,8 +276,14 @@ public final class AdminClient {
   public CompletableFuture<NodeInfo> findOwner(ClusterMap map, PartitionInfo group) {
     return askReplicasForOwner(map, group)
         .exceptionallyCompose(failure -> {
-          // The group may have moved since the map was read.
-          List<NodeInfo> nodes = map.getHomeSite(group.id()).nodes();
+          // The group may have moved since the map was read. After a takeover, only the standby
+          // and the other sites know where.
+          SiteMap site = map.getHomeSite(group.id());
+          List<NodeInfo> nodes =
+              StandbyLayout.findStandbySite(map, site)
+                  .filter(standby -> loop.getRandom().nextInt(4) == 0)
+                  .orElse(site)
+                  .nodes();
           return getMap(nodes.get(loop.getRandom().nextInt(nodes.size())).endpoint())
               .exceptionally(unreachable -> map)
               .thenCompose(newer -> {

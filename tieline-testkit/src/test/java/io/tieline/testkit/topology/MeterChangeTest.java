@@ -11,6 +11,7 @@ import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.MeterChanges;
 import io.tieline.grid.topology.TopologyReader;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +79,32 @@ final class MeterChangeTest {
     assertThatThrownBy(() -> applyRows(fixture, "M0,T2,,,\nM0,,,,"))
         .hasMessageContaining("is repeated");
     checkDraftIsApplied(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"M0,T0,,,250,", "M0,T0,,b,,", "M0,T0,,,,400"})
+  void aFileKeepsTheReportIntervalsOfTheTransformersThatItDoesNotName(String row)
+      throws IOException {
+    TopologyFixture fixture = new TopologyFixture(5, Map.of(), true);
+    fixture.checksUpdates = false;
+    TopologyEditor editor = fixture.createEditor("a");
+    String header = "meter_id,transformer_id,substation_id,site,rating_kva,report_interval_s\n";
+    String intervalRows =
+        GridGraph.extractTopology(fixture.buildDraft()).transformers().stream()
+            .flatMap(transformer ->
+                transformer.meterIds().stream().map(id -> id + "," + transformer.id() + ",,,,900"))
+            .collect(Collectors.joining("\n"));
+    fixture.cluster.waitForResult(
+        editor.applyPlan(planFile(fixture, editor, header + intervalRows)));
+
+    TopologyPlan plan = planFile(fixture, editor, header + row);
+    fixture.cluster.waitForResult(editor.applyPlan(plan));
+
+    Graph graph = fixture.cluster.waitForResult(editor.readTopology()).toGraph();
+    assertThat(plan.base().toGraph().countSources()).isLessThan(graph.countSources());
+    assertThat(GridGraph.extractTopology(graph).transformers())
+        .allSatisfy(transformer ->
+            assertThat(transformer.reportIntervalsS()).containsOnlyKeys(transformer.meterIds()));
   }
 
   @Test
@@ -150,10 +178,13 @@ final class MeterChangeTest {
   private TopologyPlan planRows(TopologyFixture fixture, TopologyEditor editor, String rows)
       throws IOException {
     fixture.recordDraft();
-    Path file =
-        Files.writeString(
-            directory.resolve("changes.csv"),
-            "meter_id,transformer_id,substation_id,region_id,site\n" + rows);
+    return planFile(
+        fixture, editor, "meter_id,transformer_id,substation_id,region_id,site\n" + rows);
+  }
+
+  private TopologyPlan planFile(TopologyFixture fixture, TopologyEditor editor, String content)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("changes.csv"), content);
     return fixture.cluster.waitForResult(
         editor.planChangesOnce(MeterChanges.read(file, GridDraft.SITES, Map.of())));
   }

@@ -3,7 +3,9 @@ package io.tieline.testkit.upgrade;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static io.tieline.testkit.upgrade.SensorApplication.FAILING_VALUE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.engine.partition.VoterVersions;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.upgrade.SensorApplication.Defect;
@@ -17,6 +19,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Application versions that throw for a logged event or setting. */
 final class IncompatibleVersionTest extends UpgradeFixture {
+  @Test
+  void acceptReplayFailsIfAPartitionHasNotAnswered() {
+    cluster.listNodes("b").forEach(SimulatedNode::losePower);
+
+    assertThatThrownBy(() ->
+            cluster.waitForResult(
+                VoterVersions.acceptReplay(
+                    cluster.createAdminClient("a"), cluster.getNewestMap("b"))))
+        .hasMessageContaining("no majority of the partitions [" + getPartitionId() + "]");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 1_000})
   void rollbackRevertsASettingWithoutADefault(int eventCount) {

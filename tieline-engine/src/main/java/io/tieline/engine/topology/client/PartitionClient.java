@@ -104,8 +104,9 @@ public final class PartitionClient {
   }
 
   /**
-   * Waits until a committed change is in force. If it was abandoned, that is when its
-   * reconciliation ends.
+   * Waits until a committed change has ended, and returns whether the coordinator has finished this
+   * very change. False means that a later one has replaced its status. That is also what follows a
+   * recovery which lost the commit, so only the topology can then show the outcome.
    */
   public CompletableFuture<Boolean> waitUntilFinished(ChangeStatus change) {
     return waitForStatus(change.coordinatorId(), change.withPhase(Phase.FINISHED))
@@ -130,7 +131,7 @@ public final class PartitionClient {
                                 + progress.status().version()
                                 + ", or a recovery has lost it");
                       }
-                      return true;
+                      return false;
                     }));
   }
 

@@ -219,6 +219,9 @@ public final class TopologyPlanner {
     }
     Graph graph = current.toGraph();
     Graph target = changes.applyTo(graph);
+    if (!collectUnnamedLeaves(graph, namedViews).equals(collectUnnamedLeaves(target, namedViews))) {
+      return Optional.empty();
+    }
     GraphValidator.validateGraph(
         target, current.map().getSettings(), current.map().listSiteNames());
     ViewPlacer placer = new ViewPlacer(current, target);
@@ -239,6 +242,21 @@ public final class TopologyPlanner {
                 PartitionInfo.getSiteIndex(
                     Objects.requireNonNull(planner.oldPartitionIds.get(view))));
     return Optional.of(planner.planTarget(target, placer, former));
+  }
+
+  /**
+   * Returns the parameters and sources of the views that are listed with only one source. A change
+   * of those would rest on that one, so it must be planned from the whole topology.
+   */
+  private static Map<ActorAddress, List<List<?>>> collectUnnamedLeaves(
+      Graph graph, Set<ActorAddress> namedViews) {
+    Map<ActorAddress, List<List<?>>> leaves = new HashMap<>();
+    for (ViewDefinition view : graph.views()) {
+      if (!view.sourceIds().isEmpty() && !namedViews.contains(view.address())) {
+        leaves.put(view.address(), List.of(view.parameters(), view.sourceIds()));
+      }
+    }
+    return leaves;
   }
 
   /** {@code former} has the digests of the present graph if that lacks sources; otherwise null. */
