@@ -86,7 +86,7 @@ Five shared cores run about 1.3 seeds of all six workloads per second, so 20,000
 | `rolled-back-commands` 18001242 | A meter is stale with `owner_unreachable` for over 10 s | Not traced. A move preceded the rollback of a whole site, and two one-way cuts between the sites followed | Open |
 | `site-loss` 17000703 | The same wait after a takeover | One standby holder was down, and the other's copy of a segment was deleted after the site's destruction | Open in the oracle, whose 10 s do not exempt the [documented 20 s](../../docs/history.md) |
 | `rolled-back-commands` 18000112 | A view is degraded for a few milliseconds | After an edit, the owner has no proof while it defers publishing under a backlog, and the rebuild lets no feed retain its time | Open, no test |
-| `closed-loop` 18000660 | A rule stays inhibited | By the log, an inhibit that had reported its site unreachable committed just after the workload's `releaseAll` had seen none | Open in the workload |
+| `closed-loop` 18000660 | A rule stays inhibited | By the log, an inhibit that had reported its site unreachable committed just after the workload's `releaseAll` had seen none | Fixed by [the deadline](abandoned-action-runs-later.md) |
 | `ground-truth` 16000030 | `FROZEN_HOLD`: a shed on frozen spikes | A meter with a report interval turned unproven without a new reading. The hold took its weight for that of another meter's earlier unproven spike, and subtracted only one of them | Fixed by f1b5bea3; `ProvenValueTest` |
 | `ground-truth` 16000170 | `HIDDEN_READING` | After a wrap, counter and clock were reset onto an old stored key. Only a slightly lower sequence searched all segments; a far higher one now does too | Fixed; `RebootTest` |
 | `triggered-faults` 11001846 | `reading_count` is too low after two moves and a takeover | The second move had more meters, and so a shorter period of included readings. It left an empty range to the site in between, which counted as lost with that site. Backfill was then stored but not counted | Fixed by 83a2dd06; `MovedReadingsTest` |

@@ -94,6 +94,6 @@ record CommandGate(RuleContext context, RuleBook book) {
   }
 
   private boolean mayLackInhibits() {
-    return book.mayLackInhibits(context.owner().getGraph());
+    return book.losses.mayLackInhibits(context.owner().getGraph());
   }
 }

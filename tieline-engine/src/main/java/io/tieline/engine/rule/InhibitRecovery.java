@@ -1,5 +1,6 @@
 package io.tieline.engine.rule;
 
+import io.tieline.engine.rule.book.PossibleLosses;
 import io.tieline.engine.rule.book.RuleBook;
 import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.engine.rule.book.RulePolicy;
@@ -15,8 +16,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Ends {@link RuleBook#mayLackInhibits} at an owner, once another partition of every site has sent
- * its policy. A missing answer never counts as an empty policy, however long it is missing: an
+ * Ends {@link PossibleLosses#mayLackInhibits} at an owner, once another partition of every site has
+ * sent its policy. A missing answer never counts as an empty policy, however long it is missing: an
  * inhibit is promised for each site that has confirmed it, so any one site may have the only copy.
  */
 final class InhibitRecovery {
@@ -49,7 +50,7 @@ final class InhibitRecovery {
 
   /** A partition has rules or a policy before any rule in it can decide. */
   boolean isNeeded() {
-    return book.mayLackInhibits(context.owner().getGraph())
+    return book.losses.mayLackInhibits(context.owner().getGraph())
         && (book.rules.size() > 0 || !book.policy.isEmpty());
   }
 

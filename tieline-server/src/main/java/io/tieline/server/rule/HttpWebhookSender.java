@@ -288,6 +288,7 @@ public final class HttpWebhookSender implements WebhookSender {
   /** When it completes, the connection is back in the pool or closed. */
   private static Future<Result> sendRequest(
       HttpClientRequest request, String body, Decision command) {
+    InterimResponseFilter.addToConnection(request.connection());
     return request
         .exceptionHandler(failure -> {})
         .send(body)

@@ -88,6 +88,38 @@ class HttpWebhookSenderTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "100, 200, CONFIRMED",
+    "102, 200, CONFIRMED",
+    "102, 403, REJECTED",
+    "199, 200, CONFIRMED"
+  })
+  void waitsForTheFinalStatusAfterInterimOnes(int interimStatus, int status, Delivery expected)
+      throws Exception {
+    try (ServerSocket webhook = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      webhook.setSoTimeout(10_000);
+      CompletableFuture<Map.Entry<Delivery, String>> result = new CompletableFuture<>();
+      new HttpWebhookSender(Runnable::run)
+          .send(
+              createRule(webhook),
+              COMMAND,
+              (delivery, failure, delayMs) -> result.complete(Map.entry(delivery, failure)));
+      try (Socket socket = webhook.accept()) {
+        socket.setSoTimeout(10_000);
+        assertThat(socket.getInputStream().read()).isEqualTo('P');
+        String responses =
+            ("HTTP/1.1 " + interimStatus + " Interim\r\n\r\n").repeat(2)
+                + "HTTP/1.1 "
+                + status
+                + " Final\r\nContent-Length: 0\r\n\r\n";
+        socket.getOutputStream().write(responses.getBytes(UTF_8));
+        assertThat(result.get(10, TimeUnit.SECONDS))
+            .isEqualTo(Map.entry(expected, status == 200 ? "" : "status " + status));
+      }
+    }
+  }
+
   @Test
   void omitsAnEchoedRequestFromTheFailure() throws Exception {
     try (ServerSocket webhook = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {

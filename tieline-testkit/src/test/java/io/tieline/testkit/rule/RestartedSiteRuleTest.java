@@ -118,6 +118,36 @@ class RestartedSiteRuleTest {
     assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE, Action.SHED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"transformer/*", "transformer/T0"})
+  void aStateThatOldDisksLackIsUnknownWhenItReturns(String view) {
+    RuleFixture fixture = new RuleFixture();
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 10, 200, "");
+    fixture.runFor(20_000);
+    var images = fixture.captureImages("a");
+    fixture.applyPowerRule(view, 0);
+    fixture.runFor(1_000);
+    assertThat(fixture.listCommands()).containsExactly("SHED T0");
+    gateway.powerW = 90;
+    fixture.rollBackSite("a", images);
+    fixture.runFor(10_000);
+    fixture.applyPowerRule(view, 0);
+    assertThat(fixture.listStates().getFirst().command().state()).isEqualTo(Action.NONE);
+
+    fixture.cluster.waitForResult(fixture.createOperations("a").confirmRules(ALL_RULES));
+    fixture.name = "later";
+    fixture.applyPowerRule("transformer/T1", 0);
+    assertThat(fixture.getStatus().command().state()).isEqualTo(Action.RESTORE);
+  }
+
+  @Test
+  void theFirstRuleOfARestartedClusterIsRestored() {
+    RuleFixture fixture = new RuleFixture(new GridApplication(), List.of("a"));
+    fixture.rollBackSite("a", fixture.captureImages("a"));
+    fixture.applyPowerRule("transformer/T0", 0);
+    assertThat(fixture.getStatus().command().state()).isEqualTo(Action.RESTORE);
+  }
+
   @Test
   void aRollingRestartLeavesTheStateKnown() {
     RuleFixture fixture = new RuleFixture(new GridApplication(), List.of("a"));

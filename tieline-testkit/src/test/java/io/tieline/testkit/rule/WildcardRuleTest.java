@@ -140,15 +140,18 @@ class WildcardRuleTest {
     fixture.applyRule(WILDCARD, "load_percent", 120, 80, 0);
     gateway.periodMs = 10;
     fixture.runFor(1_000);
-    for (int delayMs = 800; delayMs >= 0; delayMs -= 25) {
+    // The delay converges on the time between the removal's check and its freeze.
+    int delayMs = 800;
+    for (int attempt = 0; attempt < 200; attempt++) {
       fixture.transformerCount = 3;
       CompletableFuture<Boolean> removal = fixture.startTopologyChange();
       fixture.runFor(delayMs);
       gateway.powerW = 200;
       boolean removed = cluster.waitForResult(removal.exceptionally(failure -> false));
       fixture.runFor(200);
-      if (fixture.listCommands().contains("SHED T3")) {
-        assertThat(removed).as("whether the shed at %d ms followed the check", delayMs).isTrue();
+      boolean shed = fixture.listCommands().contains("SHED T3");
+      assertThat(removed || shed).as("whether only a shed refused the removal").isTrue();
+      if (removed && shed) {
         assertThat(fixture.listRules().removedRules()).hasSize(1);
         cluster.waitForResult(
             fixture
@@ -161,10 +164,13 @@ class WildcardRuleTest {
         assertThat(fixture.listRules().removedRules()).isEmpty();
         return;
       }
+      delayMs = Math.max(0, delayMs + (removed ? -25 : 15));
       gateway.powerW = 50;
+      fixture.runFor(500);
       fixture.transformerCount = 4;
       changeTopology();
       fixture.runFor(500);
+      fixture.commands.clear();
     }
     throw new AssertionError("no shed fell into the removal");
   }

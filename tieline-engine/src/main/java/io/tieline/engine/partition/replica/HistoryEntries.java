@@ -81,7 +81,7 @@ public final class HistoryEntries {
 
   public void applyDiscontinuity(long index, Discontinuity discontinuity, RuleBook rules) {
     graph.startHistory(index, discontinuity.historyId(), createJump(discontinuity, 0, 0));
-    rules.applyRestart(index);
+    rules.losses.applyRestart(index);
   }
 
   /** {@code format2TopologyVersion} is 0 unless the entry is of disk format 2. */

@@ -42,6 +42,11 @@ public final class VersionHistory {
     return lossWallClockMs;
   }
 
+  /** Returns whether a loss is reported, or a forced recovery or a takeover may have happened. */
+  public boolean hasLostEntries() {
+    return lossWallClockMs != 0 || listedSinceVersion != 0;
+  }
+
   /** Returns the version that a deferred jump must exceed; 0 if no jump is deferred. */
   public long getDeferredVersion() {
     return deferredVersion;

@@ -21,7 +21,7 @@ public record OperatorAction(
    */
   void applyCommand(WireReader input, RulePolicy policy, ActorGraph graph, Runnable application) {
     WireReader command = input.createDuplicate();
-    if (command.readEnum(RuleEntries.Command.values()) == RuleEntries.Command.POLICY
+    if (command.readEnum(RuleEntries.Command.values()) == RuleEntries.Command.MERGE_POLICY
         && policy.containsInhibitsOf(RulePolicy.read(command))) {
       return;
     }

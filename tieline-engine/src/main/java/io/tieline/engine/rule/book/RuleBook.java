@@ -6,7 +6,6 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.rule.book.Decision.Cause;
 import io.tieline.engine.rule.book.Decision.Justification;
 import io.tieline.engine.rule.book.Decision.Outcome;
-import io.tieline.protocol.link.HeldVersion;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -38,6 +37,7 @@ public final class RuleBook {
   public final Map<RuleKey, RuleArrival> arrivals = new TreeMap<>();
   public final AuditLog audit = new AuditLog();
   public final StagedEdit staged = new StagedEdit();
+  public final PossibleLosses losses = new PossibleLosses(this);
   public RulePolicy policy = RulePolicy.EMPTY;
 
   /**
@@ -46,14 +46,8 @@ public final class RuleBook {
    */
   public boolean format5;
 
-  /** The version history in which the inhibits were last known to be complete. */
-  private long confirmedHistoryId;
-
   /** That of the partitions of {@link #arrivals}, which is merged at their activation. */
   private RulePolicy arrivingPolicy = RulePolicy.EMPTY;
-
-  /** Whether {@link #mayLackInhibits} was true for one of those partitions. */
-  private boolean arrivalsMayLackInhibits;
 
   /** The states that have changed since {@link #takeChangedKeys}; null if any may have. */
   private @Nullable List<RuleKey> changedKeys;
@@ -121,8 +115,17 @@ public final class RuleBook {
       case EDIT -> editor.applyEdit(RuleEdit.read(input), removedActors, movingActors);
       case DECISION -> applyOperatorDecision(index, DecisionProposal.read(input), graph);
       case POLICY -> editor.applyPolicy(RulePolicy.read(input), removedActors, movingActors);
-      case STAGE_EDIT -> editor.stageEdit(RuleEdit.read(input), removedActors, movingActors);
-      case CONFIRMATION -> applyConfirmation(index, input.readBoolean(), graph);
+      case MERGE_POLICY -> {
+        RulePolicy added = RulePolicy.read(input);
+        // A file that the partition has not staged was applied in a history that it has lost.
+        losses.startFormat5(graph, added.revision > policy.revision);
+        editor.applyPolicy(added, removedActors, movingActors);
+      }
+      case STAGE_EDIT -> {
+        losses.startFormat5(graph, false);
+        editor.stageEdit(RuleEdit.read(input), removedActors, movingActors);
+      }
+      case CONFIRMATION -> losses.applyConfirmation(index, input.readBoolean(), graph);
       case ACTION_EVENT -> OperatorAction.read(input).logEvent(graph);
       case ACTION ->
           OperatorAction.read(input)
@@ -147,49 +150,6 @@ public final class RuleBook {
             name,
             request,
             state -> !state.isSuspended(clusterId) && !state.isRequestBlocked(request, policy));
-      }
-    }
-  }
-
-  /**
-   * Returns whether committed entries, and so an inhibit, may have been lost since the inhibits
-   * were last confirmed. Each such loss starts a lineage of version histories.
-   */
-  public boolean mayLackInhibits(ActorGraph graph) {
-    return !HeldVersion.sharesLineage(confirmedHistoryId, graph.getHistory().getId());
-  }
-
-  private void applyConfirmation(long index, boolean byOperator, ActorGraph graph) {
-    markAllChanged();
-    confirmedHistoryId = graph.getHistory().getId();
-    // A moving state has been exported, and keeps the flag in its new partition.
-    for (RuleState state : byOperator ? List.copyOf(getRules()) : List.<RuleState>of()) {
-      if (state.shedUnknown && !state.moving) {
-        state.shedUnknown = false;
-        state.lastAction = Action.RESTORE;
-        state.cancelRequest(index);
-        completeRestore(state);
-      }
-      if (state.mayLackCommands && !state.moving) {
-        state.mayLackCommands = false;
-        state.startRevision(index);
-      }
-    }
-  }
-
-  /**
-   * Call this when a majority of the voters has restarted. Their disks may be old copies, which
-   * lack the last commands, and nothing shows whether they are.
-   */
-  public void applyRestart(long index) {
-    markAllChanged();
-    for (RuleState state : format5 ? getRules() : List.<RuleState>of()) {
-      if (state.getCommandRule().armed()) {
-        state.mayLackCommands = true;
-        if (state.requestedRestore != null) {
-          // It may have been sent, or cancelled by an inhibit.
-          state.cancelRequest(index);
-        }
       }
     }
   }
@@ -259,7 +219,7 @@ public final class RuleBook {
           state.shedTimeMs = graph.getTimeMs();
         }
       }
-      case UPGRADE -> format5 = true;
+      case UPGRADE -> losses.startFormat5(graph, false);
       case AWAITING_RESTORE -> {
         RuleState state = readUnchangedState(input);
         if (state != null) {
@@ -448,7 +408,7 @@ public final class RuleBook {
   }
 
   /** Discards what {@code state} keeps of its shed, if its last decision is a final restore. */
-  private void completeRestore(RuleState state) {
+  void completeRestore(RuleState state) {
     if (state.lastAction == Action.RESTORE && state.pendingSequence == 0) {
       state.forgetShed();
       state.formerRule = null;
@@ -514,8 +474,8 @@ public final class RuleBook {
 
   /**
    * Returns the encoded state of each frozen rule of {@code actors}, in a stable order, and then
-   * the policy. That starts with {@link #mayLackInhibits} and an empty string, where a state has a
-   * sequence and its rule's name.
+   * the policy. That starts with {@link PossibleLosses#mayLackInhibits} and an empty string, where
+   * a state has a sequence and its rule's name.
    */
   public List<byte[]> exportRules(Set<ActorAddress> actors, ActorGraph graph) {
     List<byte[]> exports = new ArrayList<>();
@@ -531,7 +491,7 @@ public final class RuleBook {
       }
     }
     if (!exports.isEmpty() && !policy.isEmpty()) {
-      WireWriter header = new WireWriter().writeVarLong(mayLackInhibits(graph) ? 1 : 0);
+      WireWriter header = new WireWriter().writeVarLong(losses.mayLackInhibits(graph) ? 1 : 0);
       exports.add(policy.write(header.writeString("")).toByteArray());
     }
     return exports;
@@ -542,7 +502,7 @@ public final class RuleBook {
     List<RuleArrival> imports = new ArrayList<>();
     long lastSequence = 0;
     RulePolicy mergedPolicy = arrivingPolicy;
-    boolean mayLackInhibits = arrivalsMayLackInhibits;
+    boolean mayLackInhibits = losses.arrivalsMayLackInhibits;
     while (input.hasRemaining()) {
       long header = input.readVarLong();
       if (input.createDuplicate().readString().isEmpty()) {
@@ -559,7 +519,7 @@ public final class RuleBook {
       }
     }
     arrivingPolicy = mergedPolicy;
-    arrivalsMayLackInhibits = mayLackInhibits;
+    losses.arrivalsMayLackInhibits = mayLackInhibits;
     audit.raiseLastSequence(lastSequence);
     imports.forEach(arrival -> arrivals.putIfAbsent(arrival.state().getKey(), arrival));
   }
@@ -601,8 +561,7 @@ public final class RuleBook {
     arrivals.clear();
     new RuleEditor(this, index, graph, true).adaptRules(arrivingPolicy, Set.of(), Set.of());
     arrivingPolicy = RulePolicy.EMPTY;
-    confirmedHistoryId = arrivalsMayLackInhibits ? ~graph.getHistory().getId() : confirmedHistoryId;
-    arrivalsMayLackInhibits = false;
+    losses.completeMoves(graph);
   }
 
   public Collection<RuleState> getRules() {
@@ -654,10 +613,7 @@ public final class RuleBook {
         });
     audit.writeSnapshot(output);
     output.writeList(arrivals.values(), (writer, arrival) -> arrival.write(writer, 0));
-    output
-        .writeBoolean(format5)
-        .writeLong(confirmedHistoryId)
-        .writeBoolean(arrivalsMayLackInhibits);
+    losses.writeSnapshot(output.writeBoolean(format5));
     staged.writeSnapshot(output);
   }
 
@@ -686,8 +642,7 @@ public final class RuleBook {
           .forEach(arrival -> arrivals.put(arrival.state().getKey(), arrival));
     }
     format5 = formatVersion >= 5 && input.readBoolean();
-    confirmedHistoryId = formatVersion >= 5 ? input.readLong() : 0;
-    arrivalsMayLackInhibits = formatVersion >= 5 && input.readBoolean();
+    losses.restoreSnapshot(input, formatVersion);
     staged.restoreSnapshot(input, formatVersion);
   }
 }

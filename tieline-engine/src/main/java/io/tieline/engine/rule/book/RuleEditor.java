@@ -476,7 +476,9 @@ public final class RuleEditor {
     }
     boolean unrestored = keepsSheds && state != null && state.isUnrestored();
     if (state == null || (state.rule.armed() != rule.armed() && !unrestored)) {
-      return new RuleState(rule, index, clusterId);
+      RuleState added = new RuleState(rule, index, clusterId);
+      added.mayLackCommands = rule.armed() && book.losses.mayLackStates(graph);
+      return added;
     }
     if (!state.rule.field().equals(rule.field()) || state.rule.shedsAbove() != rule.shedsAbove()) {
       state.baselineLost |= state.baseline != null;

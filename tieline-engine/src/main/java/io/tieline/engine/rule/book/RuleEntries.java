@@ -10,7 +10,7 @@ public final class RuleEntries {
   enum Command {
     EDIT,
     DECISION,
-    /** Merges a {@link RulePolicy}. */
+    /** Format 4's {@link #MERGE_POLICY}. */
     POLICY,
     /** Format 4's {@link #REQUEST_RESTORES}, with only a name and a justification. */
     RESTORE_VIEWS,
@@ -23,9 +23,12 @@ public final class RuleEntries {
     /** Validates a {@link RuleEdit}, and makes it the {@link StagedEdit}. */
     STAGE_EDIT,
     /**
-     * Ends {@link RuleBook#mayLackInhibits}; an operator's also {@link RuleState#mayLackCommands}.
+     * Ends {@link PossibleLosses#mayLackInhibits}; an operator's also {@link
+     * RuleState#mayLackCommands}.
      */
-    CONFIRMATION
+    CONFIRMATION,
+    /** Merges a {@link RulePolicy}. */
+    MERGE_POLICY
   }
 
   /** What an owner records in an {@link EntryType#RULE_EVENT}. Ordinals are stored. */
@@ -51,7 +54,7 @@ public final class RuleEntries {
   }
 
   public static byte[] encodePolicy(RulePolicy policy) {
-    return policy.write(startCommand(Command.POLICY)).toByteArray();
+    return policy.write(startCommand(Command.MERGE_POLICY)).toByteArray();
   }
 
   /** {@code clusterId} is that of the running cluster. */

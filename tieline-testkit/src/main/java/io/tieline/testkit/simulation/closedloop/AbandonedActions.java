@@ -46,7 +46,6 @@ final class AbandonedActions {
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final RuleOperator operator;
-  private final String site;
   private final AdminClient admin;
 
   /** By reason. */
@@ -60,7 +59,7 @@ final class AbandonedActions {
     this.operator = operator;
     world = cluster.getWorld();
     random = world.getRandom().split();
-    site = cluster.listSites().get(random.nextInt(cluster.listSites().size()));
+    String site = cluster.listSites().get(random.nextInt(cluster.listSites().size()));
     admin = cluster.createAdminClient(site, 2_000 * NS_PER_MS);
     scheduleAction();
   }
@@ -87,8 +86,7 @@ final class AbandonedActions {
             operator.getRuleName(), operator.getView(), OPERATOR, "action " + attempts.size());
     attempts.put(request.reason(), attempt);
     RuleOperations client =
-        new RuleOperations(
-            admin, cluster.getNewestMap(site), new ActionCaller(timeoutNs, () -> false));
+        new RuleOperations(admin, cluster.getMergedMap(), new ActionCaller(timeoutNs, () -> false));
     SimulatedLoop process = (SimulatedLoop) admin.getLoop();
     CompletableFuture<Boolean> resumed = new CompletableFuture<>();
     long pauseStartNs = random.nextLong(random.nextBoolean() ? NS_PER_MS : 300 * NS_PER_MS);
@@ -111,7 +109,7 @@ final class AbandonedActions {
             .thenCompose(ignored -> admin.waitForDuration(1_000 * NS_PER_MS))
             .thenCompose(ignored ->
                 inhibits && attempt.listed
-                    ? new RuleOperations(admin, cluster.getNewestMap(site)).releaseRules(request)
+                    ? new RuleOperations(admin, cluster.getMergedMap()).releaseRules(request)
                     : CompletableFuture.completedFuture(List.<String>of()))
             .whenComplete((sites, failure) -> scheduleAction())
             .exceptionally(failure -> List.of());

@@ -133,8 +133,7 @@ final class Inhibitor {
 
   /** Replicas may have been replaced since {@link #clients} got their maps. */
   RuleOperations createClient() {
-    return new RuleOperations(
-        clients.getFirst().admin(), cluster.getNewestMap(cluster.listSites().getFirst()));
+    return new RuleOperations(clients.getFirst().admin(), cluster.getMergedMap());
   }
 
   /**

@@ -24,7 +24,6 @@ final class RefusedFiles {
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
   private final RandomGenerator random;
-  private final String site;
   private final AdminClient admin;
   private boolean stopped;
   private CompletableFuture<?> running = CompletableFuture.completedFuture(true);
@@ -33,7 +32,7 @@ final class RefusedFiles {
     this.cluster = cluster;
     world = cluster.getWorld();
     random = world.getRandom().split();
-    site = cluster.listSites().get(random.nextInt(cluster.listSites().size()));
+    String site = cluster.listSites().get(random.nextInt(cluster.listSites().size()));
     admin = cluster.createAdminClient(site, 5 * SECOND_NS);
     scheduleFile();
   }
@@ -59,7 +58,7 @@ final class RefusedFiles {
     }
     String id = random.nextBoolean() ? "*" : "T" + random.nextInt(SwitchedGrid.TRANSFORMER_COUNT);
     running =
-        new RuleAdministration(admin, cluster.getNewestMap(site))
+        new RuleAdministration(admin, cluster.getMergedMap())
             .replaceRules(
                 List.of(
                     createRule("valid", "transformer/" + id, "power_w"),

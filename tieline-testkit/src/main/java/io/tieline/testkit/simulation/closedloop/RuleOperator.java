@@ -83,7 +83,7 @@ final class RuleOperator {
 
   /** Each command of an operator starts with a current map. */
   private ClusterMap getMap() {
-    return cluster.getNewestMap(cluster.listSites().getFirst());
+    return cluster.getMergedMap();
   }
 
   /** Each call also changes the rule's expiry slightly. */

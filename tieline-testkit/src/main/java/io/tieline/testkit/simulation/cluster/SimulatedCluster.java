@@ -121,6 +121,15 @@ public final class SimulatedCluster {
         .orElseThrow();
   }
 
+  /** Unlike {@link #getNewestMap}, has the newest version of every site. */
+  public ClusterMap getMergedMap() {
+    ClusterMap map = getNewestMap(listSites().getFirst());
+    for (String site : listSites()) {
+      map = map.withSite(Objects.requireNonNull(getNewestMap(site).findSite(site)));
+    }
+    return map;
+  }
+
   /** Starts a client in {@code site} that reads only through that site's nodes. */
   public SimulatedClient addClient(String site) {
     return addClient(site, false);

@@ -1,0 +1,107 @@
+package io.tieline.engine.rule.book;
+
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.protocol.link.HeldVersion;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+
+/**
+ * What a {@link RuleBook} may lack because committed entries may have been lost. Each such loss
+ * starts a lineage of version histories, so a confirmation holds for the lineage that it is in.
+ */
+public final class PossibleLosses {
+  private final RuleBook book;
+
+  /** The version history in which the inhibits were last known to be complete. */
+  private long confirmedHistoryId;
+
+  /** That in which the states were. */
+  private long attestedHistoryId;
+
+  /** Whether {@link #mayLackInhibits} was true for a partition of {@link RuleBook#arrivals}. */
+  boolean arrivalsMayLackInhibits;
+
+  PossibleLosses(RuleBook book) {
+    this.book = book;
+  }
+
+  public boolean mayLackInhibits(ActorGraph graph) {
+    return !HeldVersion.sharesLineage(confirmedHistoryId, graph.getHistory().getId());
+  }
+
+  /**
+   * Returns whether a lost history can have had commands of a state that the book lacks. Only an
+   * operator can exclude that.
+   */
+  boolean mayLackStates(ActorGraph graph) {
+    return book.format5
+        && !HeldVersion.sharesLineage(attestedHistoryId, graph.getHistory().getId());
+  }
+
+  /** Restarts before the first rule of this format count only with evidence of a loss. */
+  void startFormat5(ActorGraph graph, boolean revealsLoss) {
+    if (!book.format5 && !revealsLoss && !graph.getHistory().hasLostEntries()) {
+      attestedHistoryId = graph.getHistory().getId();
+    }
+    book.format5 = true;
+  }
+
+  /**
+   * Call this when a majority of the voters has restarted. Their disks may be old copies, which
+   * lack the last commands, and nothing shows whether they are.
+   */
+  public void applyRestart(long index) {
+    book.markAllChanged();
+    for (RuleState state : book.format5 ? book.getRules() : List.<RuleState>of()) {
+      if (state.getCommandRule().armed()) {
+        state.mayLackCommands = true;
+        if (state.requestedRestore != null) {
+          // It may have been sent, or cancelled by an inhibit.
+          state.cancelRequest(index);
+        }
+      }
+    }
+  }
+
+  /** A moving state has been exported, and stays unknown in its new partition. */
+  void applyConfirmation(long index, boolean byOperator, ActorGraph graph) {
+    book.markAllChanged();
+    confirmedHistoryId = graph.getHistory().getId();
+    if (!byOperator) {
+      return;
+    }
+    attestedHistoryId = confirmedHistoryId;
+    for (RuleState state : List.copyOf(book.getRules())) {
+      if (state.shedUnknown && !state.moving) {
+        state.shedUnknown = false;
+        state.lastAction = Action.RESTORE;
+        state.cancelRequest(index);
+        book.completeRestore(state);
+      }
+      if (state.mayLackCommands && !state.moving) {
+        state.mayLackCommands = false;
+        state.startRevision(index);
+      }
+    }
+  }
+
+  /** A new partition has lost nothing itself, so arriving rules bring their wait along. */
+  void completeMoves(ActorGraph graph) {
+    confirmedHistoryId = arrivalsMayLackInhibits ? ~graph.getHistory().getId() : confirmedHistoryId;
+    arrivalsMayLackInhibits = false;
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output
+        .writeLong(confirmedHistoryId)
+        .writeBoolean(arrivalsMayLackInhibits)
+        .writeLong(attestedHistoryId);
+  }
+
+  void restoreSnapshot(WireReader input, int formatVersion) {
+    confirmedHistoryId = formatVersion >= 5 ? input.readLong() : 0;
+    arrivalsMayLackInhibits = formatVersion >= 5 && input.readBoolean();
+    attestedHistoryId = formatVersion >= 5 ? input.readLong() : 0;
+  }
+}
