@@ -103,7 +103,7 @@ final class HoldTracker {
           nowMs - Math.clamp(view.freshness.ageMs(), 0, (long) settings.staleAfterMs()));
       confirmedNs = NEVER;
     }
-    if (hold != null && hold.exceedsPauseLimit(nowMs)) {
+    if (hold != null && !hold.limitPauses(nowMs)) {
       hold = null;
     }
   }

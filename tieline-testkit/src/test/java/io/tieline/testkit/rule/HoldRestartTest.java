@@ -80,8 +80,8 @@ final class HoldRestartTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"transformer/T3", "region/R1"})
-  void aNeededSpikeBeforeAChangeOfOwnerRestartsAHold(String failingView) {
+  @CsvSource({"transformer/T3, 3000", "region/R1, 3000", "transformer/T3, 300", "region/R1, 300"})
+  void aNeededSpikeBeforeAChangeOfOwnerRestartsAHold(String failingView, long failoverDelayMs) {
     RuleFixture.Gateway others = fixture.startGateway(1, 39, 10, "");
     RuleFixture.Gateway spike = fixture.startGateway(39, 40, 10, "");
     fixture.applyPowerRule(RuleFixture.REGION, 15_000);
@@ -92,9 +92,27 @@ final class HoldRestartTest {
     others.powerW = 10;
     fixture.runFor(400);
     others.powerW = 30;
-    fixture.runFor(3_000);
+    fixture.runFor(failoverDelayMs);
     fixture.findOwner(failingView).kill();
-    assertThat(fixture.waitForCommand()).isBetween(12_000L, 16_000L);
+    assertThat(failoverDelayMs + fixture.waitForCommand()).isBetween(15_000L, 19_000L);
+  }
+
+  /** The copy shows the same margins as for a spike, but here the frozen value was needed. */
+  @Test
+  void aLoadThatFreezesJustBeforeAChangeOfOwnerRestartsAHold() {
+    RuleFixture.Gateway others = fixture.startGateway(1, 39, 10, "");
+    RuleFixture.Gateway steady = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(RuleFixture.REGION, 15_000);
+    steady.powerW = 5_000;
+    fixture.runFor(6_000);
+    others.stopAfterReading(10);
+    steady.stopAfterReading(5_000);
+    fixture.runFor(30);
+    others.stopAfterReading(200);
+    others.running = true;
+    fixture.runFor(70);
+    fixture.findOwner("transformer/T3").kill();
+    assertThat(100 + fixture.waitForCommand()).isBetween(15_000L, 19_000L);
   }
 
   /** Returns the time from the spike to the command. */

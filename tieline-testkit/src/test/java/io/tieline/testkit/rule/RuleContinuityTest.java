@@ -86,9 +86,10 @@ class RuleContinuityTest {
     assertThat(fixture.waitForCommand()).isBetween(7_500L, 11_500L);
   }
 
+  /** Two spells exceed 2 s, so only the 3 s before the last one count. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void staleSpellsResetAHoldOnceTheyTotalTwoSeconds(int spellCount) {
+  void aHoldSpansAtMostTwoSecondsOfStaleSpells(int spellCount) {
     Gateway gateway = fixture.startGateway(0, 30, 10, "");
     fixture.startGateway(30, 40, 10, "");
     fixture.applyPowerRule(REGION, 10_000);
@@ -99,8 +100,7 @@ class RuleContinuityTest {
       fixture.runFor(1_100);
       fixture.cluster.getNetwork().heal();
     }
-    long remainingMs = spellCount == 1 ? 7_000 : 10_000;
-    assertThat(fixture.waitForCommand()).isBetween(remainingMs, remainingMs + 2_000);
+    assertThat(fixture.waitForCommand()).isBetween(7_000L, 9_000L);
   }
 
   @ParameterizedTest

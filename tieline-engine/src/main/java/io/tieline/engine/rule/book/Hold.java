@@ -28,6 +28,9 @@ public final class Hold {
   /** Set in the stored action if the old weights follow the samples. Format version 2 has none. */
   private static final int HAS_OLD_WEIGHTS = 8;
 
+  /** Set in the stored action if each pause is listed. Format version 4 has only their total. */
+  private static final int HAS_PAUSES = 16;
+
   /** The lowest margins of the versions between two times. */
   static final class Sample {
     final long startMs;
@@ -112,10 +115,11 @@ public final class Hold {
 
   private boolean paused;
 
-  /** The total length of the pauses that have ended, and the end of the last one. */
-  private long pausedMs;
+  private final HoldPauses pauses = new HoldPauses();
 
+  /** The end of the last pause. */
   private long resumedMs;
+
   private long lastOldWeight;
 
   public Hold(Action action, long startMs) {
@@ -131,7 +135,7 @@ public final class Hold {
 
   /** Returns the proven duration, without pauses. */
   public long getElapsedMs() {
-    return Math.max(0, provenMs - startMs - pausedMs);
+    return Math.max(0, provenMs - startMs - pauses.sumDurationsAfter(startMs));
   }
 
   public long getFirstWeightMargin() {
@@ -154,8 +158,17 @@ public final class Hold {
     }
   }
 
-  public boolean exceedsPauseLimit(long nowMs) {
-    return paused && pausedMs + nowMs - provenMs > MAX_PAUSED_MS;
+  /**
+   * Moves the start past the oldest pauses, until the others total at most {@link #MAX_PAUSED_MS}.
+   * Returns false if the present pause alone is longer.
+   */
+  public boolean limitPauses(long nowMs) {
+    long remainingMs = MAX_PAUSED_MS - (paused ? nowMs - provenMs : 0);
+    long earliestMs = pauses.findEarliestStart(remainingMs);
+    if (earliestMs > startMs) {
+      restartAt(earliestMs);
+    }
+    return remainingMs >= 0;
   }
 
   /**
@@ -166,7 +179,7 @@ public final class Hold {
     Sample last = paused ? null : samples.peekLast();
     if (paused) {
       paused = false;
-      pausedMs += Math.max(0, nowMs - provenMs);
+      pauses.addPause(nowMs, nowMs - provenMs);
       resumedMs = nowMs;
       recordProof(nowMs);
     }
@@ -210,9 +223,7 @@ public final class Hold {
   public void restartAt(long timeMs) {
     startMs = Math.max(startMs, timeMs);
     recordProof(startMs);
-    if (startMs >= resumedMs) {
-      pausedMs = 0;
-    }
+    pauses.discardPausesUntil(startMs);
     discardSamplesBefore(startMs);
   }
 
@@ -359,7 +370,7 @@ public final class Hold {
     long candidateMs = startMs;
     for (Sample sample : samples) {
       long endMs =
-          Math.max(sample.startMs, candidateMs + holdMs + (candidateMs < resumedMs ? pausedMs : 0));
+          Math.max(sample.startMs, candidateMs + holdMs + pauses.sumDurationsAfter(candidateMs));
       if (endMs <= provenMs && isConfirmedBetween(scan, candidateMs, endMs)) {
         return true;
       }
@@ -414,14 +425,15 @@ public final class Hold {
     output.writeVarLong(
         action.ordinal()
             | HAS_OLD_WEIGHTS
+            | HAS_PAUSES
             | (subtractedSources == null ? 0 : HAS_SUBTRACTED_SOURCES));
     if (subtractedSources != null) {
       subtractedSources.write(output, baseMs);
     }
     output.writeSignedVarLong(baseMs - startMs);
     output.writeSignedVarLong(baseMs - provenMs).writeSignedVarLong(baseMs - resumedMs);
+    pauses.write(output, baseMs);
     output
-        .writeVarLong(pausedMs)
         .writeList(
             merged,
             (writer, sample) ->
@@ -436,7 +448,7 @@ public final class Hold {
 
   static Hold read(WireReader input, long baseMs) {
     int header = input.readVarInt();
-    int actionIndex = header & ~(HAS_SUBTRACTED_SOURCES | HAS_OLD_WEIGHTS);
+    int actionIndex = header & ~(HAS_SUBTRACTED_SOURCES | HAS_OLD_WEIGHTS | HAS_PAUSES);
     if (actionIndex >= Action.values().length) {
       throw new MalformedDataException("a hold has the invalid header " + header);
     }
@@ -447,7 +459,11 @@ public final class Hold {
     hold.inheritedSources = subtracted;
     hold.provenMs = baseMs - input.readSignedVarLong();
     hold.resumedMs = baseMs - input.readSignedVarLong();
-    hold.pausedMs = input.readVarLong();
+    if ((header & HAS_PAUSES) == 0) {
+      hold.pauses.addPause(hold.resumedMs, input.readVarLong());
+    } else {
+      hold.pauses.readPauses(input, baseMs);
+    }
     hold.paused = true;
     hold.samples.addAll(
         input.readList(reader ->
