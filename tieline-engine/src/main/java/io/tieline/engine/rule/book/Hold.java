@@ -90,12 +90,6 @@ public final class Hold {
     }
   }
 
-  /** Corrects an inferred weight by the records of the sources' owners. */
-  interface WeightCorrector {
-    /** {@code heldWeight} was inferred from the copy. Times before {@code fromMs} do not count. */
-    long correctWeight(Sample sample, long fromMs, long heldWeight);
-  }
-
   /** Values that counted between two times, until events that were not current replaced them. */
   public record ReplacedValues(long startMs, long endMs, long weight) {}
 
@@ -179,7 +173,7 @@ public final class Hold {
     Sample last = paused ? null : samples.peekLast();
     if (paused) {
       paused = false;
-      pauses.addPause(nowMs, nowMs - provenMs);
+      pauses.addPause(provenMs, nowMs);
       resumedMs = nowMs;
       recordProof(nowMs);
     }
@@ -304,7 +298,7 @@ public final class Hold {
       @Nullable PendingSources pending,
       boolean heldSourcesChanged,
       @Nullable ReplacedValues replaced,
-      WeightCorrector corrector) {
+      RecordedWeights records) {
     long failureMs = Long.MIN_VALUE;
     for (Sample sample : samples) {
       long weight = 0;
@@ -344,11 +338,14 @@ public final class Hold {
       sample.heldWeight =
           Math.max(
               sample.heldWeight,
-              corrector.correctWeight(
+              records.correctWeight(
                   sample,
                   Math.max(startMs, sample.provenMs),
                   FrozenValues.addWeights(sample.heldWeight, addedWeight)));
       sample.heldCount = Math.max(sample.heldCount, sourceCount);
+      if (replaced == null && sample.heldWeight > sample.weightMargin) {
+        pauseForLostRecord(sample, values, records);
+      }
       if (sample.confirmed) {
         sample.heldWeight = Math.min(sample.heldWeight, Math.max(0, sample.weightMargin));
       }
@@ -359,6 +356,22 @@ public final class Hold {
       }
     }
     return failureMs;
+  }
+
+  /**
+   * The copy may have got a frozen value only after {@code sample}, which then does not depend on
+   * it. If a change of owner has lost the record that would tell, its pause starts with the sample.
+   */
+  private void pauseForLostRecord(Sample sample, FrozenValues values, RecordedWeights records) {
+    long ownerStartMs = records.scanEndMs() - values.ownerAgeMs;
+    if (!sample.confirmed
+        && sample.endMs <= ownerStartMs
+        && ownerStartMs - sample.startMs <= MAX_PAUSED_MS
+        && sample.heldWeight - records.sumLaterWeights(sample, values)
+            <= sample.weightMargin - sample.oldWeight) {
+      pauses.addPause(Math.max(startMs, sample.startMs), Math.min(provenMs, ownerStartMs));
+      sample.confirmed = true;
+    }
   }
 
   /**
@@ -460,7 +473,7 @@ public final class Hold {
     hold.provenMs = baseMs - input.readSignedVarLong();
     hold.resumedMs = baseMs - input.readSignedVarLong();
     if ((header & HAS_PAUSES) == 0) {
-      hold.pauses.addPause(hold.resumedMs, input.readVarLong());
+      hold.pauses.addTotal(hold.startMs, hold.resumedMs, input.readVarLong());
     } else {
       hold.pauses.readPauses(input, baseMs);
     }
