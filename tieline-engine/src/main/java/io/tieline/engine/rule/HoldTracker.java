@@ -233,7 +233,6 @@ final class HoldTracker {
     }
     HeldDeltas deltas = current.action == Action.SHED ? shedDeltas : restoreDeltas;
     restartAfterFailure(current, subtractor.subtractScan(current, deltas, scan, change));
-    current.limitPauses(scan.endMs());
     long previousMs = lastScan == null ? Long.MIN_VALUE : lastScan.startMs();
     boolean hadOldValues = lastScan == null || lastScan.reply().proven().hasOldValues;
     // The samples before a change of the held sources may not contain the old values.

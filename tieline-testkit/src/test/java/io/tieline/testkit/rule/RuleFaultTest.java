@@ -71,7 +71,10 @@ final class RuleFaultTest {
         .allMatch(list -> list.rules().getFirst().command().state() == Action.NONE);
   }
 
-  /** Each change of owner pauses the hold, which starts anew after the pauses that exceed 2 s in all. */
+  /**
+   * Each change of owner pauses the hold, which starts anew after the pauses that exceed 2 s in
+   * all.
+   */
   @Test
   void sixChangesOfOwnerDoNotResetAHold() {
     RuleFixture.Gateway gateway = fixture.startGateway(0, 40, 10, "feed");

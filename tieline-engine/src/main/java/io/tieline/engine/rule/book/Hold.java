@@ -90,6 +90,12 @@ public final class Hold {
     }
   }
 
+  /** Corrects an inferred weight by the records of the sources' owners. */
+  interface WeightCorrector {
+    /** {@code heldWeight} was inferred from the copy. Times before {@code fromMs} do not count. */
+    long correctWeight(Sample sample, long fromMs, long heldWeight);
+  }
+
   /** Values that counted between two times, until events that were not current replaced them. */
   public record ReplacedValues(long startMs, long endMs, long weight) {}
 
@@ -173,7 +179,7 @@ public final class Hold {
     Sample last = paused ? null : samples.peekLast();
     if (paused) {
       paused = false;
-      pauses.addPause(provenMs, nowMs);
+      pauses.addPause(nowMs, nowMs - provenMs);
       resumedMs = nowMs;
       recordProof(nowMs);
     }
@@ -298,7 +304,7 @@ public final class Hold {
       @Nullable PendingSources pending,
       boolean heldSourcesChanged,
       @Nullable ReplacedValues replaced,
-      RecordedWeights records) {
+      WeightCorrector corrector) {
     long failureMs = Long.MIN_VALUE;
     for (Sample sample : samples) {
       long weight = 0;
@@ -338,14 +344,11 @@ public final class Hold {
       sample.heldWeight =
           Math.max(
               sample.heldWeight,
-              records.correctWeight(
+              corrector.correctWeight(
                   sample,
                   Math.max(startMs, sample.provenMs),
                   FrozenValues.addWeights(sample.heldWeight, addedWeight)));
       sample.heldCount = Math.max(sample.heldCount, sourceCount);
-      if (replaced == null && sample.heldWeight > sample.weightMargin) {
-        pauseForLostRecord(sample, values, records);
-      }
       if (sample.confirmed) {
         sample.heldWeight = Math.min(sample.heldWeight, Math.max(0, sample.weightMargin));
       }
@@ -356,22 +359,6 @@ public final class Hold {
       }
     }
     return failureMs;
-  }
-
-  /**
-   * The copy may have got a frozen value only after {@code sample}, which then does not depend on
-   * it. If a change of owner has lost the record that would tell, its pause starts with the sample.
-   */
-  private void pauseForLostRecord(Sample sample, FrozenValues values, RecordedWeights records) {
-    long ownerStartMs = records.scanEndMs() - values.ownerAgeMs;
-    if (!sample.confirmed
-        && sample.endMs <= ownerStartMs
-        && ownerStartMs - sample.startMs <= MAX_PAUSED_MS
-        && sample.heldWeight - records.sumLaterWeights(sample, values)
-            <= sample.weightMargin - sample.oldWeight) {
-      pauses.addPause(Math.max(startMs, sample.startMs), Math.min(provenMs, ownerStartMs));
-      sample.confirmed = true;
-    }
   }
 
   /**
@@ -446,15 +433,14 @@ public final class Hold {
     output.writeSignedVarLong(baseMs - startMs);
     output.writeSignedVarLong(baseMs - provenMs).writeSignedVarLong(baseMs - resumedMs);
     pauses.write(output, baseMs);
-    output
-        .writeList(
-            merged,
-            (writer, sample) ->
-                writer
-                    .writeSignedVarLong(baseMs - sample.startMs)
-                    .writeSignedVarLong(baseMs - sample.endMs)
-                    .writeSignedVarLong(sample.weightMargin)
-                    .writeSignedVarLong(sample.countMargin));
+    output.writeList(
+        merged,
+        (writer, sample) ->
+            writer
+                .writeSignedVarLong(baseMs - sample.startMs)
+                .writeSignedVarLong(baseMs - sample.endMs)
+                .writeSignedVarLong(sample.weightMargin)
+                .writeSignedVarLong(sample.countMargin));
     output.writeVarLong(lastOldWeight);
     merged.forEach(sample -> output.writeVarLong(sample.oldWeight));
   }
@@ -473,7 +459,7 @@ public final class Hold {
     hold.provenMs = baseMs - input.readSignedVarLong();
     hold.resumedMs = baseMs - input.readSignedVarLong();
     if ((header & HAS_PAUSES) == 0) {
-      hold.pauses.addTotal(hold.startMs, hold.resumedMs, input.readVarLong());
+      hold.pauses.addPause(hold.resumedMs, input.readVarLong());
     } else {
       hold.pauses.readPauses(input, baseMs);
     }

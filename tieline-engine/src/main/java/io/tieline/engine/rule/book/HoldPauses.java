@@ -3,7 +3,6 @@ package io.tieline.engine.rule.book;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** The ended intervals of a {@link Hold} that count neither for it nor against it. */
@@ -11,34 +10,22 @@ final class HoldPauses {
   /** Bounds the size of a logged hold. */
   private static final int MAX_COUNT = 8;
 
-  /** {@code durationMs} is below the distance of the two times if it stands for several pauses. */
-  private record Pause(long startMs, long endMs, long durationMs) {}
+  /** One can stand for earlier ones too, with their total {@code durationMs}. */
+  private record Pause(long endMs, long durationMs) {}
 
-  /** Disjoint, and oldest first. */
+  /** Oldest first. */
   private final List<Pause> pauses = new ArrayList<>();
 
-  void addPause(long startMs, long endMs) {
-    if (endMs <= startMs) {
+  void addPause(long endMs, long durationMs) {
+    if (durationMs <= 0) {
       return;
     }
-    pauses.add(new Pause(startMs, endMs, endMs - startMs));
-    pauses.sort(Comparator.comparingLong(Pause::startMs));
-    for (int index = pauses.size() - 1; index > 0; index--) {
-      while (index < pauses.size() && pauses.get(index).startMs < pauses.get(index - 1).endMs) {
-        mergeWithNext(index - 1);
-      }
-    }
+    pauses.add(new Pause(endMs, durationMs));
     if (pauses.size() > MAX_COUNT) {
-      mergeWithNext(0);
+      Pause oldest = pauses.removeFirst();
+      Pause next = pauses.getFirst();
+      pauses.set(0, new Pause(next.endMs, oldest.durationMs + next.durationMs));
     }
-  }
-
-  private void mergeWithNext(int index) {
-    Pause first = pauses.get(index);
-    Pause second = pauses.remove(index + 1);
-    long endMs = Math.max(first.endMs, second.endMs);
-    long durationMs = Math.min(endMs - first.startMs, first.durationMs + second.durationMs);
-    pauses.set(index, new Pause(first.startMs, endMs, durationMs));
   }
 
   /** Returns the total length of those that end after {@code timeMs}. */
@@ -69,29 +56,16 @@ final class HoldPauses {
     pauses.removeIf(pause -> pause.endMs <= timeMs);
   }
 
-  /** Format 4 has only the total, and the end of the last pause. */
-  void addTotal(long startMs, long endMs, long durationMs) {
-    if (durationMs > 0) {
-      pauses.add(new Pause(Math.min(startMs, endMs - durationMs), endMs, durationMs));
-    }
-  }
-
   void write(WireWriter output, long baseMs) {
     output.writeList(
         pauses,
         (writer, pause) ->
-            writer
-                .writeSignedVarLong(baseMs - pause.startMs)
-                .writeSignedVarLong(baseMs - pause.endMs)
-                .writeVarLong(pause.durationMs));
+            writer.writeSignedVarLong(baseMs - pause.endMs).writeVarLong(pause.durationMs));
   }
 
   void readPauses(WireReader input, long baseMs) {
     pauses.addAll(
-        input.readList(reader ->
-            new Pause(
-                baseMs - reader.readSignedVarLong(),
-                baseMs - reader.readSignedVarLong(),
-                reader.readVarLong())));
+        input.readList(
+            reader -> new Pause(baseMs - reader.readSignedVarLong(), reader.readVarLong())));
   }
 }

@@ -13,12 +13,10 @@ public record RecordedWeights(
     ClusterSettings settings,
     List<WeightHistory> histories,
     long scanStartMs,
-    long scanEndMs) {
-  /**
-   * Corrects {@code heldWeight}, which was inferred from the copy. Times before {@code fromMs} do
-   * not count.
-   */
-  long correctWeight(Hold.Sample sample, long fromMs, long heldWeight) {
+    long scanEndMs)
+    implements Hold.WeightCorrector {
+  @Override
+  public long correctWeight(Hold.Sample sample, long fromMs, long heldWeight) {
     WeightHistory.Bounds bounds = findBounds(sample, fromMs);
     if (bounds == null) {
       return heldWeight;
@@ -35,23 +33,6 @@ public record RecordedWeights(
   boolean isConfirmed(Hold.Sample sample, long fromMs) {
     WeightHistory.Bounds bounds = findBounds(sample, fromMs);
     return bounds != null && condition.computeRecordedMargin(bounds.confirmedWeight()) >= 0;
-  }
-
-  /**
-   * Returns the weight of the held sources that froze during or before {@code sample}, but whose
-   * last events the copy may have got only after it.
-   */
-  long sumLaterWeights(Hold.Sample sample, FrozenValues values) {
-    long provenMs = Math.max(sample.provenMs, sample.endMs - settings.staleAfterMs());
-    long weight = 0;
-    for (FrozenValues.Interval interval : values.getIntervals()) {
-      if (interval.heldAgeMs != FrozenValues.LIVE
-          && scanStartMs - interval.frozenAgeMs < sample.endMs
-          && provenMs < scanEndMs - interval.frozenAgeMs + WeightHistory.getBucketMs(settings)) {
-        weight = FrozenValues.addWeights(weight, interval.weight);
-      }
-    }
-    return weight;
   }
 
   private WeightHistory.@Nullable Bounds findBounds(Hold.Sample sample, long fromMs) {
