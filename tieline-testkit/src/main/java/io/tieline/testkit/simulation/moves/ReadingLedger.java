@@ -48,6 +48,7 @@ public final class ReadingLedger {
     final long timestampMs;
     final long sentMs;
     boolean acknowledged;
+    long acknowledgedMs;
     boolean pending;
 
     Reading(String meterId, long sequence, long timestampMs, long sentMs) {
@@ -86,7 +87,7 @@ public final class ReadingLedger {
     firstBacklogMs = getWallClockMs() - BACKLOG_AGE_MS;
   }
 
-  /** A resend into an acknowledged loss is stored again. It must still not count. */
+  /** A resend of a lost reading is stored again. It must still count only once. */
   public void setResendsMayBeSaved(boolean allowed) {
     resendsMayBeSaved = allowed;
   }
@@ -126,6 +127,13 @@ public final class ReadingLedger {
   /** Resends each such reading with the given probability. */
   void resendRandomReadings(String meterId, double probability) {
     resendReadings(meterId, _ -> world.getRandom().nextDouble() < probability);
+  }
+
+  /** Resends the readings that were acknowledged from {@code startUnixMs} on. */
+  void replayReadings(long startUnixMs) {
+    for (String meterId : readingsByMeter.keySet()) {
+      resendReadings(meterId, reading -> reading.acknowledgedMs >= startUnixMs);
+    }
   }
 
   private void resendReadings(String meterId, Predicate<Reading> selector) {
@@ -232,6 +240,9 @@ public final class ReadingLedger {
     if (!result.isAcknowledged() && !(mayExpire && result == EventResult.EXPIRED)) {
       throw new Violation("REJECTED_READING", reading + " gets " + result);
     }
-    reading.acknowledged |= result.isAcknowledged();
+    if (!reading.acknowledged && result.isAcknowledged()) {
+      reading.acknowledged = true;
+      reading.acknowledgedMs = getWallClockMs();
+    }
   }
 }
