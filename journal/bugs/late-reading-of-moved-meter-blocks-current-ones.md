@@ -8,9 +8,10 @@
 The event still holds back its feed in that partition, since it may be a current reading with a restarted counter. A topology change resends it at once.
 
 A model that tested 0.3.0 suspected a second cause of such refusals, which the test confirms: after one timestamp in the future, or too high a generation, a meter's bounds matched every later reading.
-A pending range now excludes timestamps over 180 s after its last saved time, and for a meter with a fast clock it names its timestamps from the start.
+The pending range of such a meter now names its timestamps from the start, and not only after the first step. A first attempt excluded timestamps long after the range's saved time instead.
+That was wrong, since the deleted ranges that come with the last step can be newer than the rows that remain.
 
-**Not fixed.** If the origin has *expired* a reading with a future timestamp, its deleted ranges cover the present. A meter with a fast clock and a restarted counter then gets `retry` until its import ends.
+**Not fixed.** If the origin has *expired* a reading with a future timestamp, its deleted ranges cover the present. Such a meter with a restarted counter then gets `retry` until its import ends.
 
 **Test.** `PendingImportRetryTest`: at most 20 attempts and no search in 10 s.
 

@@ -74,6 +74,14 @@ public final class HistoryReference {
     return new HistoryReference(merged, hasFastClock, hasResends, includedAfterMs, readings);
   }
 
+  /**
+   * Returns whether one wrong timestamp or generation may have raised the bounds above the source's
+   * later readings. Only the timestamps of a part can then exclude those.
+   */
+  boolean mayMatchCurrentReadings() {
+    return hasFastClock || parts.getLast().bounds().generation() > 0;
+  }
+
   HistoryReference withoutReadings() {
     return new HistoryReference(parts, hasFastClock, hasResends, includedAfterMs, MovedBatch.EMPTY);
   }

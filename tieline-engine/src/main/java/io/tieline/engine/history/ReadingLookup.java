@@ -561,9 +561,7 @@ public final class ReadingLookup {
       return part.bounds().mayMatchReading(generation, sequence, 0);
     }
     long timestampMs = getTimestampMs(probe);
-    return (subtractSkew(timestampMs) <= part.range().throughMs() + FastClocks.MAX_LEAD_MS
-            || fastClockCheck.test(probes.getSeries(probe)))
-        && part.bounds().mayMatchReading(generation, sequence, timestampMs)
+    return part.bounds().mayMatchReading(generation, sequence, timestampMs)
         && (hasSequence(probes, probe)
             ? part.range().timestamps().overlaps(subtractSkew(timestampMs), addSkew(timestampMs))
             : part.range().timestamps().overlaps(timestampMs, timestampMs));

@@ -125,13 +125,13 @@ final class RecentReadingExport {
         readableAfterMs = Math.max(readableAfterMs, segment.maxSavedMs());
       }
     }
-    long[] fastClockSeries =
+    long[] unboundedSeries =
         references.stream()
-            .filter(complete -> complete.hasFastClock)
+            .filter(HistoryReference::mayMatchCurrentReadings)
             .mapToLong(complete -> complete.parts.getLast().series())
             .toArray();
-    Selector preferred = new Selector(preferredAfterMs, readableAfterMs, fastClockSeries);
-    Selector required = new Selector(requiredAfterMs, readableAfterMs, fastClockSeries);
+    Selector preferred = new Selector(preferredAfterMs, readableAfterMs, unboundedSeries);
+    Selector required = new Selector(requiredAfterMs, readableAfterMs, unboundedSeries);
     List<Source> sources =
         references.stream()
             .map(complete ->
@@ -191,11 +191,8 @@ final class RecentReadingExport {
     private final boolean hasOlderSegments;
     private final List<Segment> laterSegments;
 
-    /**
-     * Neither the bounds nor the saved times of a source with a fast clock exclude its current
-     * readings from the older ones, so its part names their timestamps.
-     */
-    private final @Nullable TimeRanges fastClockTimestamps;
+    /** For the sources that {@link HistoryReference#mayMatchCurrentReadings}. */
+    private final @Nullable TimeRanges olderTimestamps;
 
     /** The readable segments of the last sealed batches, without a gap, newest first. */
     private final List<Segment> lastSealedSegments = new ArrayList<>();
@@ -203,7 +200,7 @@ final class RecentReadingExport {
     /** The first batch of those. */
     private long readableBatch = state.getCatalog().lastSealedBatch() + 1;
 
-    Selector(long timeMs, long readableAfterMs, long[] fastClockSeries) {
+    Selector(long timeMs, long readableAfterMs, long[] unboundedSeries) {
       long unsealedFromMs = state.findUnsealedFromMs();
       afterMs = Math.max(readableAfterMs, Math.min(timeMs, unsealedFromMs - 1));
       seal = state.seals.findCoveringSeal(afterMs);
@@ -213,10 +210,10 @@ final class RecentReadingExport {
               || segments.stream()
                   .anyMatch(segment ->
                       segment.kind() != Segment.Kind.ROWS || segment.minSavedMs() <= afterMs);
-      fastClockTimestamps =
-          fastClockSeries.length == 0
+      olderTimestamps =
+          unboundedSeries.length == 0
               ? null
-              : state.findTimestamps(fastClockSeries, RemoteRange.NO_TIME, afterMs);
+              : state.findTimestamps(unboundedSeries, RemoteRange.NO_TIME, afterMs);
       List<Segment> rowSegments = state.getCatalog().listSegments(Segment.Kind.ROWS);
       laterSegments =
           rowSegments.stream().filter(segment -> segment.maxSavedMs() > afterMs).toList();
@@ -265,8 +262,8 @@ final class RecentReadingExport {
       List<Part> parts = new ArrayList<>(otherParts);
       long throughMs = Math.min(afterMs, own.range().throughMs());
       RemoteRange range = own.range().withEnd(throughMs, ownSealId);
-      if (complete.hasFastClock && fastClockTimestamps != null) {
-        range = range.withRemainder(throughMs, fastClockTimestamps);
+      if (complete.mayMatchCurrentReadings() && olderTimestamps != null) {
+        range = range.withRemainder(throughMs, olderTimestamps);
       }
       parts.add(new Part(range, own.series(), own.bounds()));
       return new Selection(parts, laterSegments, afterMs);
