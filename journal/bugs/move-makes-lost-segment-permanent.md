@@ -9,8 +9,8 @@ and imports the range again when that changes: it then gets the rows, or the ran
 
 Leaving the range simply pending was rejected: the meter's listing would have failed for as long as the loss lasted, and the older segments would have waited behind it. A list of the lost ids in each range was rejected for its size, since each moved state carries its ranges.
 
-The first fix covered only segments of rows. The `moves` workload showed in 6 of 60 seeds that a lost segment of deleted ranges needs the same.
+The first fix covered only segments of rows. The `retention` workload, and the `moves` workload in 6 of 60 seeds, showed that a lost segment of deleted ranges needs the same.
 
-**Test.** `MoveWithLostSegmentsTest`, and that workload.
+**Test.** `MoveWithLostSegmentsTest`, and those workloads.
 
 **Cost.** One request a second from each destination to an origin with lost segments. A range has three more fields while it is lost.

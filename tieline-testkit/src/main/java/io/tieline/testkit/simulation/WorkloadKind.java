@@ -18,6 +18,8 @@ public enum WorkloadKind {
   SITE_LOSS,
   /** The history workload with faults that wait for a state of the protocol. */
   TRIGGERED_FAULTS,
+  /** Repeated and reverted moves of meters during the imports of their stored readings. */
+  MOVES,
   /** The ground-truth workload with rollbacks that undo view moves and feed retirements. */
   ROLLED_BACK_COMMANDS,
   /** A rule that de-energizes its own meters, with faults of its webhook and edits of the rule. */
@@ -40,7 +42,7 @@ public enum WorkloadKind {
       scenario = scenario.adaptToGroundTruth(world.getRandom());
     } else if (this == SITE_LOSS) {
       scenario = scenario.adaptToSiteLoss(world.getRandom());
-    } else if (this == TRIGGERED_FAULTS) {
+    } else if (this == TRIGGERED_FAULTS || this == MOVES) {
       scenario = scenario.adaptToTriggeredFaults(world.getRandom());
     } else if (this == RETENTION) {
       scenario = scenario.adaptToRetention(world.getRandom());
@@ -60,6 +62,7 @@ public enum WorkloadKind {
                     ? new AreaSimulation(world, scenario)
                     : new ClosedLoopSimulation(world, scenario);
             case RETENTION -> new RetentionSimulation(world, scenario);
+            case MOVES -> new MoveSimulation(world, scenario);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };

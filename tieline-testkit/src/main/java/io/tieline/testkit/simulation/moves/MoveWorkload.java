@@ -64,7 +64,8 @@ public final class MoveWorkload {
     grid.setRetentionMs(retentionMs);
     ledger = new ReadingLedger(cluster, sites.getFirst());
     grid.listFixedMeterIds().forEach(id -> sendReadings(id, 2_000));
-    grid.listMovingMeterIds().forEach(id -> sendReadings(id, random.nextBoolean() ? 1_500 : 60_000));
+    grid.listMovingMeterIds()
+        .forEach(id -> sendReadings(id, random.nextBoolean() ? 1_500 : 60_000));
     sendOldReadings();
   }
 
@@ -172,7 +173,9 @@ public final class MoveWorkload {
     logFault("isolate the nodes of " + site);
     List<String> insideNames = listNames(cluster.listNodes(site));
     List<String> outsideNames =
-        listNames(cluster.listNodes()).stream().filter(name -> !insideNames.contains(name)).toList();
+        listNames(cluster.listNodes()).stream()
+            .filter(name -> !insideNames.contains(name))
+            .toList();
     cluster.getNetwork().block(SimulatedNetwork.selectPaths(insideNames, outsideNames));
     cluster.getNetwork().block(SimulatedNetwork.selectPaths(outsideNames, insideNames));
     runForMs(random.nextLong(30_000));
@@ -205,7 +208,8 @@ public final class MoveWorkload {
     String home = sites.getFirst();
     SiteTakeover.Result result =
         cluster.waitForResult(
-            new SiteTakeover(cluster.createAdminClient(home), cluster.getNewestMap(home), site, null)
+            new SiteTakeover(
+                    cluster.createAdminClient(home), cluster.getNewestMap(home), site, null)
                 .takeOverSite());
     grid.resumeImports();
     ledger.waitForResults();

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Deletes every copy of some segments, and later returns them or acknowledges their loss. */
-final class SegmentFaults {
+public final class SegmentFaults {
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
 
@@ -24,7 +24,7 @@ final class SegmentFaults {
   private long lostThroughMs;
   private long finalLossMs = Long.MAX_VALUE;
 
-  SegmentFaults(SimulatedCluster cluster) {
+  public SegmentFaults(SimulatedCluster cluster) {
     this.cluster = cluster;
     world = cluster.getWorld();
   }
@@ -39,7 +39,7 @@ final class SegmentFaults {
     return finalLossMs;
   }
 
-  void deleteSegments() {
+  public void deleteSegments() {
     lostThroughMs = getNowMs();
     for (Segment segment : listSegments().filter(_ -> world.getRandom().nextBoolean()).toList()) {
       for (SimulatedNode node : cluster.listNodes()) {
@@ -55,7 +55,7 @@ final class SegmentFaults {
   }
 
   /** Puts the deleted files on the disk of {@code node}, which must be stopped. */
-  void returnSegments(SimulatedNode node) {
+  public void returnSegments(SimulatedNode node) {
     Map<String, byte[]> image = new HashMap<>(node.getDisk().captureImage());
     image.putAll(deletedFiles);
     node.getDisk().restoreImage(image);
