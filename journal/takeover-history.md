@@ -27,6 +27,7 @@ Two histories give the standby the same rows. A meter has saved the sequences 1,
 | **Store it and do not apply it** | Chosen. It is stored in both histories, so a resend also repairs the lost range. `reading_count` is exact in one, and too low by one in the other |
 
 The ranges that a move imports for a lost segment carry a flag, so the outcome follows the meter. `HistoryTransferTest.aBackfillIntoALostSegmentIsStoredAndNeverCountsTwice` covers both histories.
+Since then, this holds only [after an operator has acknowledged the loss](bugs/reading-beside-missing-segment-not-applied.md).
 
 The `site-loss` seeds 8100174 and 9100149 shorten the recent period below the 60 s that a look-up reads, so a healthy standby's copy counted without segments that its replay needed, and the replay waited for the loss timeout of 20 s.
 A copy now always needs the segments of its last 120 s. That changes nothing at the default of 15 minutes.

@@ -9,4 +9,4 @@ descriptor that replaced it at its expiry had no saved time.
 **Fix.** That descriptor keeps the latest saved time. `VerdictRules.followsDeletedEvents` also overrules every range for a reading that is later than all deleted ones
 ([the rules](../current-readings-never-expire.md)), which covers the descriptors that 0.3.0 has stored, a lost file of ranges, and the ranges that a move imports.
 
-**Test.** `DeletedHistoryTest.aLostSegmentWithWrongClocksHidesNoLaterReading`. **Cost.** None.
+**Tests.** `DeletedHistoryTest.aLostSegmentWithWrongClocksHidesNoLaterReading` and `aLostFileOfDeletedRangesHidesNoLaterReading`. **Cost.** None.

@@ -40,18 +40,41 @@ final class DeletedHistoryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLostSegmentWithWrongClocksHidesNoLaterReading(boolean expires) {
-    long[] timestampsMs = {
-      getNowMs(), 5_000, YEAR_2000_MS, getNowMs() - 365 * DAY_MS, getNowMs() + 30 * DAY_MS
-    };
-    for (int meter = 0; meter < timestampsMs.length; meter++) {
-      saveReading(createReading(meter, 1, timestampsMs[meter]));
-    }
+    saveReadingsOfWrongClocks();
     loseSegments();
     acknowledgeLosses();
     if (expires) {
       expireReadings();
     }
 
+    checkLaterReadings();
+  }
+
+  /** Its descriptor has no saved time, like that of a lost segment that 0.3.0 has expired. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostFileOfDeletedRangesHidesNoLaterReading(boolean acknowledged) {
+    saveReadingsOfWrongClocks();
+    expireReadings();
+    loseSegments(Segment.Kind.DELETED_RANGES);
+    if (acknowledged) {
+      acknowledgeLosses();
+    }
+
+    checkLaterReadings();
+  }
+
+  /** The shortest gap between their timestamps is the one that contains the coming days. */
+  private void saveReadingsOfWrongClocks() {
+    long[] timestampsMs = {
+      getNowMs(), 5_000, YEAR_2000_MS, getNowMs() - 365 * DAY_MS, getNowMs() + 30 * DAY_MS
+    };
+    for (int meter = 0; meter < timestampsMs.length; meter++) {
+      saveReading(createReading(meter, 1, timestampsMs[meter]));
+    }
+  }
+
+  private void checkLaterReadings() {
     // A counter restarts, within 120 s of the lost readings.
     saveReading(createReading(5, 50_000, getNowMs()));
     site.world.runFor(SECOND);
@@ -278,10 +301,14 @@ final class DeletedHistoryTest {
     site.changeRetention(DAY_MS);
   }
 
-  /** Deletes the files of all readings, waits until they count as lost, and returns them. */
   private Map<String, byte[]> loseSegments() {
+    return loseSegments(Segment.Kind.ROWS);
+  }
+
+  /** Deletes all files of {@code kind}, waits until they count as lost, and returns them. */
+  private Map<String, byte[]> loseSegments(Segment.Kind kind) {
     sealReadings();
-    List<Segment> segments = site.getCatalog().listSegments(Segment.Kind.ROWS);
+    List<Segment> segments = site.getCatalog().listSegments(kind);
     List<Segment> readableSegments = segments.stream().filter(segment -> !segment.lost()).toList();
     // Otherwise the node would seal them again from its log.
     replaceLogByCheckpoint();
