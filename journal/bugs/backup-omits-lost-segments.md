@@ -13,4 +13,4 @@ otherwise every backup would fail until a lost segment of events expires, after 
 
 **Cost.** One request per replica at the end of each command.
 
-**Tests.** `BackupCompletenessTest.aBackupAndItsRestoreNameACorruptSegmentUntilItsLossIsAcknowledged`, and `HistoryTransferTest.takeOverWithoutSegments` for the takeover.
+**Tests.** `BackupCompletenessTest.aBackupAndItsRestoreNameACorruptSegmentUntilItsLossIsAcknowledged`, `HistoryTransferTest.takeOverWithoutSegments` for the takeover, and `test_backup.py` for the exit status.
