@@ -2,7 +2,6 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
-import io.tieline.engine.history.MissingHistory;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.protocol.admin.SiteCopy;
 import java.io.IOException;

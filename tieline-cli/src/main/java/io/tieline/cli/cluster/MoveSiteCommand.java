@@ -2,7 +2,6 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.engine.history.HistoryAudit;
-import io.tieline.engine.history.MissingHistory;
 import io.tieline.engine.standby.operation.HistoryWaiter;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.protocol.admin.ClusterStatus;

@@ -3,7 +3,6 @@ package io.tieline.cli.cluster;
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
 import io.tieline.engine.history.HistoryAudit;
-import io.tieline.engine.history.MissingHistory;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.PartitionVerifier;

@@ -5,7 +5,6 @@ import static io.tieline.testkit.history.HistoryFixture.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.history.HistoryAudit;
-import io.tieline.engine.history.MissingHistory;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
@@ -75,17 +74,8 @@ final class BackupCompletenessTest {
     site.cluster.waitForResult(startBackup(site.admin));
 
     Backup backup = Backup.open(new MemoryStorage(files));
-    List<MissingHistory> expected =
-        List.of(
-            new MissingHistory(
-                site.partitionId,
-                "readings",
-                1,
-                corrupt.rowCount(),
-                corrupt.minSavedMs(),
-                corrupt.maxSavedMs()));
-    assertThat(MissingHistory.summarizeSegments(backup.findMissingSegments())).isEqualTo(expected);
-    assertThat(MissingHistory.summarizeSegments(restoreAndAudit(backup))).isEqualTo(expected);
+    assertThat(backup.findMissingSegments()).containsExactly(corrupt.withLost(true));
+    assertThat(restoreAndAudit(backup)).containsExactly(corrupt.withLost(true));
 
     site.cluster.waitForResult(
         LossAcknowledgement.acknowledgeLosses(site.admin, site.cluster.getNewestMap(SITE)));

@@ -1,4 +1,4 @@
-package io.tieline.engine.history;
+package io.tieline.cli.cluster;
 
 import io.tieline.store.Segment;
 import java.time.Instant;
@@ -14,10 +14,10 @@ import java.util.stream.Collectors;
  * @param fromUnixMs the earliest saved time of their rows
  * @param toUnixMs the latest one
  */
-public record MissingHistory(
+record MissingHistory(
     int partitionId, String kind, int segmentCount, long rowCount, long fromUnixMs, long toUnixMs) {
   /** Groups {@code segments} by partition and kind. */
-  public static List<MissingHistory> summarizeSegments(List<Segment> segments) {
+  static List<MissingHistory> summarizeSegments(List<Segment> segments) {
     return segments.stream()
         .collect(
             Collectors.groupingBy(
@@ -52,7 +52,7 @@ public record MissingHistory(
   }
 
   /** Returns one indented line for each of {@code summaries}, each after a line break. */
-  public static String formatLines(List<MissingHistory> summaries) {
+  static String formatLines(List<MissingHistory> summaries) {
     return summaries.stream()
         .map(summary ->
             "\n  partition %d: %d %s in %d segments%s"
