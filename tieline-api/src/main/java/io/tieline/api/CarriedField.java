@@ -5,8 +5,9 @@ package io.tieline.api;
  * the value to a rule.
  *
  * @param ageField the field with the value's age at the newest event, by the source's timestamps;
- *     negated if they may count another unit than milliseconds; {@link ActorSchema#NULL} if they
- *     did not advance, as {@link SourceType#initializeRow} must set it
+ *     negated if it is only a lower bound, because they have not always advanced or may count
+ *     another unit than milliseconds; {@link ActorSchema#NULL} if that bound is 0, as {@link
+ *     SourceType#initializeRow} must set it
  * @param maxAgeMs the highest age at which the value is current
  */
 public record CarriedField(int field, int ageField, long maxAgeMs) {
@@ -25,13 +26,13 @@ public record CarriedField(int field, int ageField, long maxAgeMs) {
     if (value != ActorSchema.NULL) {
       row.set(field, value);
       row.set(ageField, 0);
-    } else if (row.get(ageField) != ActorSchema.NULL) {
+    } else if (row.get(ageField) != ActorSchema.NULL || row.get(field) != ActorSchema.NULL) {
       long stepMs = timestampMs - previousTimestampMs;
-      row.set(
-          ageField,
-          stepMs <= 0
-              ? ActorSchema.NULL
-              : getAgeSign(row, stepMs, timestampMs) * (Math.abs(row.get(ageField)) + stepMs));
+      boolean isBound = stepMs == 0 || row.get(ageField) == ActorSchema.NULL;
+      setAge(
+          row,
+          stepMs < 0 ? 0 : getMinAgeMs(row) + stepMs,
+          isBound ? -1 : getAgeSign(row, stepMs, timestampMs));
     }
   }
 
@@ -43,15 +44,23 @@ public record CarriedField(int field, int ageField, long maxAgeMs) {
       MutableRow row, long value, long timestampMs, long newestTimestampMs) {
     long ageMs = newestTimestampMs - timestampMs;
     boolean newer =
-        row.get(ageField) == ActorSchema.NULL
-            ? row.get(field) == ActorSchema.NULL
-            : ageMs < Math.abs(row.get(ageField));
-    if (value == ActorSchema.NULL || !newer || ageMs <= 0) {
+        (row.get(ageField) == ActorSchema.NULL && row.get(field) == ActorSchema.NULL)
+            || ageMs < getMinAgeMs(row);
+    if (value == ActorSchema.NULL || !newer || ageMs < 0) {
       return false;
     }
     row.set(field, value);
-    row.set(ageField, getAgeSign(row, ageMs, newestTimestampMs) * ageMs);
+    setAge(row, ageMs, getAgeSign(row, ageMs, newestTimestampMs));
     return true;
+  }
+
+  private long getMinAgeMs(Row row) {
+    return row.get(ageField) == ActorSchema.NULL ? 0 : Math.abs(row.get(ageField));
+  }
+
+  /** An age of 0 is reserved for a value of the newest event. */
+  private void setAge(MutableRow row, long ageMs, int sign) {
+    row.set(ageField, ageMs == 0 ? ActorSchema.NULL : sign * ageMs);
   }
 
   private int getAgeSign(Row row, long stepMs, long timestampMs) {

@@ -9,8 +9,10 @@ public interface Input extends Row {
   boolean isSilent();
 
   /**
-   * Returns false for a source that has sent no new event, other than backfill, during the silence
-   * timeout. A source whose new events are not current is silent, but still reporting.
+   * Returns false for a source that has sent no new event during its silence timeout. Backfill
+   * counts if it becomes the newest event, as of its own time. A source whose new events are not
+   * current is silent, but still reporting. A held {@linkplain SourceType#isKnownZero known zero}
+   * is reporting only while later events may follow it.
    */
   default boolean isReporting() {
     return !isSilent();

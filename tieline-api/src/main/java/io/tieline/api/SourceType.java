@@ -57,6 +57,15 @@ public non-sealed interface SourceType extends ActorType {
     applyEvent(event, row);
   }
 
+  /**
+   * Returns 1 if a cumulative value, such as an energy register, shows that {@code event} follows
+   * the source's row although its timestamp is earlier, -1 if it shows the reverse, and otherwise
+   * 0. The engine asks only when a restart has left keys and timestamps without an order.
+   */
+  default int compareRegister(Event event, Row row) {
+    return 0;
+  }
+
   /** Applies an event that is older than one already applied. It must replace no newer value. */
   void applyLateEvent(Event event, MutableRow row);
 

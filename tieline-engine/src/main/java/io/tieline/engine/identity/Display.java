@@ -14,6 +14,7 @@ import static io.tieline.engine.identity.IdentityRow.HAS_EARLIER_RUN;
 import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
 import static io.tieline.engine.identity.IdentityRow.HAS_MARKS;
 import static io.tieline.engine.identity.IdentityRow.HAS_OFFSET;
+import static io.tieline.engine.identity.IdentityRow.HAS_PARTIAL_TIME;
 import static io.tieline.engine.identity.IdentityRow.HAS_PROBATION;
 import static io.tieline.engine.identity.IdentityRow.HAS_RESTART;
 import static io.tieline.engine.identity.IdentityRow.LAG_SHIFT;
@@ -29,6 +30,7 @@ import static io.tieline.engine.identity.Timestamps.MAX_SKEW_MS;
 import static io.tieline.engine.identity.Timestamps.MEASUREMENT_TOLERANCE_MS;
 
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 
 /**
  * Applies saved events to {@link SourceIdentities}: decides whether each is shown and current, and
@@ -71,6 +73,7 @@ public final class Display {
 
   private final SourceIdentities identities;
   private final Probation probation = new Probation();
+  private final IntSupplier registerOrder;
 
   // The batch.
   long timeMs;
@@ -78,6 +81,7 @@ public final class Display {
   private long wallClockMs;
   private long arrivalMs;
   private boolean backfill;
+  private boolean hasFormat5Rules;
 
   // The event.
   long timestampMs;
@@ -89,7 +93,18 @@ public final class Display {
   boolean higher;
 
   /** Whether the source was live before the event. */
-  boolean live;
+  private boolean live;
+
+  /** Whether the source was live, or its shown partial event is within the silence timeout. */
+  boolean recent;
+
+  /** The {@code measured_ms} or else the arrival of the event that this one is compared with. */
+  private long shownUnixMs;
+
+  private boolean shownAttested;
+
+  /** Whether that event is a partial one with a recorded time. */
+  private boolean shownPartial;
 
   private boolean partial;
   private boolean overtaken;
@@ -104,7 +119,14 @@ public final class Display {
   /** Whether the event completes a probation. */
   private boolean steady;
 
-  public Display(SourceIdentities identities, long silentAfterMs) {
+  /**
+   * Creates a display.
+   *
+   * @param registerOrder calls {@link io.tieline.api.SourceType#compareRegister} for the event that
+   *     is being applied
+   */
+  public Display(SourceIdentities identities, long silentAfterMs, IntSupplier registerOrder) {
+    this.registerOrder = registerOrder;
     this.identities = identities;
     rows = identities.rows;
     this.silentAfterMs = silentAfterMs;
@@ -122,8 +144,13 @@ public final class Display {
     this.partial = partial;
   }
 
-  /** {@code periodic} is false for sources that report only changes. */
-  public void startBatch(long timeMs, long wallClockMs, boolean backfill, boolean periodic) {
+  /**
+   * {@code periodic} is false for sources that report only changes, and {@code hasFormat5Rules} for
+   * an entry of an earlier disk format.
+   */
+  public void startBatch(
+      long timeMs, long wallClockMs, boolean backfill, boolean periodic, boolean hasFormat5Rules) {
+    this.hasFormat5Rules = hasFormat5Rules;
     this.timeMs = timeMs;
     this.wallClockMs = wallClockMs;
     this.backfill = backfill;
@@ -143,7 +170,7 @@ public final class Display {
     long[] values = rows;
     int start = handle * IdentityRow.LENGTH;
     long oldFlags = values[start + FLAGS];
-    long shownUnixMs = values[start + SHOWN_UNIX_MS];
+    long oldUnixMs = values[start + SHOWN_UNIX_MS];
     long lateMs = arrivalMs - eventTimestampMs - values[start + USUAL_OFFSET_MS];
     boolean attested = measuredMs != NULL;
     long ageMs = wallClockMs - (attested ? measuredMs : eventTimestampMs);
@@ -157,11 +184,11 @@ public final class Display {
         || (attested
             ? ageMs < -MEASUREMENT_TOLERANCE_MS
                 || lagMs > silentAfterMs
-                || measuredMs - shownUnixMs < -MEASUREMENT_TOLERANCE_MS
+                || measuredMs - oldUnixMs < -MEASUREMENT_TOLERANCE_MS
             : Math.abs(lateMs) > silentAfterMs || (sequence == NULL && ageMs > MAX_SKEW_MS))) {
       return false;
     }
-    long elapsedMs = Math.max(0, Math.min(wallClockMs - shownUnixMs, silentAfterMs));
+    long elapsedMs = Math.max(0, Math.min(wallClockMs - oldUnixMs, silentAfterMs));
     values[start + USUAL_OFFSET_MS] +=
         lateMs <= silentAfterMs ? Math.min(lateMs, elapsedMs / DRIFT_DIVISOR) : lateMs;
     values[start + FLAGS] =
@@ -194,11 +221,13 @@ public final class Display {
       setShownKey(generation, sequence);
     }
     flags = rows[offset + FLAGS];
-    // The measured_ms of a partial event is not recorded, so it cannot order two of them.
+    long attestedMs = Timestamps.isInFuture(measuredMs, wallClockMs) ? NULL : measuredMs;
+    loadShownTime(handle, hasFlag(HAS_PARTIAL_TIME));
+    // Without its time, a shown partial event precedes another only by their keys.
     overtaken =
         hasFlag(HAS_COMPLETE_KEY)
-            && (!partial || measuredMs != NULL)
-            && isOvertakenByPartial(handle, generation, sequence, verdict);
+            && (!partial || (measuredMs != NULL && !shownPartial))
+            && isOvertakenByPartial(handle, generation, sequence, attestedMs, verdict);
     Effect effect =
         overtaken
             ? decideOvertakenEffect(handle, generation, sequence, measuredMs, verdict)
@@ -209,6 +238,11 @@ public final class Display {
         storeCompleteKey(handle, first ? Marks.NONE : rows[offset + GENERATION]);
       }
       setFlag(HAS_COMPLETE_KEY, partial);
+      setFlag(HAS_PARTIAL_TIME, partial && hasFormat5Rules);
+      if (hasFlag(HAS_PARTIAL_TIME)) {
+        identities.partialTimes.setValue(handle, 0, attestedMs == NULL ? wallClockMs : attestedMs);
+        identities.partialTimes.setValue(handle, 1, attestedMs == NULL ? 0 : 1);
+      }
     }
     rows[offset + FLAGS] = flags;
 
@@ -230,6 +264,26 @@ public final class Display {
     return effect;
   }
 
+  private void loadShownTime(int handle, boolean isPartial) {
+    RecordTable times = identities.partialTimes;
+    shownPartial = isPartial;
+    shownUnixMs = isPartial ? times.getValue(handle, 0) : rows[offset + SHOWN_UNIX_MS];
+    shownAttested = isPartial ? times.getValue(handle, 1) != 0 : hasFlag(ATTESTED);
+  }
+
+  /**
+   * Returns the age of the last event of {@link #applyEvent}, which must be shown: by its {@code
+   * measuredMs}, or else by its source's clock. Returns {@link Long#MAX_VALUE} if that clock is
+   * further ahead than usual, and so dates nothing.
+   */
+  public long estimateAgeMs(long measuredMs) {
+    long ageMs =
+        measuredMs != NULL && !Timestamps.isInFuture(measuredMs, wallClockMs)
+            ? wallClockMs - measuredMs
+            : hasFlag(HAS_OFFSET) ? delayMs : wallClockMs - timestampMs;
+    return ageMs < -liveMs ? Long.MAX_VALUE : Math.max(0, ageMs);
+  }
+
   /** Such a late event needs no record, whose page would stay allocated. */
   private boolean isWithinImpliedMarks(long generation, long sequence) {
     return !hasFlag(HAS_MARKS)
@@ -245,7 +299,7 @@ public final class Display {
 
   /** Returns whether the event is between the last complete event and the shown partial one. */
   private boolean isOvertakenByPartial(
-      int handle, long generation, long sequence, Verdict verdict) {
+      int handle, long generation, long sequence, long attestedMs, Verdict verdict) {
     RecordTable keys = identities.completeKeys;
     long completeGeneration = keys.getValue(handle, 0);
     long completeSequence = keys.getValue(handle, 1);
@@ -261,6 +315,13 @@ public final class Display {
             ? generation > completeGeneration
             : timestampMs >= keys.getValue(handle, 2)
                 && (sequence == NULL || sequence > completeSequence);
+    if (shownPartial && isMeasuredLater(attestedMs)) {
+      return false;
+    }
+    if (shownPartial && isMeasuredEarlier(attestedMs)) {
+      return followsComplete
+          || attestedMs - rows[offset + SHOWN_UNIX_MS] > MEASUREMENT_TOLERANCE_MS;
+    }
     return verdict != Verdict.CERTAIN_RESTART
         && verdict != Verdict.REPEATED
         && timestampMs <= rows[offset + TIMESTAMP_MS]
@@ -274,6 +335,7 @@ public final class Display {
     if (partial) {
       return Effect.LATE;
     }
+    loadShownTime(handle, false);
     long[] shownKey = Arrays.copyOfRange(rows, offset + GENERATION, offset + TIMESTAMP_MS + 1);
     RecordTable keys = identities.completeKeys;
     if (keys.getValue(handle, 0) == Marks.NONE) {
@@ -313,6 +375,10 @@ public final class Display {
     if (effect.isShown()) {
       if (partial) {
         effect = Effect.PARTIAL;
+        if (hasFormat5Rules && rows[offset + ACTIVITY_MS] == 0 && !hasCompleteEvent(handle)) {
+          // No current event will end the probation, which a late event could then pass.
+          probation.clear();
+        }
       } else {
         long lagMs = Math.abs(wallClockMs - (attestedMs == NULL ? timestampMs : attestedMs));
         effect = decideLive(sequence != NULL, attestedMs != NULL, lagMs <= liveMs);
@@ -333,6 +399,10 @@ public final class Display {
     return effect;
   }
 
+  private boolean hasCompleteEvent(int handle) {
+    return !hasFlag(HAS_COMPLETE_KEY) || identities.completeKeys.getValue(handle, 0) != Marks.NONE;
+  }
+
   private void loadClock(int handle) {
     long offsetMs = arrivalMs - Math.min(timestampMs, MAX_TIMESTAMP_MS);
     if (!hasFlag(HAS_OFFSET) && !backfill) {
@@ -343,6 +413,7 @@ public final class Display {
     }
     delayMs = offsetMs - rows[offset + USUAL_OFFSET_MS];
     live = hasFlag(LIVE) && timeMs <= rows[offset + ACTIVITY_MS] + liveMs;
+    recent = live || (shownPartial && wallClockMs <= shownUnixMs + liveMs);
     if (hasFlag(HAS_PROBATION)) {
       probation.loadRecord(identities.probations, handle);
     } else {
@@ -371,16 +442,23 @@ public final class Display {
     boolean sameGeneration = generation == rows[offset + GENERATION];
     boolean mayRestart = verdict != Verdict.NEW || isFarBelow(sequence, rows[offset + SEQUENCE]);
     boolean eligible = higher || mayRestart || !sameKind || !sameGeneration;
+    if (hasFormat5Rules) {
+      // Each interval of a slow source is a gap, so to fill one is no sign of a late event.
+      eligible |= sequence == NULL && liveMs > silentAfterMs;
+      eligible &= !(partial && higher && stepMs >= 0);
+    }
     steady = eligible && !backfill && probation.addEvent(this);
     if (isMeasuredLater(attestedMs)) {
       return Effect.HELD;
     }
-    if (attestedMs != NULL
-        && hasFlag(ATTESTED)
-        && attestedMs - rows[offset + SHOWN_UNIX_MS] < -MEASUREMENT_TOLERANCE_MS) {
+    if (isMeasuredEarlier(attestedMs)) {
       return Effect.LATE;
     }
+    boolean weighsEvidence = hasFormat5Rules && sameGeneration && !steady;
     if (higher || steady || (mayRestart && sameGeneration && isRestart(verdict))) {
+      return weighsEvidence && isExplainedByRestart() ? Effect.AMBIGUOUS : Effect.HELD;
+    }
+    if (weighsEvidence && attestedMs == NULL && followsClockStep(sequence, eligible, verdict)) {
       return Effect.HELD;
     }
     if (stepMs > 0) {
@@ -390,9 +468,59 @@ public final class Display {
     return eligible && !justOvertaken ? Effect.AMBIGUOUS : Effect.LATE;
   }
 
+  /**
+   * Returns whether a recorded restart explains why a late event has a higher or a used key. Keys
+   * then order nothing, so a timely event yields to no earlier timestamp, and a register to no
+   * lower one. A clock that has really stepped passes a probation.
+   */
+  private boolean isExplainedByRestart() {
+    if (!hasFlag(HAS_RESTART)) {
+      return false;
+    }
+    int handle = offset / IdentityRow.LENGTH;
+    if (stepMs > MAX_SKEW_MS) {
+      return !recent && !isTimely() && hasRecentRestart(handle) && registerOrder.getAsInt() < 0;
+    }
+    boolean shownTimely =
+        shownPartial
+            ? recent && Math.abs(shownUnixMs - rows[offset + TIMESTAMP_MS]) <= liveMs
+            : live && hasFlag(TIMELY);
+    // The former cycle has used the keys of events up to MAX_SKEW_MS after its end.
+    long restartAgeMs = timeMs - identities.restarts.getValue(handle, 0);
+    return shownTimely
+        && stepMs < 0
+        && stepMs > -Timestamps.MAX_RESEND_AGE_MS
+        && wallClockMs - timestampMs >= restartAgeMs - MAX_SKEW_MS;
+  }
+
+  /**
+   * Returns whether an event with a lower key needs no probation to replace one that has expired:
+   * its clock has returned from the future to the correct time, or its register has risen.
+   */
+  private boolean followsClockStep(long sequence, boolean eligible, Verdict verdict) {
+    if (backfill || recent || stepMs >= 0 || verdict == Verdict.REPEATED) {
+      return false;
+    }
+    if (!isTimely()) {
+      return eligible && registerOrder.getAsInt() > 0;
+    }
+    return (sequence == NULL || !sameKind)
+        && timestampMs > shownUnixMs
+        && rows[offset + TIMESTAMP_MS] > wallClockMs + liveMs;
+  }
+
+  private boolean isTimely() {
+    return Math.abs(wallClockMs - timestampMs) <= liveMs;
+  }
+
   private boolean isMeasuredLater(long attestedMs) {
+    return attestedMs != NULL && attestedMs - shownUnixMs > MEASUREMENT_TOLERANCE_MS;
+  }
+
+  private boolean isMeasuredEarlier(long attestedMs) {
     return attestedMs != NULL
-        && attestedMs - rows[offset + SHOWN_UNIX_MS] > MEASUREMENT_TOLERANCE_MS;
+        && shownAttested
+        && attestedMs - shownUnixMs < -MEASUREMENT_TOLERANCE_MS;
   }
 
   /** Returns whether a possible restart needs no probation. */

@@ -54,7 +54,11 @@ final class IdentityRow {
   static final long HAS_COMPLETE_KEY = 1 << 12;
 
   static final int LAG_SHIFT = 13;
-  static final long FLAG_MASK = (1L << LAG_SHIFT) - 1;
+
+  /** Above the clock lag: the shown event is partial, and the record has its time. */
+  static final long HAS_PARTIAL_TIME = 1L << 55;
+
+  static final long FLAG_MASK = ((1L << LAG_SHIFT) - 1) | HAS_PARTIAL_TIME;
   static final long RECORD_MASK = FLAG_MASK & -HAS_PROBATION;
 
   /** The clock lag of an event that proves nothing. */

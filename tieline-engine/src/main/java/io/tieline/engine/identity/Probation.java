@@ -74,7 +74,7 @@ final class Probation {
     boolean interrupted =
         display.timeMs - lastArrivalMs >= 2 * display.liveMs && (display.periodic || !keepsPace);
     if (!started || interrupted || advanceMs > elapsedMs + JITTER_MS) {
-      restart(display, display.stepMs < 0 && display.live);
+      restart(display, display.stepMs < 0 && display.recent);
     } else if (keepsPace) {
       lastArrivalMs = display.timeMs;
       return elapsedMs >= (afterStep ? STEP_DURATION_MS : DURATION_MS);

@@ -12,6 +12,7 @@ import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
 import static io.tieline.engine.identity.IdentityRow.HAS_LOST_RANGE;
 import static io.tieline.engine.identity.IdentityRow.HAS_MARKS;
 import static io.tieline.engine.identity.IdentityRow.HAS_OFFSET;
+import static io.tieline.engine.identity.IdentityRow.HAS_PARTIAL_TIME;
 import static io.tieline.engine.identity.IdentityRow.HAS_PROBATION;
 import static io.tieline.engine.identity.IdentityRow.HAS_RESTART;
 import static io.tieline.engine.identity.IdentityRow.LAG_SHIFT;
@@ -63,12 +64,23 @@ public final class SourceIdentities {
    */
   final RecordTable completeKeys = new RecordTable(HAS_COMPLETE_KEY, 3, 3);
 
+  /** What {@link IdentityRow#SHOWN_UNIX_MS} and {@link IdentityRow#ATTESTED} would be. */
+  final RecordTable partialTimes = new RecordTable(HAS_PARTIAL_TIME, 2, 2);
+
   private final RecordTable ambiguousEvents = new RecordTable(HAS_AMBIGUOUS_EVENT, 1, 0);
   private final RecordTable marks = new RecordTable(HAS_MARKS, Marks.LENGTH, Marks.LENGTH);
   private final RecordTable lostRanges = new RecordTable(HAS_LOST_RANGE, 4, 4);
   private final RecordTable earlierRuns = new RecordTable(HAS_EARLIER_RUN, 3, RUN_FIRST_ARRIVAL_MS);
   private final List<RecordTable> tables =
-      List.of(probations, restarts, ambiguousEvents, marks, lostRanges, earlierRuns, completeKeys);
+      List.of(
+          probations,
+          restarts,
+          ambiguousEvents,
+          marks,
+          lostRanges,
+          earlierRuns,
+          completeKeys,
+          partialTimes);
   private final ArrivalClock clock = new ArrivalClock();
 
   public ArrivalClock getClock() {
@@ -162,8 +174,12 @@ public final class SourceIdentities {
     return reportMs == 0 ? getActivityMs(handle) : reportMs;
   }
 
+  /** Keeps a later report. {@code timeMs} can precede the partition's first owner time. */
   public void recordReport(int handle, long timeMs) {
-    rows[handle * ROW_LENGTH + REPORT_MS] = timeMs;
+    long reportMs = getReportMs(handle);
+    if (reportMs == 0 || timeMs >= reportMs) {
+      rows[handle * ROW_LENGTH + REPORT_MS] = timeMs == 0 ? -1 : timeMs;
+    }
   }
 
   /**
@@ -171,7 +187,7 @@ public final class SourceIdentities {
    * measured_ms}, or else its timestamp; {@link Long#MAX_VALUE} if that proves nothing.
    */
   public long getClockLagMs(int handle) {
-    long lagMs = getValue(handle, FLAGS) >>> LAG_SHIFT;
+    long lagMs = (getValue(handle, FLAGS) >>> LAG_SHIFT) & MAX_LAG_MS;
     return hasFlag(handle, HAS_EVENT) && lagMs < MAX_LAG_MS ? lagMs : Long.MAX_VALUE;
   }
 
@@ -192,14 +208,22 @@ public final class SourceIdentities {
    * Records an event that is not shown and has no later timestamp than the shown one. Returns
    * whether such events have arrived for {@code durationMs} without a pause of that length, and
    * with timestamps that changed no faster than a clock. Late events and a backlog do not.
+   *
+   * @param skipsOutliers whether a run that has lasted {@code durationMs} survives a late event
    */
-  public boolean extendEarlierRun(int handle, long timestampMs, long timeMs, long durationMs) {
+  public boolean extendEarlierRun(
+      int handle, long timestampMs, long timeMs, long durationMs, boolean skipsOutliers) {
     long[] page = earlierRuns.getPage(handle);
     int offset = earlierRuns.getOffset(handle);
     long elapsedMs = timeMs - page[offset + RUN_FIRST_ARRIVAL_MS];
-    if (!hasFlag(handle, HAS_EARLIER_RUN)
-        || timeMs - page[offset + RUN_LAST_ARRIVAL_MS] >= durationMs
-        || Math.abs(timestampMs - page[offset + RUN_FIRST_TIMESTAMP_MS]) > elapsedMs + durationMs) {
+    long pauseMs = timeMs - page[offset + RUN_LAST_ARRIVAL_MS];
+    boolean running = hasFlag(handle, HAS_EARLIER_RUN) && pauseMs < durationMs;
+    boolean outlier =
+        Math.abs(timestampMs - page[offset + RUN_FIRST_TIMESTAMP_MS]) > elapsedMs + durationMs;
+    if (running && outlier && skipsOutliers && elapsedMs - pauseMs >= durationMs) {
+      return false;
+    }
+    if (!running || outlier) {
       rows[handle * ROW_LENGTH + FLAGS] |= HAS_EARLIER_RUN;
       page[offset + RUN_FIRST_TIMESTAMP_MS] = timestampMs;
       page[offset + RUN_FIRST_ARRIVAL_MS] = timeMs;

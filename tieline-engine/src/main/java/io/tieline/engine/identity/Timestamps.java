@@ -5,6 +5,9 @@ public final class Timestamps {
   /** Two clocks that are set differ by at most this. */
   public static final long MAX_SKEW_MS = 60_000;
 
+  /** An event that precedes the shown one by more is taken for one of a clock that was reset. */
+  public static final long MAX_RESEND_AGE_MS = 30 * 86_400_000L;
+
   /** Two values of {@code measured_ms}, or one and the cluster time, have no order within this. */
   static final long MEASUREMENT_TOLERANCE_MS = 1_000;
 

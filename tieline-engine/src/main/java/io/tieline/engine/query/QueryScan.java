@@ -17,7 +17,9 @@ import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.query.Match.Rank;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.link.RowLayout;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class QueryScan implements GraphWalk.Visitor {
   private final long[] parentRow = new long[RowLayout.MAX_LENGTH];
   private final Candidate candidate = new Candidate();
   private final StringBuilder id = new StringBuilder();
+  private final Set<ActorAddress> listedGroups = new HashSet<>();
   private final boolean isWholePartition;
   private long wallClockOffsetMs;
   private int countedView = -1;
@@ -104,7 +107,8 @@ final class QueryScan implements GraphWalk.Visitor {
       return false;
     }
     group = findGroup(view);
-    return group == null || group.localInputs().getInt(0) == view;
+    // The search or the scope may exclude any of a group's views.
+    return group == null || listedGroups.add(group.address());
   }
 
   private @Nullable ViewNode findGroup(int view) {

@@ -157,10 +157,13 @@ public final class QueryService {
         }
       }
       recordTopology(partitionId);
+      // A move ends for a query once the feeds have confirmed the moved sources.
+      page.topologyChanging |= scan instanceof QueryScan && owner.hasExpiredTransit();
       return walk.runSlices(loop, () -> host.findOwner(partitionId) == owner)
           .thenApply(complete -> {
             if (scan instanceof QueryScan queryScan) {
               queryScan.flushMatchCount();
+              page.topologyChanging |= owner.hasExpiredTransit();
             } else if (scan instanceof ViewKeyScan keyScan
                 && request.equals(QueryRequest.SPANNING_VIEW_KEYS)) {
               keyScan.addParents(host.listSiteLinks(partitionId));

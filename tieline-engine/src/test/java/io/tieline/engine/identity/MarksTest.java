@@ -24,7 +24,7 @@ final class MarksTest {
     for (int seed = 0; seed < 100; seed++) {
       SourceIdentities identities = new SourceIdentities();
       identities.setCapacity(1);
-      Display display = new Display(identities, 6_000);
+      Display display = new Display(identities, 6_000, () -> 0);
       List<Key> keys = createKeys(new SplittableRandom(seed));
       long[] marks = new long[Marks.LENGTH];
       for (int index = 0; index < keys.size(); index++) {
@@ -40,7 +40,7 @@ final class MarksTest {
               .as("seed %d, %s", seed, key)
               .allMatch(other -> key.timestampMs - other.timestampMs > Timestamps.MAX_SKEW_MS);
         }
-        display.startBatch(5_000L * index + 1, 5_000L * index, index % 7 == 0, true);
+        display.startBatch(5_000L * index + 1, 5_000L * index, index % 7 == 0, true, true);
         display.applyEvent(
             0, key.generation, key.sequence, key.timestampMs, NULL, Verdict.POSSIBLE_RESTART);
       }

@@ -147,6 +147,18 @@ final class MeterType implements SourceType {
   }
 
   @Override
+  public int compareRegister(Event event, Row row) {
+    long energyWh = event.get(EVENT_ENERGY_WH);
+    long ageMs = row.get(ENERGY_AGE_MS);
+    if (energyWh == NULL || ageMs < 0) {
+      return 0;
+    }
+    int order = Long.compare(energyWh, row.get(ENERGY_WH));
+    int timeOrder = Long.compare(event.getTimestampMs(), row.get(TIMESTAMP_MS) - ageMs);
+    return order == -timeOrder ? order : 0;
+  }
+
+  @Override
   public void applyLateEvent(Event event, MutableRow row) {
     if (VOLTAGE.applyLateValue(
         row, event.get(EVENT_VOLTAGE_MV), event.getTimestampMs(), row.get(TIMESTAMP_MS))) {

@@ -33,8 +33,8 @@ final class OrderedEventTest {
   @Test
   void aLateEventAllocatesNoRecord() {
     SourceIdentities identities = createIdentities();
-    Display display = new Display(identities, 6_000);
-    display.startBatch(1, START_MS, false, true);
+    Display display = new Display(identities, 6_000, () -> 0);
+    display.startBatch(1, START_MS, false, true, true);
     display.applyEvent(0, 0, 5, START_MS, NULL, Verdict.NEW);
     long heapBytes = identities.countMinHeapBytes();
 
@@ -49,8 +49,8 @@ final class OrderedEventTest {
     SplittableRandom random = new SplittableRandom(seed);
     SourceIdentities expected = createIdentities();
     SourceIdentities actual = createIdentities();
-    Display general = new Display(expected, 6_000);
-    Display ordered = new Display(actual, 6_000);
+    Display general = new Display(expected, 6_000, () -> 0);
+    Display ordered = new Display(actual, 6_000, () -> 0);
     int orderedCount = 0;
     long timeMs = 1;
     long clockErrorMs = 0;
@@ -64,8 +64,8 @@ final class OrderedEventTest {
       long timestampMs = wallClockMs + clockErrorMs + pickStepMs(random, 20);
       boolean attested = seed % 3 == 0 ^ random.nextInt(30) == 0;
       long measuredMs = attested ? wallClockMs + pickStepMs(random, 10) : NULL;
-      general.startBatch(timeMs, wallClockMs, false, true);
-      ordered.startBatch(timeMs, wallClockMs, false, true);
+      general.startBatch(timeMs, wallClockMs, false, true, true);
+      ordered.startBatch(timeMs, wallClockMs, false, true, true);
 
       Effect effect =
           general.applyEvent(0, generation, sequence, timestampMs, measuredMs, Verdict.NEW);

@@ -115,7 +115,11 @@ final class ReferenceDisplay {
     boolean isEligible =
         isHigher || mayRestart || !isSameKind() || reading.generation() < shown.generation();
     boolean isSteady = isEligible && !delivery.isBackfill() && advanceProbation(isHigher);
-    if (compareMeasuredTimes(isHigher || isSteady || (mayRestart && isImmediateRestart(restart)))) {
+    boolean isNewestByKey =
+        isHigher || (mayRestart && isImmediateRestart(restart))
+            ? !isLateByRestart()
+            : restart != Restart.REPEATED && returnsFromTheFuture();
+    if (compareMeasuredTimes(isSteady || isNewestByKey)) {
       return decideLive(isHigher, isSteady);
     }
     boolean contradictsShown = stepMs > 0 && !delivery.isBackfill() && !delivery.isAttested();
@@ -140,6 +144,29 @@ final class ReferenceDisplay {
     return reading.hasSequence() && shown.hasSequence()
         ? reading.sequence() >= shown.sequence()
         : stepMs >= 0;
+  }
+
+  /** Around a restart, keys order nothing, and a timely, live reading yields to no earlier one. */
+  private boolean isLateByRestart() {
+    return state.restartMs() != NEVER_MS
+        && reading.generation() == shown.generation()
+        && wasLive
+        && state.isProven()
+        && stepMs < 0
+        && stepMs > -30 * Trace.DAY_MS
+        && isAtMost(reading.timestampMs(), state.restartMs() + MAX_SKEW_MS);
+  }
+
+  /** A timely reading supersedes one that is not live, and whose timestamp is far in the future. */
+  private boolean returnsFromTheFuture() {
+    return !delivery.isBackfill()
+        && !delivery.isAttested()
+        && !wasLive
+        && reading.generation() == shown.generation()
+        && !(reading.hasSequence() && shown.hasSequence())
+        && isTimely()
+        && !isAtMost(reading.timestampMs(), shownMs)
+        && !isAtMost(shown.timestampMs(), nowMs + LIVE_MS);
   }
 
   private boolean isImmediateRestart(Restart restart) {

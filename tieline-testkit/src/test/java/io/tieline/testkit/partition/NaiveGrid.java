@@ -79,10 +79,8 @@ final class NaiveGrid {
     shown |= overtaken;
     if (shown && partial) {
       meter.sequence = reading.sequence();
-      if (meter.showsLastGasp()) {
-        meter.rejectedAfterLastGasp = true;
-        meter.feed = meter.feed.isEmpty() ? feed : meter.feed;
-      }
+      meter.rejectedAfterLastGasp |= meter.showsLastGasp();
+      meter.feed = meter.feed.isEmpty() || meter.powerSequence < 0 ? feed : meter.feed;
     } else if (shown) {
       ViewDefinition transformer = Objects.requireNonNull(transformersByMeter.get(reading.id()));
       boolean wasOverloaded = isOverloaded(transformer);

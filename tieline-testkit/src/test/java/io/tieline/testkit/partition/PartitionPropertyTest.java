@@ -28,6 +28,10 @@ import org.junit.jupiter.api.TestFactory;
  */
 class PartitionPropertyTest {
   private static final int PARTITION_COUNT = 3;
+
+  /** An older reading would not be current, which the model does not cover. */
+  private static final long MAX_OVERTAKEN_AGE_MS = 5_500;
+
   private static final List<String> FEEDS = List.of("", "north", "south");
 
   @TestFactory
@@ -153,8 +157,16 @@ class PartitionPropertyTest {
                 sequence,
                 List.of(NULL, voltageMv == 0 ? 1 : voltageMv, NULL));
       }
-      long measuredMs =
-          sequence > grid.getMeter(meterId).powerSequence ? cluster.loop.getWallClockMs() : NULL;
+      NaiveGrid.Meter meter = grid.getMeter(meterId);
+      long measuredMs = sequence > meter.sequence ? cluster.loop.getWallClockMs() : NULL;
+      if (sequence > meter.powerSequence && sequence < meter.sequence) {
+        // It was measured no later than the energy reading that has overtaken it.
+        Reading newest = Objects.requireNonNull(meter.readingsBySequence.get(meter.sequence));
+        measuredMs = newest.measuredMs();
+        if (cluster.loop.getWallClockMs() - measuredMs > MAX_OVERTAKEN_AGE_MS) {
+          return newest;
+        }
+      }
       boolean lacksPower =
           omitsPowers && (voltageMv == 0 || energyWh != NULL) && random.nextBoolean();
       return new Reading(

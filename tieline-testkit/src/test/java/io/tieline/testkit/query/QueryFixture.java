@@ -25,6 +25,7 @@ import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.raft.ReplicationLimits;
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -165,13 +166,23 @@ final class QueryFixture {
     cluster.getWorld().schedule(200 * MS, () -> sendReadings(client, gateway, sequence + 1));
   }
 
-  void applyTopology() {
+  CompletableFuture<?> startTopologyChange() {
     TopologyEditor editor = new TopologyEditor(cluster.createAdminClient("a"), getMap());
-    cluster.waitForResult(
-        editor
-            .readTopology()
-            .thenCompose(
-                topology -> editor.applyPlan(TopologyPlanner.planChange(topology, buildGraph()))));
+    return editor
+        .readTopology()
+        .thenCompose(
+            topology -> editor.applyPlan(TopologyPlanner.planChange(topology, buildGraph())));
+  }
+
+  void setCrossSiteDelayMs(long delayMs) {
+    cluster
+        .getNetwork()
+        .setBaseConditions(
+            PathConditions.withDelay(MS / 5), PathConditions.withDelay(delayMs * MS));
+  }
+
+  void applyTopology() {
+    cluster.waitForResult(startTopologyChange());
     runForMs(2_000);
   }
 

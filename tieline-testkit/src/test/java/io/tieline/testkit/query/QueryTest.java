@@ -97,6 +97,47 @@ class QueryTest {
   }
 
   @Test
+  void aSearchFindsEachTransformerOfAGroupedOutage() {
+    QueryFixture fixture = QueryFixture.createWithLargePartitions().startGateways();
+    fixture.deenergizedMeters.set(20, 60);
+    fixture.runForMs(1_000);
+    for (String id : List.of("T3", "T4", "T5")) {
+      assertThat(listIds(fixture.runQuery("grouped_outages", "", id, Rank.START, 100)))
+          .containsExactly(id);
+      assertThat(listIds(fixture.runQuery("grouped_outages", "transformer/" + id)))
+          .containsExactly(id);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outagesAreExactOrFlaggedWhileDarkMetersMove(boolean hasLostGateway) {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    fixture.deenergizedMeters.set(30, 33);
+    fixture.silentMeters.set(33, 40);
+    fixture.stoppedGateways.set(4, hasLostGateway);
+    fixture.runForMs(8_000);
+    Arrays.fill(fixture.sites, 3, 5, "b");
+    // The transit feed expires in a move that takes over a second.
+    fixture.setCrossSiteDelayMs(150);
+    CompletableFuture<?> change =
+        fixture.startTopologyChange().thenRun(() -> fixture.setCrossSiteDelayMs(10));
+    int unflaggedCount = 0;
+    for (long endMs = Long.MAX_VALUE; fixture.getWallClockMs() < endMs; fixture.runForMs(10)) {
+      endMs = change.isDone() ? Math.min(endMs, fixture.getWallClockMs() + 2_000) : endMs;
+      QueryPage page = fixture.runQuery("outages", "");
+      if (!page.isTopologyChanging() && page.listUnreachableSites(fixture.getMap()).isEmpty()) {
+        unflaggedCount += change.isDone() ? 1 : 0;
+        assertThat(page.listMatches())
+            .map(match -> match.rank().id() + match.values().subList(0, 3))
+            .containsExactly("T3[10, 0, 1]");
+      }
+    }
+    assertThat(change).isCompleted();
+    assertThat(unflaggedCount).isPositive();
+  }
+
+  @Test
   void zeroVoltsWithPowerAreAnOutageOnlyOnceTheMeterStops() {
     QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
     fixture.zeroVoltageMeters.set(0, 20);
@@ -340,7 +381,10 @@ class QueryTest {
   void aMoveGivesNoStartTimeToMetersWithOnlyBackfill() {
     QueryFixture fixture = new QueryFixture(Map.of());
     fixture.backfillingGateways.set(1);
-    fixture.startGateways().sites[1] = "c";
+    assertThat(fixture.startGateways().listMatches("outages")).isEmpty();
+    fixture.stoppedGateways.set(1);
+    fixture.runForMs(7_000);
+    fixture.sites[1] = "c";
     fixture.applyTopology();
     assertThat(List.of("outages", "missing_meters"))
         .flatMap(fixture::listMatches)

@@ -38,7 +38,13 @@ public enum FeedStatus {
   /**
    * Concerns no feed. The record has the work per slice of {@code StatusSweep} instead of a time.
    */
-  SLICE_COST;
+  SLICE_COST,
+
+  /**
+   * Concerns no feed. The record has the disk format by whose rules the later entries change the
+   * sources, instead of a time.
+   */
+  SOURCE_RULES;
 
   public static final FeedStatus[] VALUES = values();
 }

@@ -61,6 +61,9 @@ final class FeedMonitor {
   /** The proof of a feed without sources is discarded at this age. */
   private static final int UNUSED_PROOF_AGE_PERCENT = 30;
 
+  /** A feed that has not confirmed its moved sources this long after their release is lost. */
+  private static final int TRANSIT_TIMEOUT_PERCENT = 1_000;
+
   private static final class FeedProof {
     /** {@link Proof#NO_TIME} for a feed that the partition had before this owner. */
     private final long firstSeenNs;
@@ -230,6 +233,23 @@ final class FeedMonitor {
               proof.firstDeadlineNs,
               getTimeoutStartNs(getFeedProof(oldFeed)) + log.getStaleAfterNs());
     }
+  }
+
+  /**
+   * Returns whether released sources are unreachable only because of their move: their feed was not
+   * lost at {@code lockUnixMs}, and may still be looking for them.
+   */
+  boolean hasExpiredTransit(long lockUnixMs) {
+    long minProofMs = lockUnixMs - log.getStaleAfterNs() / OwnerLog.NS_PER_MS;
+    for (Feed feed : feeds.listFeeds()) {
+      if (tokens.checkRelease(feed)
+          && (feed.isLost() || sweep.hasFeedChanges())
+          && (feed.getProofWallClockMs() == 0 || feed.getProofWallClockMs() >= minProofMs)
+          && log.getNowNs() < tokens.getReleaseNs() + scaleTimeoutNs(TRANSIT_TIMEOUT_PERCENT)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<TransitAge> listTransitAges() {

@@ -369,6 +369,11 @@ public final class PartitionOwner implements IngestTarget {
     feedRemovals.removeFeeds(keys, FeedStatus.RETIRED, callback);
   }
 
+  /** Returns whether a finished move still makes some of its sources count as unreachable. */
+  public boolean hasExpiredTransit() {
+    return feeds.hasExpiredTransit(change.getLockUnixMs());
+  }
+
   public List<TransitAge> listTransitAges() {
     return feeds.listTransitAges();
   }
@@ -467,6 +472,7 @@ public final class PartitionOwner implements IngestTarget {
     }
     int sliceCost = loop.varyConstant(StatusSweep.SLICE_COST, 40, 300);
     getSweep().writeSliceCost(sliceCost, tickRecords.reset());
+    getSweep().writeSourceRules(tickRecords);
     feeds.writeStatusChanges(tickRecords);
     long intervalNs =
         graph.hasActiveSources()

@@ -53,6 +53,10 @@ public final class ChangeState {
   private EditVersions versions = EditVersions.INITIAL;
   private EpochState epoch = EpochState.INITIAL;
   private ChangeStatus status = ChangeStatus.INITIAL;
+
+  /** No snapshot has it, so no replicated state may depend on it. */
+  private long lockUnixMs;
+
   private Verification verification = Verification.VERIFIED;
   private byte[] editBytes = new byte[0];
 
@@ -122,6 +126,11 @@ public final class ChangeState {
         !imports.containsAll(edit.selectActors(edit.arrivals(), true)),
         imports.getCount() < edit.arrivals().size(),
         verification);
+  }
+
+  /** Returns a time before the last change froze any source; 0 if that is unknown. */
+  public long getLockUnixMs() {
+    return lockUnixMs;
   }
 
   /** Requires a prepared change that is not finished. */
@@ -243,6 +252,7 @@ public final class ChangeState {
       finished &= !importsStates || versions.abandonedVersion() < change.version();
       if (operation == ChangeCommands.Operation.LOCK) {
         lockPartition(change, ChangeStatus.read(input), 0);
+        lockUnixMs = graph.getWallClockMs();
       } else if (operation == ChangeCommands.Operation.ABANDON) {
         lockPartition(change, ChangeStatus.read(input), input.readVarLong());
       } else if (!finished) {

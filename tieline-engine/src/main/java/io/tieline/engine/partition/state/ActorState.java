@@ -55,6 +55,10 @@ public final class ActorState {
   /** The source's bits of {@link #FLAG_MASK}. */
   private long flags;
 
+  // Marks for the import, which are not stored.
+  private boolean outdated;
+  private boolean silent;
+
   String feedName = "";
   private boolean feedLost;
   private long feedProofWallClockMs;
@@ -137,12 +141,12 @@ public final class ActorState {
 
   /** Marks a state that lacks its source's latest events, so that it is held. */
   void markOutdated() {
-    flags |= SourceTable.NOT_CURRENT;
+    outdated = true;
   }
 
   /** Marks a state whose time of last activity is unknown. */
   void markSilent() {
-    flags = (flags & ~SourceTable.REPORTING) | SourceTable.SILENT;
+    silent = true;
   }
 
   /** Gives this state to a new source, which stays frozen. */
@@ -166,6 +170,14 @@ public final class ActorState {
             : graph.getFeeds().importFeed(feedName, feedLost, feedProofWallClockMs);
     graph.statuses.setStatus(
         handle, SourceStatuses.createActiveStatus(feed) | SourceTable.FROZEN | flags);
+    if (outdated || silent) {
+      long status = sources.getMetadata(handle) & SourceTable.STATUS_MASK;
+      if (silent) {
+        status = (status & ~SourceTable.REPORTING) | graph.statuses.getEarlySilenceFlags(handle);
+      }
+      graph.statuses.setStatus(
+          handle, status | (outdated ? graph.statuses.getUnconfirmedFlags(handle) : 0));
+    }
   }
 
   public void write(WireWriter output, long timeMs) {

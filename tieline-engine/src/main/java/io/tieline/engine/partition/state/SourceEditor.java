@@ -123,7 +123,7 @@ public final class SourceEditor {
     for (ActorAddress source : sources) {
       int handle = graph.findHandle(source);
       if (handle >= 0 && graph.getViews().findOwnedView(source) < 0) {
-        graph.statuses.markNotCurrent(handle, graph.getNewestVersion());
+        graph.statuses.markUnconfirmed(handle, graph.getNewestVersion());
       }
     }
   }

@@ -203,6 +203,8 @@ final class SourceStatuses {
       }
       if (status == FeedStatus.SLICE_COST) {
         sweep.sliceCost = argument;
+      } else if (status == FeedStatus.SOURCE_RULES) {
+        sweep.hasFormat5Rules = true;
       } else if (feed != null && (status == FeedStatus.MERGED || status == FeedStatus.MERGED_V2)) {
         mergeTransitFeed(feed, argument, version);
       } else if (feed != null && status == FeedStatus.JOIN_CONFIRMED) {
@@ -223,10 +225,7 @@ final class SourceStatuses {
 
   /** A feed that was lost may have demoted the events after a known zero to backfill. */
   private void markKnownZeroAmbiguous(int handle) {
-    if (graph
-        .types
-        .getSourceType(sources.getTypeIndex(handle))
-        .isKnownZero(source.moveTo(handle))) {
+    if (isKnownZero(handle)) {
       sources.recordAmbiguousEvent(handle, graph.getTimeMs());
     }
   }
@@ -238,6 +237,30 @@ final class SourceStatuses {
   /** Holds a source until its next current event. */
   void markNotCurrent(int handle, long version) {
     changeStatus(handle, 0, SourceTable.NOT_CURRENT, version);
+  }
+
+  /** Like {@link #markNotCurrent}, for a source that has given no sign of a later event. */
+  void markUnconfirmed(int handle, long version) {
+    changeStatus(handle, 0, getUnconfirmedFlags(handle), version);
+  }
+
+  /**
+   * A held known zero that is still reporting means that later events have arrived. One that has
+   * only lost its confirmation has announced its silence, and need not wait for its timeout.
+   */
+  long getUnconfirmedFlags(int handle) {
+    return SourceTable.NOT_CURRENT | (isUndisputedKnownZero(handle) ? SILENT : 0);
+  }
+
+  private boolean isUndisputedKnownZero(int handle) {
+    return sweep.hasFormat5Rules && !sources.isNotCurrent(handle) && isKnownZero(handle);
+  }
+
+  private boolean isKnownZero(int handle) {
+    return graph
+        .types
+        .getSourceType(sources.getTypeIndex(handle))
+        .isKnownZero(source.moveTo(handle));
   }
 
   /** Changes a frozen source to the transit feed of its feed. */
@@ -271,7 +294,7 @@ final class SourceStatuses {
 
   private void mergeTransitFeed(Feed transit, long releaseVersion, long version) {
     if (transit.releaseVersion == releaseVersion) {
-      transferSources(transit, transit.getWriterKey(), 0, version);
+      transferSources(transit, transit.getWriterKey(), false, version);
     }
   }
 
@@ -280,18 +303,19 @@ final class SourceStatuses {
    * and the value of a source that reports only changes: the orphan may have had a later event.
    */
   private void adoptSources(Feed orphan, String adopterKey, long version) {
-    transferSources(orphan, adopterKey, SourceTable.NOT_CURRENT, version);
+    transferSources(orphan, adopterKey, true, version);
   }
 
   /** Changes the sources of {@code feed} that are not frozen to the feed {@code key}. */
-  private void transferSources(Feed feed, String key, long addedFlags, long version) {
+  private void transferSources(Feed feed, String key, boolean holdsSources, long version) {
     feed.releaseVersion = 0;
     for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
       if ((sources.getMetadata(handle) & SourceTable.FROZEN) == 0) {
         changeStatus(
             handle,
             FEED_MASK | FEED_LOST,
-            createActiveStatus(findOrAddFeed(key)) | addedFlags,
+            createActiveStatus(findOrAddFeed(key))
+                | (holdsSources ? getUnconfirmedFlags(handle) : 0),
             version);
       }
     }
@@ -321,8 +345,10 @@ final class SourceStatuses {
   }
 
   private void applyFeedStatus(Feed feed, FeedStatus status, long proofWallClockMs, long version) {
-    if (status == FeedStatus.RETIRED || status == FeedStatus.CLOSED) {
-      replaceFeedStatus(feed, status == FeedStatus.RETIRED || feed.isLost() ? SILENT : 0, version);
+    if (status == FeedStatus.RETIRED || (status == FeedStatus.CLOSED && feed.isLost())) {
+      retireFeed(feed, version);
+    } else if (status == FeedStatus.CLOSED) {
+      replaceFeedStatus(feed, 0, version);
     } else if (feed.isLost() != (status == FeedStatus.LOST)) {
       feed.setStatus(status == FeedStatus.LOST, proofWallClockMs);
       graph.getFeeds().statusChangeCount++;
@@ -334,6 +360,19 @@ final class SourceStatuses {
         Arrays.fill(views.silenceDeadlinesMs, 0, views.getCount(), 0);
       }
     }
+  }
+
+  private void retireFeed(Feed feed, long version) {
+    for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
+      changeStatus(handle, FEED_MASK | FEED_LOST, getEarlySilenceFlags(handle), version);
+    }
+  }
+
+  /** A source that is made silent before its timeout still counts as reporting until then. */
+  long getEarlySilenceFlags(int handle) {
+    boolean reporting =
+        sweep.hasFormat5Rules && sources.isReporting(handle) && !isUndisputedKnownZero(handle);
+    return SILENT | (reporting ? REPORTING : 0);
   }
 
   /**

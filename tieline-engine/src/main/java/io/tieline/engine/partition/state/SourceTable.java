@@ -422,7 +422,7 @@ public final class SourceTable {
     history.restoreSnapshot(input, formatVersion);
     additions.restoreSnapshot(input, count);
     recording.restoreSnapshot(input);
-    sweep.restoreSnapshot(input);
+    sweep.restoreSnapshot(input, formatVersion);
   }
 
   /** Like {@link #restoreSnapshot}, for the formats 1 to 3. */

@@ -36,9 +36,6 @@ final class SourceUpdater {
   /** This many views are dirty at a time, so that the copies of their rows stay in the cache. */
   private static final int GROUP_VIEW_COUNT = 16;
 
-  /** An event that precedes the shown one by more is taken for one of a clock that was reset. */
-  private static final long MAX_RESEND_AGE_MS = 30 * 86_400_000L;
-
   private static final int NO_VIEW = -1;
   private static final byte NEW_CODE = Verdict.NEW.getCode();
 
@@ -79,11 +76,16 @@ final class SourceUpdater {
   /** The shown timestamp before the last event that the display has applied. */
   private long previousTimestampMs;
 
+  // The event that the display is applying.
+  private int displayedHandle;
+  private int displayedIndex;
+
   SourceUpdater(ActorGraph graph) {
     this.graph = graph;
     sources = graph.getSources();
     views = graph.getViews();
-    display = new Display(sources.identities, graph.getSettings().silentAfterMs());
+    display =
+        new Display(sources.identities, graph.getSettings().silentAfterMs(), this::compareRegister);
     evaluator = graph.evaluator;
     source = new SourceCursor(sources, graph.types);
   }
@@ -103,7 +105,22 @@ final class SourceUpdater {
     requiredFieldOffset =
         requiredField < 0 ? -1 : EventStage.FIELDS + requiredField * EventStage.CAPACITY;
     display.startBatch(
-        graph.getTimeMs(), graph.getWallClockMs(), backfill, getType().isHeldWhileSilent());
+        graph.getTimeMs(),
+        graph.getWallClockMs(),
+        backfill,
+        getType().isHeldWhileSilent(),
+        hasFormat5Rules());
+  }
+
+  private boolean hasFormat5Rules() {
+    return sources.sweep.hasFormat5Rules && replay == null;
+  }
+
+  private int compareRegister() {
+    return getType()
+        .compareRegister(
+            new StagedEvent(buffers.stage.values, displayedIndex, eventFieldCount),
+            source.moveTo(displayedHandle));
   }
 
   private SourceType getType() {
@@ -195,7 +212,7 @@ final class SourceUpdater {
         event.verdict() == Verdict.SEQUENCE_CONFLICT
             ? replay == null && getType().allowsRestarts()
             : ageMs > 0
-                && ageMs < MAX_RESEND_AGE_MS
+                && ageMs < Timestamps.MAX_RESEND_AGE_MS
                 && Timestamps.isFromSetClock(event.timestampMs());
     if (seemsOlder) {
       sources.recordAmbiguousEvent(handle, graph.getTimeMs());
@@ -319,6 +336,8 @@ final class SourceUpdater {
 
   private Effect updateDisplay(long[] values, int handle, int index) {
     previousTimestampMs = sources.identities.getShownTimestampMs(handle);
+    displayedHandle = handle;
+    displayedIndex = index;
     display.setExtendedTimeoutMs(graph.getExtendedTimeoutMs(handle));
     display.setPartial(
         requiredFieldOffset >= 0
@@ -411,8 +430,9 @@ final class SourceUpdater {
       if (knownZero) {
         newStatus = updateKnownZero(handle, event, effect, newStatus);
       }
-      if (!backfill && (!knownZero || followsKnownZero(handle, event, effect))) {
-        sources.identities.recordReport(handle, graph.getTimeMs());
+      long ageMs = getReportAgeMs(handle, event, effect, knownZero);
+      if (ageMs == 0 || ageMs < graph.getSilenceTimeoutMs(handle)) {
+        sources.identities.recordReport(handle, graph.getTimeMs() - ageMs);
         newStatus |= (newStatus & SourceTable.SILENT) != 0 ? SourceTable.REPORTING : 0;
       }
     }
@@ -424,17 +444,32 @@ final class SourceUpdater {
   }
 
   /**
-   * Returns whether an event that leaves a known zero shown means that its source reports again.
+   * Returns how long ago an event that is not current shows its source to have reported; {@link
+   * Long#MAX_VALUE} if it does not.
    */
-  private boolean followsKnownZero(int handle, StagedEvent event, Effect effect) {
+  private long getReportAgeMs(int handle, StagedEvent event, Effect effect, boolean knownZero) {
+    if (backfill) {
+      return hasFormat5Rules() && effect.isShown() && !knownZero
+          ? display.estimateAgeMs(event.values()[EventStage.MEASURED_TIMES + event.index()])
+          : Long.MAX_VALUE;
+    }
+    // The run is also tracked before a known zero, which may arrive late.
+    boolean follows = (knownZero || hasFormat5Rules()) && followsShownEvent(handle, event, effect);
+    return follows || !knownZero ? 0 : Long.MAX_VALUE;
+  }
+
+  /** Returns whether an event that is not shown means that its source has reported since. */
+  private boolean followsShownEvent(int handle, StagedEvent event, Effect effect) {
     if (effect.isShown() || effect == Effect.LATE) {
       return false;
     }
     long ageMs = previousTimestampMs - event.getTimestampMs();
+    long durationMs =
+        hasFormat5Rules() ? graph.getSilenceTimeoutMs(handle) : graph.getSettings().silentAfterMs();
     return ageMs < 0
-        || ageMs >= MAX_RESEND_AGE_MS
+        || ageMs >= Timestamps.MAX_RESEND_AGE_MS
         || sources.identities.extendEarlierRun(
-            handle, event.getTimestampMs(), graph.getTimeMs(), graph.getSettings().silentAfterMs());
+            handle, event.getTimestampMs(), graph.getTimeMs(), durationMs, hasFormat5Rules());
   }
 
   /** Returns the status that an event with {@code effect} gives to the cursor's source. */
@@ -442,6 +477,9 @@ final class SourceUpdater {
     long oldStatus = source.getMetadata() & STATUS_MASK;
     if (effect == Effect.CURRENT) {
       return graph.statuses.selectActiveStatus(handle, status);
+    }
+    if (effect == Effect.PARTIAL && hasFormat5Rules() && !backfill) {
+      oldStatus = selectFeedOfPartialEvent(handle, oldStatus);
     }
     // A partial event after a known zero shows that the zero has ended.
     if (effect == Effect.LATE
@@ -455,19 +493,64 @@ final class SourceUpdater {
     return oldStatus | NOT_CURRENT | (joinsFeed ? status : 0);
   }
 
+  /**
+   * A partial event joins its feed like any other. It takes a source from a feed that has written a
+   * live value only as an adopter does, since it cannot confirm that value.
+   */
+  private long selectFeedOfPartialEvent(int handle, long oldStatus) {
+    Feed writer = graph.getFeeds().findFeed(SourceTable.extractFeedId(status));
+    Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
+    long joinedStatus =
+        (oldStatus & ~(SourceTable.FEED_MASK | SourceTable.FEED_LOST))
+            | graph.statuses.selectActiveStatus(handle, status);
+    if (feed == null || sources.getActivityMs(handle) == 0) {
+      return joinedStatus;
+    }
+    return writer != null
+            && feed.isLost()
+            && !feed.isTransitFeed()
+            && writer.isOtherInstanceOf(feed)
+        ? joinedStatus | NOT_CURRENT
+        : oldStatus;
+  }
+
   /** Returns the status of a source that shows a known zero after an event that is not current. */
   private long updateKnownZero(int handle, StagedEvent event, Effect effect, long newStatus) {
     if (!backfill || effect != Effect.LATE) {
       sources.recordAmbiguousEvent(handle, graph.getTimeMs());
     }
+    if (!effect.isShown() || event.getTimestampMs() < getNewestTimestampMs(handle)) {
+      return newStatus;
+    }
+    long confirmedStatus = confirmKnownZero(handle, newStatus);
+    // The shown timestamps exclude a later event, and a slow source's timeout adds no certainty.
+    return hasFormat5Rules()
+            && (confirmedStatus & NOT_CURRENT) != 0
+            && graph.getExtendedTimeoutMs(handle) > 0
+        ? (confirmedStatus & ~SourceTable.REPORTING) | SourceTable.SILENT
+        : confirmedStatus;
+  }
+
+  /**
+   * Returns the timestamp that a known zero must reach to be the newest event. A held event may
+   * itself have been late, so the highest timestamp counts then, unless that is in the future.
+   */
+  private long getNewestTimestampMs(int handle) {
+    if (!hasFormat5Rules() || !sources.isNotCurrent(handle)) {
+      return previousTimestampMs;
+    }
+    long highestMs = sources.getKeyBounds(handle).timestampMs();
+    return highestMs <= graph.getWallClockMs() + Timestamps.MAX_SKEW_MS
+        ? Math.max(highestMs, previousTimestampMs)
+        : previousTimestampMs;
+  }
+
+  private long confirmKnownZero(int handle, long newStatus) {
     // If the source's own feed delivers the announcement of its silence with a delay, no current
     // event can follow, and the feed's proof shows that none has.
     Feed writer = graph.getFeeds().findFeed(SourceTable.extractFeedId(status));
     Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
-    if (!effect.isShown()
-        || event.getTimestampMs() < previousTimestampMs
-        || writer == null
-        || feed == null) {
+    if (writer == null || feed == null) {
       return newStatus;
     }
     if (replay == null && !feed.isTransitFeed() && writer.isOtherInstanceOf(feed)) {

@@ -23,6 +23,12 @@ public final class StatusSweep {
   /** Unlimited until an owner logs it, so that entries of earlier formats keep their results. */
   long sliceCost = Long.MAX_VALUE;
 
+  /**
+   * False until an owner logs it. Replicas replay the entries of disk format 4 from different
+   * snapshots, so those must keep their effects on shown values and statuses.
+   */
+  boolean hasFormat5Rules;
+
   /** Whether a source can disagree with its feed on whether that is lost. */
   boolean hasFeedChanges;
 
@@ -49,6 +55,13 @@ public final class StatusSweep {
     }
   }
 
+  /** Writes a tick record unless the log has enabled {@link #hasFormat5Rules}. */
+  public void writeSourceRules(WireWriter output) {
+    if (!hasFormat5Rules) {
+      ActorGraph.writeFeedStatus(output, "", FeedStatus.SOURCE_RULES, 5);
+    }
+  }
+
   void endSlice(long timeMs, boolean isComplete) {
     hasFeedChanges &= !isComplete;
     startMs = isComplete ? 0 : getSweptTimeMs(timeMs);
@@ -56,11 +69,13 @@ public final class StatusSweep {
 
   void writeSnapshot(WireWriter output) {
     output.writeVarLong(sliceCost).writeBoolean(hasFeedChanges).writeVarLong(startMs);
+    output.writeBoolean(hasFormat5Rules);
   }
 
-  void restoreSnapshot(WireReader input) {
+  void restoreSnapshot(WireReader input, int formatVersion) {
     sliceCost = input.readVarLong();
     hasFeedChanges = input.readBoolean();
     startMs = input.readVarLong();
+    hasFormat5Rules = formatVersion >= 5 && input.readBoolean();
   }
 }
