@@ -7,8 +7,16 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A reader's position in each partition. It has read nothing of any other partition. */
-record EventCursor(boolean newestFirst, Map<Integer, Position> positions) {
+/**
+ * A reader's position in each partition. It has read nothing of any other partition.
+ *
+ * @param unverifiedDigest the digest of the scope with which the positions have advanced while a
+ *     site could not name its part of that scope; 0 without such a scope
+ */
+record EventCursor(boolean newestFirst, Map<Integer, Position> positions, long unverifiedDigest) {
+  /** Stands for several different scopes, of which at most one was complete. */
+  private static final long MIXED_DIGEST = 1;
+
   /** The last event that the reader has passed. */
   record Position(int lineage, long number) {
     WireWriter write(WireWriter output) {
@@ -21,16 +29,17 @@ record EventCursor(boolean newestFirst, Map<Integer, Position> positions) {
   }
 
   static EventCursor decode(String text, boolean newestFirst) {
-    EventCursor cursor = new EventCursor(newestFirst, new TreeMap<>());
+    Map<Integer, Position> positions = new TreeMap<>();
     if (text.isEmpty()) {
-      return cursor;
+      return new EventCursor(newestFirst, positions, 0);
     }
     try {
       WireReader input = new WireReader(Base64.getUrlDecoder().decode(text));
       input.readBoolean();
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
-        cursor.positions().put(input.readVarInt(), Position.read(input));
+        positions.put(input.readVarInt(), Position.read(input));
       }
+      EventCursor cursor = new EventCursor(newestFirst, positions, input.hasRemaining() ? input.readLong() : 0);
       if (cursor.encode().equals(text)) {
         return cursor;
       }
@@ -41,11 +50,25 @@ record EventCursor(boolean newestFirst, Map<Integer, Position> positions) {
         "cursor must be the next_cursor of a page of events with the same order");
   }
 
+  /** Returns the cursor after a page that was read with {@code scope}. */
+  EventCursor recordScope(Scope scope) {
+    long digest = unverifiedDigest == 0 || unverifiedDigest == scope.digest() ? scope.digest() : MIXED_DIGEST;
+    return new EventCursor(newestFirst, positions, scope.unreachableSites().isEmpty() ? 0 : digest);
+  }
+
+  /** Returns whether {@code scope} is complete, and earlier pages were read with another one. */
+  boolean mayHaveSkippedEvents(Scope scope) {
+    return unverifiedDigest != 0 && unverifiedDigest != scope.digest() && scope.unreachableSites().isEmpty();
+  }
+
   String encode() {
     WireWriter output = new WireWriter().writeBoolean(newestFirst);
     output.writeList(
         positions.entrySet(),
         (writer, entry) -> entry.getValue().write(writer.writeVarLong(entry.getKey())));
+    if (unverifiedDigest != 0) {
+      output.writeLong(unverifiedDigest);
+    }
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 }

@@ -15,7 +15,9 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Merges the partitions' events into one page, by the time of their recording. */
+/** Merges the partitions' events into one page, by the time of their recording. A page ends where the
+ * first unfinished scan does, because that partition's next event may precede any later one.
+ */
 final class EventPager {
   private static final int MIN_PARTITION_LIMIT = 256;
 
@@ -49,16 +51,22 @@ final class EventPager {
             scope,
             id -> EventRead.encodeRequest(request, scanTimeNs, cursor.positions().get(id)),
             (id, reply) -> replies.put(id, Reply.read(reply)))
-        .thenApply(this::createPage);
+        .thenApply(unreachableSites -> createPage(scope, unreachableSites));
   }
 
-  private EventPage createPage(List<String> unreachableSites) {
+  private EventPage createPage(Scope scope, List<String> unreachableSites) {
     int sign = query.newestFirst() ? -1 : 1;
     PriorityQueue<Map.Entry<Integer, Reply>> queue =
         new PriorityQueue<>(
             Comparator.comparingLong((Map.Entry<Integer, Reply> part) ->
                     sign * part.getValue().entries().element().event().recordedUnixMs())
                 .thenComparing(Map.Entry::getKey));
+    long maxOrderKey =
+        replies.values().stream()
+            .filter(Reply::hasMore)
+            .mapToLong(reply -> sign * reply.scannedMs())
+            .min()
+            .orElse(Long.MAX_VALUE);
     for (Map.Entry<Integer, Reply> part : replies.entrySet()) {
       advanceCursor(part, part.getValue().start().number());
       if (!part.getValue().entries().isEmpty()) {
@@ -68,6 +76,9 @@ final class EventPager {
     List<RecordedEvent> events = new ArrayList<>();
     for (int byteCount = 0;
         !queue.isEmpty() && events.size() < query.limit() && byteCount < MAX_PAGE_BYTES; ) {
+      if (sign * queue.element().getValue().entries().element().event().recordedUnixMs() > maxOrderKey) {
+        break;
+      }
       Map.Entry<Integer, Reply> part = queue.remove();
       Entry entry = part.getValue().entries().remove();
       events.add(entry.event());
@@ -75,16 +86,13 @@ final class EventPager {
       advanceCursor(part, entry.number());
       if (!part.getValue().entries().isEmpty()) {
         queue.add(part);
-      } else if (part.getValue().hasMore()) {
-        // Its next event may precede those of the other partitions.
-        break;
       }
     }
     return new EventPage(
         events,
-        cursor.encode(),
+        cursor.recordScope(scope).encode(),
         !queue.isEmpty() || replies.values().stream().anyMatch(Reply::hasMore),
-        replies.values().stream().anyMatch(Reply::gap),
+        replies.values().stream().anyMatch(Reply::gap) || cursor.mayHaveSkippedEvents(scope),
         unreachableSites);
   }
 

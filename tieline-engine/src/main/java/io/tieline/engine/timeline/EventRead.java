@@ -29,13 +29,15 @@ final class EventRead implements EventScan.Visitor {
   /**
    * @param start the position before the first entry
    * @param endNumber the position after the last entry and the events that did not match
+   * @param scannedMs no event after {@code endNumber} precedes this recorded time in the page's order
    */
   record Reply(
-      Position start, long endNumber, boolean hasMore, boolean gap, ArrayDeque<Entry> entries) {
+      Position start, long endNumber, long scannedMs, boolean hasMore, boolean gap, ArrayDeque<Entry> entries) {
     static Reply read(WireReader input) {
       Reply reply =
           new Reply(
               Position.read(input),
+              input.readVarLong(),
               input.readVarLong(),
               input.readBoolean(),
               input.readBoolean(),
@@ -59,11 +61,13 @@ final class EventRead implements EventScan.Visitor {
   private final long[] viewTypeKeys;
   private final WireWriter entries = new WireWriter();
   private int matchCount;
+  private long scannedMs;
 
   private EventRead(OwnedRecording recording, Scope scope, EventQuery query) {
     this.recording = recording;
     this.scope = scope;
     this.query = query;
+    scannedMs = query.newestFirst() ? Long.MAX_VALUE : 0;
     typeKeys = computeKeys(query.types());
     viewTypeKeys = computeKeys(query.viewTypes());
   }
@@ -104,13 +108,15 @@ final class EventRead implements EventScan.Visitor {
             start
                 .write(new WireWriter())
                 .writeVarLong(scan.getPosition())
+                .writeVarLong(read.scannedMs)
                 .writeBoolean(scan.hasMore())
-                .writeBoolean(rolledBack || (position != null && scan.hasGap()))
+                .writeBoolean(rolledBack || scan.hasSkippedLostEvents() || (position != null && scan.hasSkippedExpiredEvents()))
                 .writeRaw(read.entries.toBuffer()));
   }
 
   @Override
   public boolean visitEvent(Rows rows, int row) {
+    scannedMs = rows.get(row, EventRows.RECORDED);
     long unixMs = EventRows.getUnixMs(rows, row);
     if (unixMs < query.fromUnixMs()
         || unixMs > query.toUnixMs()

@@ -35,7 +35,8 @@ final class EventScan {
   private long nextNumber;
   private long deadlineNs;
   private boolean stopped;
-  private boolean gap;
+  private boolean skippedExpiredEvents;
+  private boolean skippedLostEvents;
 
   /**
    * @param step 1 or -1
@@ -62,9 +63,13 @@ final class EventScan {
     return nextNumber >= 1 && nextNumber <= lastNumber;
   }
 
-  /** Returns whether it has skipped expired or lost events. */
-  boolean hasGap() {
-    return gap;
+  /** Returns whether it has skipped events that precede the oldest retained one. */
+  boolean hasSkippedExpiredEvents() {
+    return skippedExpiredEvents;
+  }
+
+  boolean hasSkippedLostEvents() {
+    return skippedLostEvents;
   }
 
   /** The scan ends with the first job that finishes after {@code endNs}. */
@@ -87,13 +92,13 @@ final class EventScan {
       Segment segment =
           segments.stream().filter(each -> each.lastBatch() >= nextNumber).findFirst().orElse(null);
       if (segment == null || segment.firstBatch() > nextNumber) {
-        gap = true;
+        skippedExpiredEvents = true;
         long unsealedNumber = batches.isEmpty() ? lastNumber + 1 : batches.getFirst().firstNumber();
         nextNumber = step < 0 ? 0 : segment == null ? unsealedNumber : segment.firstBatch();
       } else if (segment.maxSavedMs() < fromMs) {
         nextNumber = step < 0 ? 0 : segment.lastBatch() + 1;
       } else if (segment.lost()) {
-        gap = true;
+        skippedLostEvents = true;
         nextNumber = step < 0 ? segment.firstBatch() - 1 : segment.lastBatch() + 1;
       } else if (recording.history().prepareSegment(segment)) {
         runJob(opener -> readSegment(opener, segment));

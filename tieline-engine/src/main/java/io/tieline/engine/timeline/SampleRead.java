@@ -43,10 +43,12 @@ final class SampleRead {
     RecordStream stream = recording.graph().getRecording().getSamples();
     samples.retainedFromUnixMs = stream.computeRetainedFromMs(recording.getCatalog());
     batches = stream.listBatches();
+    samples.ownerUnixMs = recording.graph().getWallClockMs();
+    long maxStepMs = SampleRequest.roundStepMs(request.stepMs(), SampleRows.LEAF_INTERVAL_MS);
     for (Segment segment : recording.getCatalog().listSegments(Segment.Kind.SAMPLES)) {
       if (!segment.lost()
-          && segment.maxSavedMs() > request.fromUnixMs()
-          && segment.minSavedMs() - SampleRows.LEAF_INTERVAL_MS <= request.toUnixMs()) {
+          && segment.maxSavedMs() + maxStepMs > request.fromUnixMs()
+          && segment.minSavedMs() - maxStepMs <= request.toUnixMs()) {
         segments.add(segment);
       }
     }
@@ -90,9 +92,7 @@ final class SampleRead {
     for (int row = 0; row < rows.getCount(); row++) {
       long startMs = rows.get(row, SampleRows.START);
       long durationMs = rows.get(row, SampleRows.END) - startMs;
-      if (rows.getSeries(row) == series
-          && startMs + durationMs > request.fromUnixMs()
-          && startMs <= request.toUnixMs()) {
+      if (rows.getSeries(row) == series && request.selectsInterval(startMs, durationMs)) {
         ViewStatus status = STATUSES[(int) rows.get(row, SampleRows.STATUS)];
         long mean = rows.get(row, SampleRows.getMeanColumn(field));
         samples.addInterval(

@@ -8,7 +8,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A request for the samples of one field that overlap a time range.
+ * A request for the steps of one field that overlap a time range. Each step is read in full.
  *
  * @param field its index in the view's schema
  * @param stepMs is rounded up to a multiple of the view's interval
@@ -53,6 +53,13 @@ public record SampleRequest(
 
   static long roundStepMs(long stepMs, long intervalMs) {
     return Math.ceilDiv(stepMs, intervalMs) * intervalMs;
+  }
+
+  /** Returns whether the step that contains an interval overlaps the range. */
+  boolean selectsInterval(long startMs, long intervalMs) {
+    long roundedStepMs = roundStepMs(stepMs, intervalMs);
+    long stepStartMs = startMs - startMs % roundedStepMs;
+    return stepStartMs + roundedStepMs > fromUnixMs && stepStartMs <= toUnixMs;
   }
 
   WireWriter write(WireWriter output) {

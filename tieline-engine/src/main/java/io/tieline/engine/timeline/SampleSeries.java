@@ -38,11 +38,18 @@ public final class SampleSeries {
     }
   }
 
+  /** An owner logs an interval at most about a second after its end. */
+  private static final long MAX_RECORDING_DELAY_MS = 3_000;
+
   private final TreeMap<Long, Summary> summaries = new TreeMap<>();
   private long stepMs;
   private long firstMs = Long.MAX_VALUE;
   private long endMs;
   long retainedFromUnixMs;
+
+  /** The latest time among the owners that replied. */
+  long ownerUnixMs;
+
   List<String> unreachableSites = List.of();
 
   SampleSeries(long stepMs) {
@@ -67,7 +74,7 @@ public final class SampleSeries {
   }
 
   /**
-   * Returns each step from the first recorded one to the last. One with unrecorded time is stale.
+   * Returns each step from the first recorded one to the last, unless that is still being recorded. One with unrecorded time is stale.
    */
   public List<Sample> listSamples() {
     TreeMap<Long, Summary> steps = new TreeMap<>();
@@ -76,8 +83,10 @@ public final class SampleSeries {
     List<Sample> samples = new ArrayList<>();
     for (long unixMs = firstMs - firstMs % stepMs; unixMs < endMs; unixMs += stepMs) {
       Summary step = steps.getOrDefault(unixMs, Summary.createEmpty(0, ViewStatus.STALE));
-      long expectedMs = Math.min(endMs, unixMs + stepMs) - Math.max(firstMs, unixMs);
-      ViewStatus status = step.recordedMs() < expectedMs ? ViewStatus.STALE : step.status();
+      if (endMs < unixMs + stepMs && ownerUnixMs < unixMs + stepMs + MAX_RECORDING_DELAY_MS) {
+        break;
+      }
+      ViewStatus status = step.recordedMs() < stepMs ? ViewStatus.STALE : step.status();
       samples.add(
           status == ViewStatus.STALE || step.valueMs() == 0
               ? new Sample(unixMs, ActorSchema.NULL, ActorSchema.NULL, ActorSchema.NULL, status)
@@ -103,6 +112,7 @@ public final class SampleSeries {
         .writeVarLong(stepMs)
         .writeVarLong(firstMs)
         .writeVarLong(endMs)
+        .writeVarLong(ownerUnixMs)
         .writeVarLong(retainedFromUnixMs);
     for (Map.Entry<Long, Summary> entry : summaries.entrySet()) {
       Summary summary = entry.getValue();
@@ -121,6 +131,7 @@ public final class SampleSeries {
     stepMs = Math.max(stepMs, input.readVarLong());
     firstMs = Math.min(firstMs, input.readVarLong());
     endMs = Math.max(endMs, input.readVarLong());
+    ownerUnixMs = Math.max(ownerUnixMs, input.readVarLong());
     retainedFromUnixMs = Math.max(retainedFromUnixMs, input.readVarLong());
     ViewStatus[] statuses = ViewStatus.values();
     while (input.hasRemaining()) {

@@ -29,6 +29,10 @@ record Scope(long[] keys, long digest, List<String> unreachableSites) {
     return new Scope(Arrays.copyOf(sorted, count), digest, unreachableSites);
   }
 
+  Scope addKeys(LongStream addedKeys) {
+    return create(LongStream.concat(Arrays.stream(keys), addedKeys), unreachableSites);
+  }
+
   boolean isAll() {
     return keys.length == 0;
   }

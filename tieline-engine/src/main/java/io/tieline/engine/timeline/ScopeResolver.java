@@ -19,7 +19,14 @@ final class ScopeResolver {
   private static final long LIFETIME_NS = 30_000_000_000L;
   private static final long INCOMPLETE_LIFETIME_NS = 1_000_000_000L;
 
-  private record Entry(Scope scope, long topologyVersionSum, long expiryNs) {}
+  /**
+   * @param reachable what the reachable sites have below the view
+   * @param followed also what was below it before a site became unreachable. The reachable sites
+   *     may have events of those actors, which a cursor would otherwise pass
+   */
+  record Scopes(Scope reachable, Scope followed) {}
+
+  private record Entry(Scopes scopes, long topologyVersionSum, long expiryNs) {}
 
   private final EventLoop loop;
   private final QueryService queries;
@@ -31,18 +38,18 @@ final class ScopeResolver {
   }
 
   /** {@code view} is an address, or empty for all actors. */
-  CompletableFuture<Scope> resolveScope(ClusterMap map, String view) {
+  CompletableFuture<Scopes> resolveScopes(ClusterMap map, String view) {
     if (view.isEmpty()) {
-      return CompletableFuture.completedFuture(Scope.ALL);
+      return CompletableFuture.completedFuture(new Scopes(Scope.ALL, Scope.ALL));
     }
     ActorAddress address = ActorAddress.parse(view);
     Entry cached = entries.get(address);
     if (cached != null
         && cached.topologyVersionSum() == map.sumTopologyVersions()
         && loop.getNowNs() < cached.expiryNs()) {
-      return CompletableFuture.completedFuture(cached.scope());
+      return CompletableFuture.completedFuture(cached.scopes());
     }
-    CompletableFuture<Scope> result = new CompletableFuture<>();
+    CompletableFuture<Scopes> result = new CompletableFuture<>();
     queries.queryView(
         map,
         // A view that spans sites is in no local view.
@@ -50,16 +57,16 @@ final class ScopeResolver {
             ? QueryRequest.VIEW_KEYS
             : QueryRequest.SPANNING_VIEW_KEYS,
         address,
-        page -> result.complete(cacheScope(map, address, page)),
+        page -> result.complete(cacheScopes(map, address, page)),
         failure -> result.completeExceptionally(new ActorLookupException(address, failure)));
     return result;
   }
 
-  private Scope cacheScope(ClusterMap map, ActorAddress address, QueryPage page) {
+  private Scopes cacheScopes(ClusterMap map, ActorAddress address, QueryPage page) {
     Entry former = entries.remove(address);
     // A walk can miss a view that is moving, whose events a cursor would then pass.
     long[] formerKeys =
-        former != null && page.isTopologyChanging() ? former.scope().keys() : new long[0];
+        former != null && page.isTopologyChanging() ? former.scopes().reachable().keys() : new long[0];
     Scope scope =
         Scope.create(
             LongStream.concat(
@@ -67,15 +74,21 @@ final class ScopeResolver {
                 LongStream.of(EventRows.computeKey(address.toString()))),
             page.listUnreachableSites(map));
     boolean complete = !page.isTopologyChanging() && scope.unreachableSites().isEmpty();
+    Scopes scopes =
+        new Scopes(
+            scope,
+            former == null || complete
+                ? scope
+                : scope.addKeys(Arrays.stream(former.scopes().followed().keys())));
     entries.put(
         address,
         new Entry(
-            scope,
+            scopes,
             map.sumTopologyVersions(),
             loop.getNowNs() + (complete ? LIFETIME_NS : INCOMPLETE_LIFETIME_NS)));
     if (entries.size() > MAX_ENTRY_COUNT) {
       entries.pollFirstEntry();
     }
-    return scope;
+    return scopes;
   }
 }

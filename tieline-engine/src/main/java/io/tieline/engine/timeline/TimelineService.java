@@ -91,10 +91,10 @@ public final class TimelineService {
     EventPager pager = new EventPager(query);
     long scanEndNs = loop.getNowNs() + SCAN_TIME_NS;
     return scopes
-        .resolveScope(map, query.view())
-        .thenCompose(scope ->
+        .resolveScopes(map, query.view())
+        .thenCompose(resolved ->
             pager.readPage(
-                calls, map, scope, Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs())))
+                calls, map, resolved.followed(), Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs())))
         .thenCompose(page -> {
           if (!page.events().isEmpty()
               || page.hasMore()
@@ -145,12 +145,12 @@ public final class TimelineService {
     Report report = new Report();
     return runRequest(map ->
         scopes
-            .resolveScope(map, request.view())
-            .thenCompose(scope ->
+            .resolveScopes(map, request.view())
+            .thenCompose(resolved ->
                 calls.callOwners(
                     map,
                     ReportRead.METHOD,
-                    scope,
+                    resolved.reachable(),
                     _ -> request.write(new WireWriter()),
                     (_, reply) -> report.addReply(reply)))
             .thenApply(unreachableSites -> {
