@@ -39,7 +39,8 @@ record EventCursor(boolean newestFirst, Map<Integer, Position> positions, long u
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
         positions.put(input.readVarInt(), Position.read(input));
       }
-      EventCursor cursor = new EventCursor(newestFirst, positions, input.hasRemaining() ? input.readLong() : 0);
+      EventCursor cursor =
+          new EventCursor(newestFirst, positions, input.hasRemaining() ? input.readLong() : 0);
       if (cursor.encode().equals(text)) {
         return cursor;
       }
@@ -52,13 +53,16 @@ record EventCursor(boolean newestFirst, Map<Integer, Position> positions, long u
 
   /** Returns the cursor after a page that was read with {@code scope}. */
   EventCursor recordScope(Scope scope) {
-    long digest = unverifiedDigest == 0 || unverifiedDigest == scope.digest() ? scope.digest() : MIXED_DIGEST;
+    long digest =
+        unverifiedDigest == 0 || unverifiedDigest == scope.digest() ? scope.digest() : MIXED_DIGEST;
     return new EventCursor(newestFirst, positions, scope.unreachableSites().isEmpty() ? 0 : digest);
   }
 
   /** Returns whether {@code scope} is complete, and earlier pages were read with another one. */
   boolean mayHaveSkippedEvents(Scope scope) {
-    return unverifiedDigest != 0 && unverifiedDigest != scope.digest() && scope.unreachableSites().isEmpty();
+    return unverifiedDigest != 0
+        && unverifiedDigest != scope.digest()
+        && scope.unreachableSites().isEmpty();
   }
 
   String encode() {

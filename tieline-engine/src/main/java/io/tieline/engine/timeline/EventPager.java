@@ -15,8 +15,9 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Merges the partitions' events into one page, by the time of their recording. A page ends where the
- * first unfinished scan does, because that partition's next event may precede any later one.
+/**
+ * Merges the partitions' events into one page, by the time of their recording. A page ends where
+ * the first unfinished scan does, because that partition's next event may precede any later one.
  */
 final class EventPager {
   private static final int MIN_PARTITION_LIMIT = 256;
@@ -29,7 +30,6 @@ final class EventPager {
 
   private final EventQuery query;
   private final EventCursor cursor;
-  private final Map<Integer, Reply> replies = new TreeMap<>();
 
   /** Throws {@link IllegalArgumentException} for an invalid cursor. */
   EventPager(EventQuery query) {
@@ -44,6 +44,7 @@ final class EventPager {
         Math.max(
             MIN_PARTITION_LIMIT, READ_AHEAD_FACTOR * query.limit() / Math.max(1, partitionCount));
     EventQuery request = query.withCursor("").withLimit(Math.min(query.limit(), share));
+    Map<Integer, Reply> replies = new TreeMap<>();
     return calls
         .callOwners(
             map,
@@ -51,10 +52,11 @@ final class EventPager {
             scope,
             id -> EventRead.encodeRequest(request, scanTimeNs, cursor.positions().get(id)),
             (id, reply) -> replies.put(id, Reply.read(reply)))
-        .thenApply(unreachableSites -> createPage(scope, unreachableSites));
+        .thenApply(unreachableSites -> createPage(replies, scope, unreachableSites));
   }
 
-  private EventPage createPage(Scope scope, List<String> unreachableSites) {
+  /** {@code replies} is by partition id. */
+  EventPage createPage(Map<Integer, Reply> replies, Scope scope, List<String> unreachableSites) {
     int sign = query.newestFirst() ? -1 : 1;
     PriorityQueue<Map.Entry<Integer, Reply>> queue =
         new PriorityQueue<>(
@@ -76,7 +78,8 @@ final class EventPager {
     List<RecordedEvent> events = new ArrayList<>();
     for (int byteCount = 0;
         !queue.isEmpty() && events.size() < query.limit() && byteCount < MAX_PAGE_BYTES; ) {
-      if (sign * queue.element().getValue().entries().element().event().recordedUnixMs() > maxOrderKey) {
+      if (sign * queue.element().getValue().entries().element().event().recordedUnixMs()
+          > maxOrderKey) {
         break;
       }
       Map.Entry<Integer, Reply> part = queue.remove();

@@ -29,10 +29,16 @@ final class EventRead implements EventScan.Visitor {
   /**
    * @param start the position before the first entry
    * @param endNumber the position after the last entry and the events that did not match
-   * @param scannedMs no event after {@code endNumber} precedes this recorded time in the page's order
+   * @param scannedMs no event after {@code endNumber} precedes this recorded time in the page's
+   *     order
    */
   record Reply(
-      Position start, long endNumber, long scannedMs, boolean hasMore, boolean gap, ArrayDeque<Entry> entries) {
+      Position start,
+      long endNumber,
+      long scannedMs,
+      boolean hasMore,
+      boolean gap,
+      ArrayDeque<Entry> entries) {
     static Reply read(WireReader input) {
       Reply reply =
           new Reply(
@@ -110,7 +116,10 @@ final class EventRead implements EventScan.Visitor {
                 .writeVarLong(scan.getPosition())
                 .writeVarLong(read.scannedMs)
                 .writeBoolean(scan.hasMore())
-                .writeBoolean(rolledBack || scan.hasSkippedLostEvents() || (position != null && scan.hasSkippedExpiredEvents()))
+                .writeBoolean(
+                    rolledBack
+                        || scan.hasSkippedLostEvents()
+                        || (position != null && scan.hasSkippedExpiredEvents()))
                 .writeRaw(read.entries.toBuffer()));
   }
 

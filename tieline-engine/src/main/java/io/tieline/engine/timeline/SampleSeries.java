@@ -74,7 +74,8 @@ public final class SampleSeries {
   }
 
   /**
-   * Returns each step from the first recorded one to the last, unless that is still being recorded. One with unrecorded time is stale.
+   * Returns each step from the first recorded one to the last, unless that is still being recorded.
+   * One with unrecorded time is stale.
    */
   public List<Sample> listSamples() {
     TreeMap<Long, Summary> steps = new TreeMap<>();

@@ -66,7 +66,9 @@ final class ScopeResolver {
     Entry former = entries.remove(address);
     // A walk can miss a view that is moving, whose events a cursor would then pass.
     long[] formerKeys =
-        former != null && page.isTopologyChanging() ? former.scopes().reachable().keys() : new long[0];
+        former != null && page.isTopologyChanging()
+            ? former.scopes().reachable().keys()
+            : new long[0];
     Scope scope =
         Scope.create(
             LongStream.concat(

@@ -94,7 +94,10 @@ public final class TimelineService {
         .resolveScopes(map, query.view())
         .thenCompose(resolved ->
             pager.readPage(
-                calls, map, resolved.followed(), Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs())))
+                calls,
+                map,
+                resolved.followed(),
+                Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs())))
         .thenCompose(page -> {
           if (!page.events().isEmpty()
               || page.hasMore()
