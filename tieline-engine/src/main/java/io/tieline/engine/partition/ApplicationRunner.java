@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class ApplicationRunner {
   /** The part of the partition that an activation needs. */
   interface Leadership {
-    /** Returns the time since the last logged owner time. */
-    long estimateElapsedMs(ActorGraph graph);
+    /** Returns the time since the last logged owner time, for an entry with {@code settings}. */
+    long estimateElapsedMs(ActorGraph graph, ClusterSettings settings);
 
     /**
      * Proposes an entry that replaces the graph, and closes the owner. Returns false if it was
@@ -147,10 +147,9 @@ final class ApplicationRunner {
 
   private void proposeVersion(int checkpointBytes) {
     ActorGraph graph = Objects.requireNonNull(state.getGraph());
-    long timeMs = graph.getTimeMs() + leadership.estimateElapsedMs(graph);
     ClusterSettings settings = selectSettings(graph);
     if (settings != null
-        && proposeActivation(settings.withSchemasOf(application), checkpointBytes, timeMs)) {
+        && proposeActivation(settings.withSchemasOf(application), checkpointBytes)) {
       loop.getLog()
           .logInfo(
               "partition "
@@ -174,8 +173,7 @@ final class ApplicationRunner {
     }
     return proposeActivation(
         Objects.requireNonNullElse(selectSettings(graph), graph.getSettings()),
-        0,
-        graph.getTimeMs() + leadership.estimateElapsedMs(graph));
+        0);
   }
 
   /** Returns the map, unless its settings are older than the logged ones. */
@@ -235,7 +233,7 @@ final class ApplicationRunner {
             + "; correct them with `cluster set KEY=VALUE` or `cluster set --remove KEY`";
   }
 
-  private boolean proposeActivation(ClusterSettings settings, int checkpointBytes, long timeMs) {
+  private boolean proposeActivation(ClusterSettings settings, int checkpointBytes) {
     ActorGraph graph = Objects.requireNonNull(state.getGraph());
     ClusterSettings requested = getRequestedSettings(graph);
     if (!settings.applicationSettings().equals(requested.applicationSettings())) {
@@ -255,7 +253,7 @@ final class ApplicationRunner {
                 settings,
                 revision,
                 checkpointBytes,
-                timeMs,
+                graph.getTimeMs() + leadership.estimateElapsedMs(graph, settings),
                 discontinuity,
                 getFormerSettings(graph))
             .encode());

@@ -2,6 +2,7 @@ package io.tieline.engine.partition;
 
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
 
@@ -110,19 +111,20 @@ final class OwnerTimeEstimator {
    * unknown, returns the time by the median wall clock, so that the delay of a backlog shows, but
    * at least twice the silence timeout, so that every source becomes silent.
    *
+   * @param settings those under which the step is applied
    * @param wasOwner whether this leader has called this method before, and used the result
    */
-  long estimateElapsedMs(ActorGraph graph, boolean wasOwner) {
+  long estimateElapsedMs(ActorGraph graph, ClusterSettings settings, boolean wasOwner) {
     if (!wasOwner) {
-      ownOffsetNs = (graph.getTimeMs() + estimateOutageMs(graph)) * NS_PER_MS - loop.getNowNs();
+      ownOffsetNs = (graph.getTimeMs() + estimateOutageMs(graph, settings)) * NS_PER_MS - loop.getNowNs();
     }
     return Math.max(0, (loop.getNowNs() + ownOffsetNs) / NS_PER_MS - graph.getTimeMs());
   }
 
-  private long estimateOutageMs(ActorGraph graph) {
+  private long estimateOutageMs(ActorGraph graph, ClusterSettings settings) {
     long wallClockElapsedMs =
         graph.getWallClockMs() == 0 ? 0 : replica.getMedianWallClockMs() - graph.getWallClockMs();
-    long fallbackMs = Math.max(graph.getMinUnknownOutageMs(), wallClockElapsedMs);
+    long fallbackMs = Math.max(ActorGraph.getMinUnknownOutageMs(settings), wallClockElapsedMs);
     if (handoverNs != Replica.NO_TIME) {
       return Math.min(fallbackMs, (loop.getNowNs() - handoverNs) / NS_PER_MS);
     }

@@ -16,6 +16,7 @@ import io.tieline.engine.rule.RuleContext;
 import io.tieline.engine.rule.RuleEvaluator;
 import io.tieline.engine.rule.book.RuleBook;
 import io.tieline.protocol.link.HeldVersion;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.raft.Discontinuity;
 import io.tieline.raft.Replica;
 import io.tieline.raft.StateMachine;
@@ -615,9 +616,13 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     }
   }
 
+  long estimateElapsedMs(ActorGraph graph) {
+    return estimateElapsedMs(graph, graph.getSettings());
+  }
+
   @Override
-  public long estimateElapsedMs(ActorGraph graph) {
-    return ownerTime.estimateElapsedMs(graph, resuming || serving);
+  public long estimateElapsedMs(ActorGraph graph, ClusterSettings settings) {
+    return ownerTime.estimateElapsedMs(graph, settings, resuming || serving);
   }
 
   private void closeRuleEvaluator() {

@@ -10,6 +10,7 @@ import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
@@ -74,6 +75,23 @@ final class LostHistoryRuleTest {
     gateway.powerW = 200;
     gateway.heartbeatsOnly = false;
     assertThat(fixture.waitForCommand()).isBetween(30_000L, 33_000L);
+  }
+
+  @Test
+  void aSilenceTimeoutThatWasRaisedAfterTheCopyLeavesNoMeterLive() {
+    Gateway gateway = fixture.startGateway(30, 40, 200, "");
+    fixture.applyPowerRule(VIEW, 30_000);
+    fixture.runFor(20_000);
+    gateway.running = false;
+    cluster.listNodes("b").forEach(SimulatedNode::kill);
+    ClusterMap map = cluster.getNewestMap("a");
+    cluster.waitForResult(
+        cluster
+            .createAdminClient("a")
+            .changeSettings(map, map.getSites().getFirst(), Map.of("silent_after_ms", "300000")));
+    loseEntries("takeover", List.of());
+    fixture.runFor(5_000);
+    assertThat(fixture.getStatus().heldSourceCount()).isEqualTo(10);
   }
 
   @Test

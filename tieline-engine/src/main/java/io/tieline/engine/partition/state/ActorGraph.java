@@ -377,14 +377,14 @@ public final class ActorGraph {
   }
 
   /** Returns the least step of the owner time over an outage of unknown length. */
-  public long getMinUnknownOutageMs() {
+  public static long getMinUnknownOutageMs(ClusterSettings settings) {
     return 2 * settings.silentAfterMs();
   }
 
   private void setClocks(long newTimeMs, long newWallClockMs) {
     long stepMs = Math.max(0, newTimeMs - timeMs);
     timeMs += stepMs;
-    sources.onTimeAdvanced(timeMs, stepMs, newWallClockMs - wallClockMs, getMinUnknownOutageMs());
+    sources.onTimeAdvanced(timeMs, stepMs, newWallClockMs - wallClockMs, getMinUnknownOutageMs(settings));
     if (Recording.isGap(stepMs, settings.silentAfterMs())) {
       sources.recording.recordGap(wallClockMs, newWallClockMs, getSourceCount());
     }
