@@ -172,8 +172,7 @@ final class ApplicationRunner {
       return false;
     }
     return proposeActivation(
-        Objects.requireNonNullElse(selectSettings(graph), graph.getSettings()),
-        0);
+        Objects.requireNonNullElse(selectSettings(graph), graph.getSettings()), 0);
   }
 
   /** Returns the map, unless its settings are older than the logged ones. */

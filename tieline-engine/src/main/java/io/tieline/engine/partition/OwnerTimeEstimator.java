@@ -116,7 +116,8 @@ final class OwnerTimeEstimator {
    */
   long estimateElapsedMs(ActorGraph graph, ClusterSettings settings, boolean wasOwner) {
     if (!wasOwner) {
-      ownOffsetNs = (graph.getTimeMs() + estimateOutageMs(graph, settings)) * NS_PER_MS - loop.getNowNs();
+      ownOffsetNs =
+          (graph.getTimeMs() + estimateOutageMs(graph, settings)) * NS_PER_MS - loop.getNowNs();
     }
     return Math.max(0, (loop.getNowNs() + ownOffsetNs) / NS_PER_MS - graph.getTimeMs());
   }

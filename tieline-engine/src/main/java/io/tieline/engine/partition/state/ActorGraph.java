@@ -384,7 +384,8 @@ public final class ActorGraph {
   private void setClocks(long newTimeMs, long newWallClockMs) {
     long stepMs = Math.max(0, newTimeMs - timeMs);
     timeMs += stepMs;
-    sources.onTimeAdvanced(timeMs, stepMs, newWallClockMs - wallClockMs, getMinUnknownOutageMs(settings));
+    sources.onTimeAdvanced(
+        timeMs, stepMs, newWallClockMs - wallClockMs, getMinUnknownOutageMs(settings));
     if (Recording.isGap(stepMs, settings.silentAfterMs())) {
       sources.recording.recordGap(wallClockMs, newWallClockMs, getSourceCount());
     }

@@ -12,6 +12,7 @@ import io.tieline.testkit.simulation.closedloop.SwitchedMeter.Reaction;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -26,6 +27,7 @@ final class AreaGrid {
   private static final int TRANSFORMER_COUNT = 6;
   private static final long SECOND_NS = 1_000_000_000;
   private static final long REQUEST_INTERVAL_NS = 300_000_000;
+  private static final long MAX_RESUME_DELAY_NS = 3 * SECOND_NS;
 
   /** Posts the readings of one transformer, and a heartbeat while none is due. */
   private final class Gateway {
@@ -45,13 +47,17 @@ final class AreaGrid {
     /** A paused gateway drops its readings. After a failed request it reads its meters again. */
     void postReadings() {
       EventBuffer events = new EventBuffer(3);
+      if (paused && intervalNs == 0) {
+        // Its feed can return before its meters report.
+        Arrays.fill(nextReadingNs, world.getTimeNs() + random.nextLong(MAX_RESUME_DELAY_NS));
+      }
       for (int index = 0; index < nextReadingNs.length; index++) {
         boolean due = world.getTimeNs() >= nextReadingNs[index];
         if (due) {
           long periodNs = nextReadingNs[index] == 0 ? random.nextLong(intervalNs + 1) : intervalNs;
           nextReadingNs[index] = world.getTimeNs() + periodNs - REQUEST_INTERVAL_NS;
         }
-        if ((due || token == null) && !paused) {
+        if ((due || (token == null && intervalNs > 0)) && !paused) {
           transformer
               .meters
               .get(index)
@@ -94,7 +100,9 @@ final class AreaGrid {
               "T" + index + "-" + random.nextInt(1_000),
               sites.get(index / REGIONS.size() % sites.size()),
               REGIONS.get(index % REGIONS.size()),
-              Reaction.values()[random.nextInt(Reaction.values().length)],
+              random.nextInt(5) == 0
+                  ? Reaction.NONE
+                  : Reaction.values()[random.nextInt(1, Reaction.values().length)],
               random.nextInt(1, 4),
               random.nextInt(3) == 0 ? random.nextInt(3, MAX_REPORT_INTERVAL_S + 1) : 0));
     }
