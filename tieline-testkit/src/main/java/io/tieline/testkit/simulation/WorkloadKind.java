@@ -25,7 +25,9 @@ public enum WorkloadKind {
   /** A rule that de-energizes its own meters, with faults of its webhook and edits of the rule. */
   CLOSED_LOOP,
   /** Expiry, lost segments and moves, beside wrong clocks and overlapping requests. */
-  RETENTION;
+  RETENTION,
+  /** Uneven disks and stalled backups. */
+  DISK_LIMITS;
 
   /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
   public SeedResult runSeed(long seed, Consumer<String> log) {
@@ -63,6 +65,7 @@ public enum WorkloadKind {
                     : new ClosedLoopSimulation(world, scenario);
             case RETENTION -> new RetentionSimulation(world, scenario);
             case MOVES -> new MoveSimulation(world, scenario);
+            case DISK_LIMITS -> new DiskLimitSimulation(world, scenario);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };
