@@ -18,7 +18,7 @@ The testers, all models, saw these once or read them in the code. None has a scr
 Failures that the developers, also models, saw and did not trace:
 
 - `verify cluster` on shared cores reported 202 `SLOW_REPLY` and 156 `SLOW_HEAL` on 34799a18, and `FALSE_STALE` in another run at a load average of 60.
-- A full `bench backfill` on 8 cores ended with too low a `reading_count`. Its generator did not resend `OVERLOADED` readings; it now does, but that size was not run again.
+- A full `bench backfill` on 8 cores ended with too low a `reading_count`. Its generator did not resend `OVERLOADED` readings; it now does, and [a twentieth of that size is correct](bugs/low-count-after-backfill.md).
 
 From the developers' reading:
 
