@@ -47,7 +47,6 @@ final class Delivery {
     return new Delivery(completionTask, deferralListener, null, null);
   }
 
-  /** Without a {@code deferralListener}, refused events stay in memory. */
   static Delivery forSkippedMessages(
       Runnable completionTask, @Nullable Consumer<String> deferralListener) {
     Delivery delivery = new Delivery(completionTask, deferralListener, null, null);

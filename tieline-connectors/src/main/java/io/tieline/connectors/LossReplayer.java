@@ -96,7 +96,7 @@ final class LossReplayer implements AutoCloseable {
         KafkaClients.resetPositions(running, exception);
       }
     }
-    if (!hasSkippedRecords()) {
+    if (replays.values().stream().noneMatch(PartitionReplay::hasUnreadSkippedRecords)) {
       sink.finishSkippedBacklog();
     }
   }
@@ -130,6 +130,7 @@ final class LossReplayer implements AutoCloseable {
       if (range != null
           && KafkaClients.findPosition(running, partition).orElse(-1) >= range.endOffset()) {
         running.pause(List.of(partition));
+        getReplay(partition).finishReading();
         if (pendingPolls.stream().noneMatch(poll -> poll.partitions().contains(partition))) {
           getReplay(partition).finishPass();
         }

@@ -340,6 +340,8 @@ public final class MessageSink implements AutoCloseable {
               && !id.isEmpty()
               && idFilter.test(id)) {
             addEvent(createInvalidEvent(reader, delivery, origin));
+          } else if (age == MessageAge.SKIPPED && skippedZeros != null && idFilter.test(id)) {
+            skippedZeros.recordBacklogEvent(id);
           }
         } else if (idFilter.test(id)) {
           addValidEvent(reader, id, age, delivery, origin);
@@ -372,33 +374,52 @@ public final class MessageSink implements AutoCloseable {
             reader.getMeasuredMs(),
             reader.getFields().clone(),
             age == MessageAge.CURRENT || (delayedZero && age == MessageAge.BACKLOG),
-            delayedZero && zeros != null ? zeros.delivery : delivery,
+            delayedZero && zeros != null ? zeros.createDelivery(delivery) : delivery,
             origin);
     if (zeros != null) {
-      PendingEvent replacedZero = delayedZero ? zeros.addZero(event) : zeros.removeZero(id);
-      if (replacedZero != null) {
-        addEvent(replacedZero);
+      if (delayedZero) {
+        zeros.addZero(event);
+      } else {
+        zeros.recordBacklogEvent(id);
       }
+      writeReleasedZeros(zeros);
     }
     if (zeros == null || !delayedZero) {
       addEvent(event);
     }
   }
 
-  /** Precedes the messages of {@link MessageAge#SKIPPED}. */
-  void startSkippedBacklog(Runnable completionTask) {
-    skippedZeros = new SkippedZeros(Delivery.forSkippedMessages(completionTask, null));
+  /**
+   * A zero has waited, so its source may have been added again. It stays queued while the cluster is
+   * being asked about that.
+   */
+  private void writeReleasedZeros(SkippedZeros zeros) throws InterruptedException {
+    for (PendingEvent zero; (zero = zeros.peekReleasedZero()) != null; ) {
+      ObsoleteFilter filter = readdedSources.pollFilter(zero.delivery().proof);
+      if (filter == null) {
+        return;
+      }
+      zeros.removeReleasedZero();
+      // The event takes over the initial reference of its own delivery.
+      writeDelayedEvent(zero, filter);
+    }
   }
 
-  /** Follows the results of all skipped messages. It has no effect if there were none. */
+  /** Precedes the messages of {@link MessageAge#SKIPPED}. */
+  void startSkippedBacklog(Runnable completionTask) {
+    skippedZeros = new SkippedZeros(completionTask);
+  }
+
+  /**
+   * Follows the last skipped message, and needs none of their results. The source repeats this call,
+   * which has no effect once every zero is written.
+   */
   void finishSkippedBacklog() throws InterruptedException {
     SkippedZeros zeros = skippedZeros;
     if (zeros != null) {
-      skippedZeros = null;
-      for (PendingEvent zero : zeros.listZeros()) {
-        addEvent(zero);
-      }
-      zeros.delivery.removeReference();
+      zeros.finishReading();
+      writeReleasedZeros(zeros);
+      skippedZeros = zeros.isFinished() ? null : zeros;
     }
   }
 

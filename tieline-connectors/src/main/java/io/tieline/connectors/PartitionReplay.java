@@ -37,6 +37,8 @@ final class PartitionReplay {
   /** The records that the source has passed without reading them. */
   private @Nullable ReplayRange skippedRange;
 
+  private boolean skippedRangeUnread;
+
   private @Nullable ReplayRange lostRange;
   private @Nullable ReplayRange refusedRange;
   private @Nullable ReplayRange runningRange;
@@ -93,7 +95,17 @@ final class PartitionReplay {
   /** Queues the first pass, which reads the records between the offsets for the first time. */
   void skipRecords(long startOffset, long endOffset) {
     skippedRange = new ReplayRange(startOffset, endOffset, new IdFilter());
+    skippedRangeUnread = true;
     refusedRange = skippedRange.mergeWith(refusedRange);
+  }
+
+  boolean hasUnreadSkippedRecords() {
+    return skippedRangeUnread;
+  }
+
+  /** Records that the running pass has read its whole range. Events may still lack results. */
+  void finishReading() {
+    skippedRangeUnread = false;
   }
 
   boolean hasSkippedRecords() {

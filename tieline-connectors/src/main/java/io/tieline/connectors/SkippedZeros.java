@@ -1,5 +1,7 @@
 package io.tieline.connectors;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.tieline.runtime.wire.IdHash;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -10,14 +12,19 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the known zeros of a skipped backlog until all of it is written. The feed confirms
+ * Keeps the known zeros of a skipped backlog until all of it has been read. The feed confirms
  * meanwhile, so a zero that was written as current before then could hide its source's next event.
+ * It holds at most one zero per source, apart from those that wait for the cluster's removals.
  */
 final class SkippedZeros {
-  /** Completes when the backlog is written, and its zeros have their results. */
-  final Delivery delivery;
+  private record ReleasedZero(PendingEvent event, boolean lastInBacklog) {}
+
+  /** Completes when the backlog has been read, and each zero has a result or is deferred. */
+  private final Delivery backlogDelivery;
 
   private final Map<String, PendingEvent> zeros = new HashMap<>();
+  private final Queue<ReleasedZero> releasedZeros = new ArrayDeque<>();
+  private boolean readingFinished;
 
   /**
    * The hashes of the sources that have had an event after the backlog. A collision only leaves a
@@ -25,8 +32,21 @@ final class SkippedZeros {
    */
   private final LongHashSet reportingIds = new LongHashSet();
 
-  SkippedZeros(Delivery delivery) {
-    this.delivery = delivery;
+  SkippedZeros(Runnable completionTask) {
+    backlogDelivery = new Delivery(completionTask);
+  }
+
+  /**
+   * Returns the delivery for one zero of a record. The zero keeps that record's proof, and can be
+   * deferred like its other events. It does not delay the record's completion, which paces the
+   * reading.
+   */
+  Delivery createDelivery(Delivery recordDelivery) {
+    backlogDelivery.addReference();
+    Delivery delivery =
+        Delivery.forSkippedMessages(backlogDelivery::removeReference, recordDelivery.deferralListener);
+    delivery.proof = recordDelivery.proof;
+    return delivery;
   }
 
   void recordLaterEvent(String id) {
@@ -38,21 +58,46 @@ final class SkippedZeros {
     return IdHash.computeHash(0, bytes, 0, bytes.length);
   }
 
-  /** Returns the zero that {@code zero} replaces, which is then ordinary backfill. */
-  @Nullable PendingEvent addZero(PendingEvent zero) {
-    return zeros.put(zero.id(), zero);
+  /** {@code zero} has a delivery from {@link #createDelivery}. */
+  void addZero(PendingEvent zero) {
+    recordBacklogEvent(zero.id());
+    zeros.put(zero.id(), zero);
   }
 
-  /** Returns the zero that a further event of {@code id} in the backlog replaces. */
-  @Nullable PendingEvent removeZero(String id) {
-    return zeros.isEmpty() ? null : zeros.remove(id);
+  /** Releases the zero that a further event of {@code id} replaces, as ordinary backfill. */
+  void recordBacklogEvent(String id) {
+    PendingEvent replacedZero = zeros.isEmpty() ? null : zeros.remove(id);
+    if (replacedZero != null) {
+      releasedZeros.add(new ReleasedZero(replacedZero, false));
+    }
   }
 
-  /** Returns the remaining zeros. Those of sources that have not reported since are current. */
-  List<PendingEvent> listZeros() {
-    List<PendingEvent> events = new ArrayList<>();
-    zeros.forEach(
-        (id, zero) -> events.add(reportingIds.contains(computeHash(id)) ? zero : zero.toCurrent()));
-    return events;
+  /** Releases the remaining zeros. A repeated call has no effect. */
+  void finishReading() {
+    if (!readingFinished) {
+      readingFinished = true;
+      zeros.values().forEach(zero -> releasedZeros.add(new ReleasedZero(zero, true)));
+      zeros.clear();
+      backlogDelivery.removeReference();
+    }
+  }
+
+  /** Returns the next released zero. It is current if its source has not reported since. */
+  @Nullable PendingEvent peekReleasedZero() {
+    ReleasedZero zero = releasedZeros.peek();
+    if (zero == null) {
+      return null;
+    }
+    return zero.lastInBacklog() && !reportingIds.contains(computeHash(zero.event().id()))
+        ? zero.event().toCurrent()
+        : zero.event();
+  }
+
+  void removeReleasedZero() {
+    releasedZeros.remove();
+  }
+
+  boolean isFinished() {
+    return readingFinished && releasedZeros.isEmpty();
   }
 }

@@ -81,14 +81,44 @@ abstract class ClusterTestBase {
 
   /** Changes the topology so that the transformer has exactly {@code meterIds}. */
   void applyMeters(String... meterIds) throws Exception {
+    applyGraph("a", createGraph(listSites(), meterIds));
+  }
+
+  /** Like {@link #applyMeters}, and gives site b a transformer with {@code remoteMeterIds}. */
+  void applyMeters(String site, List<String> meterIds, List<String> remoteMeterIds)
+      throws Exception {
+    Topology topology =
+        new Topology(
+            List.of(
+                new Transformer("T1", "S1", "R1", "a", 400_000, meterIds),
+                new Transformer("T2", "S2", "R2", "b", 400_000, remoteMeterIds)));
+    applyGraph(site, GridGraph.build(topology, listSites(), Map.of()));
+  }
+
+  private void applyGraph(String site, Graph graph) throws Exception {
     try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
       session.runOperation(admin ->
-          new TopologyEditor(admin, client.getMap(), "a")
+          new TopologyEditor(admin, client.getMap(), site)
               .applyChange(
-                  partitionId -> true,
-                  current ->
-                      TopologyPlanner.planChange(current, createGraph(listSites(), meterIds))));
+                  partitionId -> true, current -> TopologyPlanner.planChange(current, graph)));
     }
+  }
+
+  void changeSetting(String key, String value) throws Exception {
+    try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
+      ClusterMap map = client.getMap();
+      session.runOperation(
+          admin -> admin.changeSettings(map, map.getSites().getFirst(), Map.of(key, value)));
+    }
+  }
+
+  void splitSites() throws Exception {
+    cluster.getNetwork().split(List.of("a"), List.of("b"));
+  }
+
+  /** Returns the highest topology version that the catalog of a site has published. */
+  static long readTopologyVersion(MessageSink sink, int siteIndex) throws Exception {
+    return sink.readTopologyVersion(siteIndex).get().topologyVersion();
   }
 
   @AfterEach

@@ -214,6 +214,26 @@ class KafkaSourceTest extends SourceTestBase {
     }
   }
 
+  @Test
+  @Tag("slow")
+  void savesALastGaspOfALongBacklogWhileAnotherSiteIsUnreachable() throws Exception {
+    applyMeters("a", List.of("M1", "M2"), List.of("B1"));
+    String reading = "{\"meter_id\":\"%s\",\"timestamp_ms\":%d,\"power_w\":0,\"voltage_mv\":%d}";
+    publishMessage(reading.formatted("M1", System.currentTimeMillis(), 0));
+    publishMessage(reading.formatted("B1", System.currentTimeMillis(), 230_000));
+    publishBacklog();
+    signalNode("b-1", "STOP");
+    try {
+      RunningSource source = new RunningSource(this::createSource);
+      waitUntil(() -> assertThat(source.sink.getCounts().savedCount()).isEqualTo(1));
+      signalNode("b-1", "CONT");
+      waitUntil(() -> assertThat(source.sink.getCounts().savedCount()).isEqualTo(2));
+      source.stop();
+    } finally {
+      signalNode("b-1", "CONT");
+    }
+  }
+
   private static Map<TopicPartition, OffsetAndMetadata> listOffsets(Admin admin) throws Exception {
     return admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get();
   }

@@ -38,6 +38,31 @@ class MessageSinkTest extends ClusterTestBase {
   }
 
   @Test
+  void aLastGaspOfASkippedBacklogDoesNotReachAReaddedMeter() throws Exception {
+    String reading =
+        "{\"meter_id\":\"%s\",\"timestamp_ms\":1,\"sequence\":1,\"power_w\":0,\"voltage_mv\":0}";
+    try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
+      CompletableFuture<Boolean> answered = new CompletableFuture<>();
+      sink.startSkippedBacklog(() -> answered.complete(true));
+      Delivery delivery = Delivery.forSkippedMessages(() -> {}, id -> {});
+      String text = "[" + reading.formatted("M1") + "," + reading.formatted("M2") + "]";
+      sink.writeMessage(
+          text.getBytes(StandardCharsets.UTF_8), new byte[0], MessageAge.SKIPPED, delivery, () -> "");
+      waitUntil(() -> assertThat(delivery.proof.mayPrecede(Long.MAX_VALUE)).isTrue());
+      applyMeters("M1");
+      applyMeters("M1", "M2");
+      waitUntil(() ->
+          assertThat(sink.listTopologyVersions()).containsExactly(readTopologyVersion(sink, 0)));
+
+      waitUntil(() -> {
+        sink.finishSkippedBacklog();
+        assertThat(answered).isDone();
+      });
+      assertThat(sink.getCounts()).isEqualTo(new SourceCounts(1, 1, 0, 1, 0));
+    }
+  }
+
+  @Test
   void anInvalidReadingWaitsForItsOwnerAndCountsOnce() throws Exception {
     try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
       signalNodes("STOP");

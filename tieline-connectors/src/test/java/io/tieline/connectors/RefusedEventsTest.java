@@ -33,6 +33,18 @@ final class RefusedEventsTest {
   }
 
   @Test
+  void theZerosOfASkippedBacklogDoNotPauseTheSource() {
+    SkippedZeros zeros = new SkippedZeros(() -> {});
+    Delivery recordDelivery = Delivery.forSkippedMessages(() -> {}, deferredIds::add);
+    addEvent(1, "A", false, zeros.createDelivery(recordDelivery));
+    addEvent(2, "B", true, zeros.createDelivery(recordDelivery));
+
+    assertThat(events.isFull()).isFalse();
+    assertThat(deferredIds).containsExactly("A");
+    assertThat(events.removeEvents()).extracting(PendingEvent::id).containsExactly("B");
+  }
+
+  @Test
   void pausesAtItsLimitAndForAnEventThatCannotBeReadAgain() {
     List.of("A", "B", "C").forEach(id -> addEvent(0, id, true, replayable));
     assertThat(events.isFull()).isTrue();
