@@ -1,5 +1,7 @@
 package io.tieline.client.internal;
 
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.tieline.client.TielineClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ActorRemoval;
@@ -27,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The control calls of the connectors. Thread-safe. */
 public final class TopologyQueries {
-  private static final long TIMEOUT_NS = 20_000_000_000L;
   private static final long VERSION_TIMEOUT_NS = 2_000_000_000L;
 
   private static volatile @Nullable Function<TielineClient, TopologyQueries> accessor;
@@ -97,43 +98,52 @@ public final class TopologyQueries {
   public CompletableFuture<List<ActorRemoval>> listRemovals(
       List<Long> firstVersions, List<Long> lastVersions, List<PublishedVersion> observedVersions) {
     CompletableFuture<List<ActorRemoval>> result = new CompletableFuture<>();
-    loop.execute(
-        () -> readPages(firstVersions, lastVersions, observedVersions, new ArrayList<>(), result));
+    RemovalLoader.Query query =
+        new RemovalLoader.Query(firstVersions, lastVersions, observedVersions, true);
+    loop.execute(() -> loadRemovals(query, result));
     return result;
   }
 
-  /** Appends the remaining pages to {@code removals}, and completes {@code result} with it. */
-  private void readPages(
-      List<Long> firstVersions,
-      List<Long> lastVersions,
-      List<PublishedVersion> observedVersions,
-      List<ActorRemoval> removals,
-      CompletableFuture<List<ActorRemoval>> result) {
-    control.call(
-        selectEndpoint(),
-        ActorRemoval.LIST_METHOD,
-        new WireWriter()
-            .writeList(firstVersions, WireWriter::writeVarLong)
-            .writeList(lastVersions, WireWriter::writeVarLong)
-            .writeVarLong(removals.size())
-            .writeList(observedVersions, (writer, version) -> version.write(writer)),
-        TIMEOUT_NS,
-        ControlCallback.of(
-            reply -> {
-              long totalCount = removals.size() + reply.readVarLong();
-              while (reply.hasRemaining()) {
-                removals.add(ActorRemoval.read(reply));
-              }
-              if (removals.size() < totalCount) {
-                readPages(firstVersions, lastVersions, observedVersions, removals, result);
-              } else {
-                result.complete(removals);
-              }
-            },
-            failure -> {
-              failureCount++;
-              result.completeExceptionally(new IOException(failure));
-            }));
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void loadRemovals(RemovalLoader.Query query, CompletableFuture<List<ActorRemoval>> result) {
+    new RemovalLoader(control, selectEndpoint(), this::findCatalogEndpoint)
+        .loadRemovals(query)
+        .whenComplete((removals, failure) -> {
+          if (failure == null) {
+            result.complete(removals);
+          } else {
+            failureCount++;
+            result.completeExceptionally(Objects.requireNonNullElse(failure.getCause(), failure));
+          }
+        });
+  }
+
+  /** Finds a replica that answers for the site's catalog. The result is empty if none does. */
+  private CompletableFuture<Optional<Endpoint>> findCatalogEndpoint(int siteIndex) {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    SiteMap site = map.getSites().get(siteIndex);
+    List<NodeInfo> nodes =
+        site.nodes().stream().filter(node -> site.catalog().replicas().contains(node.name())).toList();
+    CompletableFuture<Optional<Endpoint>> result = new CompletableFuture<>();
+    AtomicInteger openCount = new AtomicInteger(nodes.size());
+    if (nodes.isEmpty()) {
+      result.complete(Optional.empty());
+    }
+    for (NodeInfo node : nodes) {
+      control.call(
+          node.endpoint(),
+          site.qualifyMethod(AdminMethods.READ_TOPOLOGY_VERSION),
+          new WireWriter(0),
+          VERSION_TIMEOUT_NS,
+          ControlCallback.of(
+              reply -> result.complete(Optional.of(node.endpoint())),
+              failure -> {
+                if (openCount.decrementAndGet() == 0) {
+                  result.complete(Optional.empty());
+                }
+              }));
+    }
+    return result;
   }
 
   /** Needs the role {@code viewer}. After a failure, the next call asks another replica. */

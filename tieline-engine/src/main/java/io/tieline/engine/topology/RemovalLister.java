@@ -32,11 +32,9 @@ final class RemovalLister {
     List<Long> lastVersions = request.readList(WireReader::readVarLong);
     int startIndex = request.readVarInt();
     List<PublishedVersion> observedVersions = request.readList(PublishedVersion::read);
-    if (map == null
-        || map.getSites().stream()
-            .anyMatch(site ->
-                site.topologyVersion() < ActorRemoval.getVersion(lastVersions, site.getIndex()))) {
-      reply.onFailure("this node's map lacks the topology versions " + lastVersions);
+    boolean requiresLastVersions = request.readBoolean();
+    if (map == null || (requiresLastVersions && lacksVersions(map, lastVersions))) {
+      reply.onFailure(ActorRemoval.OUTDATED_MAP_FAILURE + lastVersions);
       return;
     }
     ArchiveClient archive = new ArchiveClient(admin);
@@ -62,6 +60,11 @@ final class RemovalLister {
             reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
           }
         });
+  }
+
+  private static boolean lacksVersions(ClusterMap map, List<Long> versions) {
+    return map.getSites().stream()
+        .anyMatch(site -> site.topologyVersion() < ActorRemoval.getVersion(versions, site.getIndex()));
   }
 
   private static WireWriter writePage(List<ActorRemoval> removals) {

@@ -26,11 +26,14 @@ public record ActorRemoval(
   public static final long SKIPPED_SITE = Long.MAX_VALUE;
 
   /**
-   * Request: two lists of topology versions by site index, a start index, and a list of each {@link
-   * PublishedVersion} on which the client relies. Reply: how many removals between those versions
+   * Request: two lists of topology versions by site index, a start index, a list of each {@link
+   * PublishedVersion} on which the client relies, and whether the node must have the last versions. Reply: how many removals between those versions
    * follow that index, then as many of them as fit.
    */
   public static final String LIST_METHOD = "topology.removals";
+
+  /** Starts the failure of a node whose map is older than the last versions of a request. */
+  public static final String OUTDATED_MAP_FAILURE = "this node's map lacks the topology versions ";
 
   /** A change takes two versions. This limits the archived edits that a query reads. */
   private static final int EARLIER_VERSION_COUNT = 40;
