@@ -1,5 +1,6 @@
 package io.tieline.client;
 
+import io.tieline.client.internal.WriterFeeds;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
@@ -46,6 +47,10 @@ public final class EventWriter implements AutoCloseable {
 
   static {
     WriterFilters.setAccessor(EventWriter::setFilter);
+    WriterFeeds.setAccessor(
+        writer ->
+            CompletableFuture.runAsync(
+                writer.stream::reportDroppedEvents, writer.loop.getLoop()::execute));
   }
 
   private final ClientLoop loop;

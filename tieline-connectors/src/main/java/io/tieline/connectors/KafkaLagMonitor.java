@@ -21,8 +21,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>This feed may have meters whose records are in a partition that another process reads. It
  * therefore waits for that partition's committed offset too, until the offset names another feed.
- * An offset names a feed once that has been current for the silence timeout, in which every meter
- * that reports has joined it.
+ * An offset names a feed once that has read current records for the silence timeout. Their results
+ * do not matter, because they may wait for an unreachable site.
+ *
+ * <p>A new partition takes keys from the others, and a slow meter may not report for a long time.
+ * This feed therefore waits for a new or empty partition until it has records and another feed, and
+ * then starts a new instance, which confirms none of the earlier values.
  */
 final class KafkaLagMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLagMonitor.class);
@@ -43,6 +47,13 @@ final class KafkaLagMonitor {
   private final Map<TopicPartition, Long> firstCurrentMarks = new HashMap<>();
   private final Set<TopicPartition> taggedPartitions = new HashSet<>();
   private final Set<TopicPartition> reportedPartitions = new HashSet<>();
+
+  /** The partitions of other processes that were added or empty, and are not released. */
+  private final Set<TopicPartition> newPartitions = new HashSet<>();
+
+  /** The partitions in which a sample has found records. */
+  private final Set<TopicPartition> usedPartitions = new HashSet<>();
+
   private Map<TopicPartition, OffsetAndMetadata> groupOffsets = Map.of();
 
   KafkaLagMonitor(KafkaSource.Options options, String feed, long silentAfterMs) {
@@ -58,6 +69,15 @@ final class KafkaLagMonitor {
       }
     }
     pendingSamples.add(sample);
+    sample
+        .endOffsets()
+        .forEach((partition, endOffset) -> {
+          if (endOffset > 0) {
+            usedPartitions.add(partition);
+          } else {
+            addNewPartition(partition);
+          }
+        });
     recentSamples.headMap(sample.mark() - silentAfterNs).clear();
     if (recentSamples.higherKey(sample.mark() - silentAfterNs / MAX_SAMPLE_COUNT) == null) {
       recentSamples.put(sample.mark(), sample);
@@ -76,13 +96,33 @@ final class KafkaLagMonitor {
     }
   }
 
+  void addNewPartition(TopicPartition partition) {
+    if (!options.selectsPartition(partition)) {
+      newPartitions.add(partition);
+    }
+  }
+
+  /** Returns whether the feed has stopped waiting for a new partition, and so must restart. */
+  boolean releaseNewPartitions() {
+    return newPartitions.removeIf(
+        partition -> usedPartitions.contains(partition) && hasOtherFeed(partition));
+  }
+
   /** Returns whether {@code partition} may have records of this feed's meters. */
   boolean dependsOnPartition(TopicPartition partition) {
     OffsetAndMetadata offset = groupOffsets.get(partition);
     return options.selectsPartition(partition)
         || offset == null
-        || !offset.metadata().contains(FEED_KEY)
-        || offset.metadata().contains(feedTag);
+        || !hasOtherFeed(partition)
+        || newPartitions.contains(partition)
+        || (offset.offset() == 0 && !usedPartitions.contains(partition));
+  }
+
+  private boolean hasOtherFeed(TopicPartition partition) {
+    OffsetAndMetadata offset = groupOffsets.get(partition);
+    return offset != null
+        && offset.metadata().contains(FEED_KEY)
+        && !offset.metadata().contains(feedTag);
   }
 
   /**
@@ -132,7 +172,7 @@ final class KafkaLagMonitor {
     return firstOffset;
   }
 
-  /** Returns this feed's part of the metadata of {@code offset}, below which all has a result. */
+  /** Returns this feed's part of the metadata for a partition that is written up to {@code offset}. */
   String formatMetadata(TopicPartition partition, long offset) {
     for (KafkaProbe.Sample sample : recentSamples.reversed().values()) {
       if (sample.endOffsets().getOrDefault(partition, Long.MAX_VALUE) <= offset) {

@@ -1,5 +1,7 @@
 package io.tieline.connectors;
 
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import io.tieline.client.EventWriter;
 import io.tieline.formats.EventReader;
 import io.tieline.protocol.cluster.SiteEpoch;
@@ -222,9 +224,15 @@ public final class KafkaSource implements Source {
       unansweredRuns.clear();
       replayer.close();
       monitor = createMonitor(options, sink);
+      sink.restartFeed();
     }
     Set<TopicPartition> formerPartitions = consumer.assignment();
     consumer.assign(partitions);
+    if (topic != null && !recreated) {
+      described.partitions().stream()
+          .filter(Predicate.not(topic.partitions()::contains))
+          .forEach(monitor::addNewPartition);
+    }
     topic = described;
     for (TopicPartition partition : partitions) {
       OffsetAndMetadata offset = offsets.get(partition);
@@ -336,6 +344,9 @@ public final class KafkaSource implements Source {
         if (sample != null) {
           monitor.addSample(sample);
         }
+        if (monitor.releaseNewPartitions()) {
+          sink.restartFeed();
+        }
         if (accepting) {
           monitor.pollFeedMark(positions).ifPresent(sink::advanceFeed);
           if (!hasMoreRecords || System.nanoTime() - replayedNs >= MAX_REPLAY_PAUSE_NS) {
@@ -411,6 +422,9 @@ public final class KafkaSource implements Source {
     } catch (WakeupException exception) {
       LOGGER.debug("a step of the wall clock interrupted the consumer", exception);
     } catch (InvalidOffsetException exception) {
+      if (exception instanceof OffsetOutOfRangeException && nextRunNumber > 0) {
+        sink.restartFeed();
+      }
       divergentOffsets.keySet().removeAll(exception.partitions());
       if (exception instanceof LogTruncationException truncation) {
         divergentOffsets.putAll(truncation.divergentOffsets());
@@ -554,7 +568,7 @@ public final class KafkaSource implements Source {
       return Objects.requireNonNull(topic)
           .tagOffset(
               safe,
-              monitor.formatMetadata(partition, safe.offset())
+              monitor.formatMetadata(partition, getNextOffset(partition))
                   + replay.markOffset(System.currentTimeMillis(), safe.offset())
                   + KafkaTopic.formatOrigin(sink.getOrigin()));
     });

@@ -94,6 +94,9 @@ final class LossReplayer implements AutoCloseable {
         continuePasses(running);
       } catch (InvalidOffsetException exception) {
         KafkaClients.resetPositions(running, exception);
+        if (exception.partitions().stream().anyMatch(key -> getReplay(key).hasUnreadSkippedRecords())) {
+          sink.restartFeed();
+        }
       }
     }
     if (replays.values().stream().noneMatch(PartitionReplay::hasUnreadSkippedRecords)) {

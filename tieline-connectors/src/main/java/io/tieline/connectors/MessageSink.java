@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.tieline.client.internal.WriterFeeds;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.client.EventWriter;
@@ -74,6 +75,7 @@ public final class MessageSink implements AutoCloseable {
   private final TielineClient client;
   private final EventWriter writer;
   private final EventWriter backfillWriter;
+  private final FeedRestarter feedRestarter;
   private final ReceiptProver prover;
   private final ReaddedSources readdedSources;
   private final KnownZeroDetector knownZeros;
@@ -142,6 +144,7 @@ public final class MessageSink implements AutoCloseable {
         WriterOptions.forType(sourceType.name()).withListener(new WriterListener());
     writer = client.openWriter(options.withManualFeed(feed));
     backfillWriter = client.openWriter(options.withFeed(feed).withBackfill(true));
+    feedRestarter = new FeedRestarter(() -> WriterFeeds.restartFeed(writer));
     prover =
         new ReceiptProver(
             this::listTopologyVersions,
@@ -517,13 +520,18 @@ public final class MessageSink implements AutoCloseable {
     }
   }
 
-  /**
-   * States that a message which the broker had until now may never arrive. The feed then stays
-   * behind until every value that this message could have replaced has a successor, or is silent.
-   */
+  /** Logs and counts {@code warning}, and calls {@link #restartFeed}. */
   void reportPossibleLoss(Warning warning, Supplier<String> message) {
     statistics.recordWarning(warning, 1, message);
-    delayFeed(EventWriter.createFeedMark());
+    restartFeed();
+  }
+
+  /**
+   * States that the successor of a value that the broker had until now may never arrive. The feed
+   * then confirms none of those values again.
+   */
+  void restartFeed() {
+    feedRestarter.recordGap(EventWriter.createFeedMark());
   }
 
   /** Keeps the feed behind until the values that were current at {@code mark} have expired. */
@@ -538,7 +546,7 @@ public final class MessageSink implements AutoCloseable {
    * stalled for so long that its meters are silent.
    */
   void advanceFeed(long mark) {
-    if (mark < minFeedMark) {
+    if (!feedRestarter.checkMark(mark, nextEventNumber) || mark < minFeedMark) {
       return;
     }
     if (pendingBacklogCount.get() > 0
@@ -594,6 +602,9 @@ public final class MessageSink implements AutoCloseable {
       acknowledgingSites.recordAcknowledgement(
           event.idHash(), PartitionInfo.getSiteIndex(partitionId));
       statistics.recordAcknowledgement(result);
+      if (event.current()) {
+        feedRestarter.recordCurrentResult(event.number());
+      }
     } else if (!event.isInvalid()) {
       statistics.recordRejection(
           result,

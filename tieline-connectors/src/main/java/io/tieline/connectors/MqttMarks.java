@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A message is current if it follows a recent mark. Any other was part of a backlog.
  *
  * <p>The feed confirms a mark only if the broker cannot have dropped a message before it. After a
- * backlog, a lost session or a {@link QueueDepthBound} at the broker's limit, the feed therefore
- * stays behind until every earlier current value has been replaced or is silent.
+ * lost session or a {@link QueueDepthBound} at the broker's limit, it therefore starts a new
+ * instance. After a backlog it stays behind for the silence timeout.
  */
 final class MqttMarks {
   record Mark(Buffer payload, boolean retained) {}
@@ -110,7 +110,7 @@ final class MqttMarks {
             "the broker %s '%s', so messages from before this connection are not delivered"
                 .formatted(cause, clientId));
     if (!newSession) {
-      sink.delayFeed(lastCurrentMark);
+      sink.restartFeed();
     }
   }
 

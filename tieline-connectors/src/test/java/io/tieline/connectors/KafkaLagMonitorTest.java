@@ -65,6 +65,19 @@ final class KafkaLagMonitorTest {
   }
 
   @Test
+  void restartsTheFeedWhenItStopsWaitingForANewPartition() {
+    addSample(monitor, 100, 10, 0);
+    monitor.setGroupOffsets(createOffsets(createMonitor("second", 1), 6));
+    assertThat(monitor.releaseNewPartitions()).isFalse();
+    assertThat(monitor.dependsOnPartition(SECOND)).isTrue();
+
+    addSample(monitor, 101, 10, 11);
+    assertThat(monitor.releaseNewPartitions()).isTrue();
+    assertThat(monitor.dependsOnPartition(SECOND)).isFalse();
+    assertThat(monitor.releaseNewPartitions()).isFalse();
+  }
+
+  @Test
   void samplesOfADiscardedLogDoNotBlockLaterOnes() {
     for (int second = 0; second < 200; second++) {
       addSample(monitor, second, 3_000, 0);

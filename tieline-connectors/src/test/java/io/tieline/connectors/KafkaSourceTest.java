@@ -234,6 +234,53 @@ class KafkaSourceTest extends SourceTestBase {
     }
   }
 
+  @Test
+  @Tag("slow")
+  void sourcesOfSinglePartitionsDoNotWaitForAnUnreachableSite() throws Exception {
+    applyMeters("a", List.of("M1", "M2"), List.of("B1"));
+    signalNode("b-1", "STOP");
+    try {
+      String reading = "{\"meter_id\":\"B1\",\"timestamp_ms\":%d,\"power_w\":1}";
+      publishMessage(reading.formatted(System.currentTimeMillis()));
+      publishMessage(reading.formatted(System.currentTimeMillis() + 1));
+      RunningSource first = startSource("first", List.of(0), Map.of());
+      RunningSource second = startSource("second", List.of(1), Map.of());
+      waitUntilFresh();
+      signalNode("b-1", "CONT");
+      first.stop();
+      second.stop();
+    } finally {
+      signalNode("b-1", "CONT");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void confirmsNoValueFromBeforeAPartitionThatAnotherSourceReads() throws Exception {
+    RunningSource first = startSource("first", List.of(0, 1), Map.of());
+    changeSetting("silent_after_ms", "600000");
+    waitUntilFresh();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+      admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(3))).all().get();
+      TopicPartition partition = new TopicPartition(TOPIC, 2);
+      Objects.requireNonNull(producer).send(new ProducerRecord<>(TOPIC, 2, "", "[]")).get();
+      OffsetAndMetadata otherOffset =
+          new OffsetAndMetadata(
+              1,
+              Objects.requireNonNull(listOffsets(admin).get(new TopicPartition(TOPIC, 0))).metadata()
+                      .replaceAll(" feed=\\S+", "")
+                  + " feed=other");
+      admin.alterConsumerGroupOffsets("test", Map.of(partition, otherOffset)).all().get();
+    }
+    waitUntil(() -> {
+      publishMessage(
+          "{\"meter_id\":\"M2\",\"timestamp_ms\":%1$d,\"sequence\":%1$d,\"power_w\":1}"
+              .formatted(System.currentTimeMillis()));
+      assertThat(getTransformer().getField("unreachable_meter_count")).isEqualTo(1);
+    });
+    first.stop();
+  }
+
   private static Map<TopicPartition, OffsetAndMetadata> listOffsets(Admin admin) throws Exception {
     return admin.listConsumerGroupOffsets("test").partitionsToOffsetAndMetadata().get();
   }

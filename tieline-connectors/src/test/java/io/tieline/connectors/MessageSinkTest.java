@@ -2,6 +2,9 @@ package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.client.View;
+import io.tieline.client.EventWriter;
+import io.tieline.protocol.ingest.SourceReport.Warning;
 import io.tieline.formats.EventFormat;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +62,24 @@ class MessageSinkTest extends ClusterTestBase {
         assertThat(answered).isDone();
       });
       assertThat(sink.getCounts()).isEqualTo(new SourceCounts(1, 1, 0, 1, 0));
+    }
+  }
+
+  @Test
+  void confirmsNoValueFromBeforeAPossibleLossWhateverTheSilenceTimeout() throws Exception {
+    String reading = "{\"meter_id\":\"%s\",\"timestamp_ms\":%d,\"power_w\":5}";
+    try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
+      changeSetting("silent_after_ms", "600000");
+      writeMessage(sink, MessageAge.CURRENT, reading.formatted("M1", System.currentTimeMillis()));
+      sink.reportPossibleLoss(Warning.QUEUE_LIMIT, () -> "test");
+      waitUntil(() -> {
+        writeMessage(sink, MessageAge.CURRENT, reading.formatted("M2", System.currentTimeMillis()));
+        sink.advanceFeed(EventWriter.createFeedMark());
+        View view = getTransformer();
+        assertThat(view.getField("power_w")).isEqualTo(10);
+        assertThat(view.getField("unreachable_meter_count")).isEqualTo(1);
+        assertThat(view.getField("held_power_w")).isEqualTo(5);
+      });
     }
   }
 

@@ -46,7 +46,7 @@ final class Feed implements PartitionQueue.TokenListener {
   /** The {@link FeedKey} of the present instance. */
   String key;
 
-  /** Whether a stream of the present instance has closed with unacknowledged events. */
+  /** Whether a stream of the present instance has dropped or missed events. */
   boolean hasDroppedEvents;
 
   private final IngestRouter router;
@@ -84,9 +84,9 @@ final class Feed implements PartitionQueue.TokenListener {
           .loop
           .getLog()
           .logWarning(
-              "a writer of the feed '"
+              "the feed '"
                   + name
-                  + "' closed with unacknowledged events; the feed's sources are held until they report again");
+                  + "' may have missed events, or a writer closed with unacknowledged ones; its sources are held until they report again");
     }
   }
 

@@ -247,7 +247,7 @@ public final class IngestStream {
     return requestFeedKey != null ? requestFeedKey : router.findFeedKey(feed);
   }
 
-  /** States that closing dropped events, so the feed's other streams must start a new instance. */
+  /** States that events were dropped, so the feed must start a new instance. */
   public void reportDroppedEvents() {
     if (streamFeed != null) {
       streamFeed.hasDroppedEvents = true;
