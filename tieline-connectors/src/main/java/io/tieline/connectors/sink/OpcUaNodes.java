@@ -1,5 +1,6 @@
 package io.tieline.connectors.sink;
 
+import java.util.Objects;
 import io.tieline.api.ActorAddress;
 import io.tieline.client.Subscription;
 import io.tieline.protocol.cluster.ClusterSettings;
@@ -47,13 +48,14 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
 
   private record ViewObject(ActorAddress address) implements Target {}
 
-  private record Variable(Subscription view, String name) implements Target {}
+  private record Variable(ActorAddress address, String name) implements Target {}
 
   private final OpcUaServer server;
   private final ViewMirror mirror;
   private final UShort namespaceIndex;
   private final NodeId rootId;
   private final Map<String, List<String>> variablesByType = new HashMap<>();
+  private volatile boolean listed;
   private volatile ViewHierarchy hierarchy = new ViewHierarchy(List.of(), List.of());
 
   OpcUaNodes(OpcUaServer server, ViewMirror mirror, ClusterSettings settings) {
@@ -69,6 +71,11 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
 
   void setHierarchy(ViewHierarchy newHierarchy) {
     hierarchy = newHierarchy;
+  }
+
+  /** Records that every partition has listed its views, so that any other view is absent. */
+  void markListed() {
+    listed = true;
   }
 
   boolean isInNamespace(NodeId nodeId) {
@@ -136,7 +143,7 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
       case Variable variable -> {
         references.addForward(NodeIds.HasTypeDefinition, NodeIds.BaseDataVariableType);
         references.addInverse(
-            NodeIds.HasComponent, createId(variable.view().getAddress().toString()));
+            NodeIds.HasComponent, createId(variable.address().toString()));
       }
     }
     return references.list();
@@ -167,6 +174,7 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
 
   /**
    * A path is {@code type}, {@code type/id} or {@code type/id/variable}; an id may have slashes.
+   * Until {@link #markListed} any view may exist, and a client would drop an item that is unknown.
    */
   private @Nullable Target findTarget(NodeId nodeId) {
     if (!isInNamespace(nodeId) || !(nodeId.getIdentifier() instanceof String path)) {
@@ -180,16 +188,20 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
     }
     int lastSlash = path.lastIndexOf('/');
     String name = path.substring(lastSlash + 1);
-    if (lastSlash > firstSlash && variables.contains(name)) {
-      Subscription view =
-          mirror.findSubscription(
-              new ActorAddress(type, path.substring(firstSlash + 1, lastSlash)));
-      if (view != null) {
-        return new Variable(view, name);
-      }
+    // Read first, because the last listing adds its views before it sets this field.
+    boolean complete = listed;
+    Variable variable =
+        lastSlash > firstSlash && variables.contains(name)
+            ? new Variable(new ActorAddress(type, path.substring(firstSlash + 1, lastSlash)), name)
+            : null;
+    if (variable != null && mirror.findSubscription(variable.address()) != null) {
+      return variable;
     }
     ActorAddress address = new ActorAddress(type, path.substring(firstSlash + 1));
-    return mirror.findSubscription(address) == null ? null : new ViewObject(address);
+    if (mirror.findSubscription(address) != null) {
+      return new ViewObject(address);
+    }
+    return complete ? null : Objects.requireNonNullElse(variable, new ViewObject(address));
   }
 
   private UaNode createObject(NodeId nodeId, String name) {
@@ -205,6 +217,7 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
   }
 
   private UaNode createVariable(NodeId nodeId, Variable variable) {
+    Subscription subscription = mirror.findSubscription(variable.address());
     return new UaVariableNode(
         this,
         nodeId,
@@ -213,7 +226,7 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
         LocalizedText.NULL_VALUE,
         UInteger.MIN,
         UInteger.MIN,
-        OpcUaValues.readVariable(variable.view().getView(), variable.name()),
+        OpcUaValues.readVariable(subscription == null ? null : subscription.getView(), variable.name()),
         OpcUaValues.getDataType(variable.name()),
         ValueRanks.Scalar,
         null,

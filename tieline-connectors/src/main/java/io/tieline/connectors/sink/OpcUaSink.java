@@ -60,7 +60,7 @@ public final class OpcUaSink implements Sink {
             profile -> new OpcTcpServerTransport(OpcTcpServerTransportConfig.newBuilder().build()));
     OpcUaNodes nodes = new OpcUaNodes(server, mirror, client.getMap().getSettings());
     ViewAddressSpace addressSpace = new ViewAddressSpace(nodes);
-    // A client that reconnects drops each monitored item whose node is unknown at that moment.
+    // A client that browses at once should find every view.
     long deadlineNs = System.nanoTime() + LISTING_TIMEOUT_NS;
     do {
       refreshNodes(nodes);
@@ -92,6 +92,9 @@ public final class OpcUaSink implements Sink {
   private void refreshNodes(OpcUaNodes nodes) throws InterruptedException {
     if (mirror.refreshViews().linksChanged()) {
       nodes.setHierarchy(new ViewHierarchy(mirror.listLinks(), mirror.getTypes()));
+    }
+    if (mirror.isListed()) {
+      nodes.markListed();
     }
     Thread.sleep(ViewMirror.REFRESH_INTERVAL_MS);
   }

@@ -176,6 +176,25 @@ class OpcUaSinkTest extends SinkTestBase {
 
   @Test
   @Tag("slow")
+  void reportsNoViewAsRemovedWhileASiteHasNotListedItsViews() throws Exception {
+    cluster.getNode("b-1").toProcess().sendSignal("STOP");
+    OpcUaClient session;
+    try {
+      Future<?> unused = startServer(null);
+      session = openSession(settings -> {});
+      assertThat(readValue(session, "transformer/b1/power_w"))
+          .isEqualTo("Bad_WaitingForInitialData null");
+    } finally {
+      cluster.getNode("b-1").toProcess().sendSignal("CONT");
+    }
+    waitUntil(() -> {
+      assertThat(readValue(session, "transformer/b1/power_w")).isEqualTo("Good 20");
+      assertThat(readValue(session, "transformer/b2/power_w")).isEqualTo("Bad_NodeIdUnknown null");
+    });
+  }
+
+  @Test
+  @Tag("slow")
   void needsEncryptionALoginAndATrustedCertificate() throws Exception {
     assertThatThrownBy(() -> new OpcUaEndpoint(new Endpoint("0.0.0.0", 4840), null).checkSecurity())
         .hasMessageContaining("--certificate");
