@@ -384,6 +384,10 @@ public final class IngestRouter {
     return true;
   }
 
+  int getMaxBufferedCount() {
+    return maxBufferedCount;
+  }
+
   int getFreeCount() {
     return maxBufferedCount - bufferedCount;
   }

@@ -47,6 +47,9 @@ final class SourceLocator {
   /** Events that have waited this long pass the {@link DelayedEventFilter}. */
   private static final long FILTER_DELAY_NS = 1_000_000_000L;
 
+  /** An unreachable id without events is looked up for this long after its last refusal. */
+  private static final long REFUSAL_RETENTION_NS = 10_000_000_000L;
+
   /** One id and the events that wait for it. */
   private static final class Lookup {
     final String id;
@@ -71,6 +74,10 @@ final class SourceLocator {
 
     @Nullable LongPredicate obsoleteTags;
     long retryNs;
+
+    /** Until when the look-up continues without events. */
+    long retentionEndNs = Long.MIN_VALUE;
+
     WaitingTimes.@Nullable Group timeGroup;
 
     Lookup(String id) {
@@ -179,6 +186,7 @@ final class SourceLocator {
     Lookup lookup = lookups.get(id);
     if (lookup != null && lookup.unreachable) {
       if (!hasSpaceForUnreachableEvents()) {
+        lookup.retentionEndNs = router.loop.getNowNs() + REFUSAL_RETENTION_NS;
         return IngestStream.Admission.REFUSED;
       }
     } else if (!hasSpace()
@@ -459,6 +467,9 @@ final class SourceLocator {
       return;
     }
     lookups.remove(lookup.id);
+    if (location == Directory.UNREACHABLE) {
+      retainUnreachableId(lookup);
+    }
     if (location < 0) {
       EventResult result =
           location == Directory.UNKNOWN ? EventResult.UNKNOWN_SOURCE : EventResult.OVERLOADED;
@@ -496,6 +507,26 @@ final class SourceLocator {
       stream.releaseDeferredEvents(source, lookup.oldestNs, feedNs);
     }
     rejectedTags.forEach(tag -> stream.reportResult(tag, EventResult.UNKNOWN_SOURCE));
+  }
+
+  /**
+   * Continues {@code ended} without its events. The id's next events are then refused at once,
+   * instead of blocking the stream for a first attempt. The look-ups are bounded like the events.
+   */
+  private void retainUnreachableId(Lookup ended) {
+    long nowNs = router.loop.getNowNs();
+    long endNs = ended.eventCount > 0 ? nowNs + REFUSAL_RETENTION_NS : ended.retentionEndNs;
+    if (stream.requestFeedKey == null
+        && nowNs < endNs
+        && lookups.size() < router.getMaxBufferedCount()) {
+      Lookup lookup = new Lookup(ended.id);
+      lookup.unreachable = true;
+      lookup.absentSites = ended.absentSites;
+      lookup.formerPartitionId = ended.formerPartitionId;
+      lookup.retentionEndNs = endNs;
+      lookups.put(lookup.id, lookup);
+      delayLookup(lookup, RETRY_DELAY_NS);
+    }
   }
 
   /** Returns the tags of the removed events. */
