@@ -34,7 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Two sites of one real node each. A transformer's id starts with its site, and its only meter has
+ * Two sites of real nodes. A transformer's id starts with its site, and its only meter has
  * the same id. The sinks' client is in site a.
  */
 @SuppressWarnings("NullAway.Init")
@@ -57,7 +57,7 @@ abstract class SinkTestBase {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
-            LocalClusterOptions.create(GridApplication.NAME, SITES).withNodesPerSite(1),
+            LocalClusterOptions.create(GridApplication.NAME, SITES).withNodesPerSite(getNodesPerSite()),
             createGraph("a1", "a/2", "b1"));
     client = connectClient("a");
     for (String site : SITES) {
@@ -66,6 +66,10 @@ abstract class SinkTestBase {
           threads.scheduleWithFixedDelay(
               () -> sendReadings(writer, site), 0, 200, TimeUnit.MILLISECONDS);
     }
+  }
+
+  int getNodesPerSite() {
+    return 1;
   }
 
   @AfterEach
