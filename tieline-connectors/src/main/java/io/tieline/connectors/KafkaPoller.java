@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import java.util.function.ObjLongConsumer;
 import io.tieline.protocol.ingest.SourceReport.Warning;
 import java.time.Duration;
 import java.util.regex.Matcher;
@@ -20,7 +21,7 @@ final class KafkaPoller {
 
   /** Skips one offset per call, because the corrupt batch's length is unknown. */
   static ConsumerRecords<byte[], byte[]> pollRecords(
-      Consumer<byte[], byte[]> consumer, Duration timeout, MessageSink sink) {
+      Consumer<byte[], byte[]> consumer, Duration timeout, MessageSink sink, ObjLongConsumer<TopicPartition> skipListener) {
     try {
       return consumer.poll(timeout);
     } catch (KafkaException exception) {
@@ -30,10 +31,12 @@ final class KafkaPoller {
               .findFirst()
               .orElseThrow(() -> exception);
       long offset = consumer.position(partition);
-      sink.reportPossibleLoss(
+      skipListener.accept(partition, offset);
+      sink.statistics.recordWarning(
           Warning.CORRUPT_RECORD,
+          1,
           () ->
-              "skipping %s offset %d, because its batch is corrupt; after repairing the broker, reset the group's offset to read it"
+              "skipping %s offset %d, because its batch is corrupt; each later start of the source tries it again, so restart it after repairing the broker"
                   .formatted(partition, offset));
       consumer.seek(partition, offset + 1);
       return ConsumerRecords.empty();

@@ -393,7 +393,7 @@ public final class KafkaSource implements Source {
               .toList());
       ConsumerRecords<byte[], byte[]> records =
           KafkaPoller.pollRecords(
-              consumer, replayer.isRunning() ? REPLAY_POLL_TIMEOUT : POLL_TIMEOUT, sink);
+              consumer, replayer.isRunning() ? REPLAY_POLL_TIMEOUT : POLL_TIMEOUT, sink, this::recordCorruptOffset);
       // These records may follow a change that happened during the poll.
       recordTopologyVersions(consumer);
       for (TopicPartition partition : records.partitions()) {
@@ -435,6 +435,11 @@ public final class KafkaSource implements Source {
           .forEach((partition, offset) -> replayer.getReplay(partition).rewindTo(offset));
     }
     return 0;
+  }
+
+  private void recordCorruptOffset(TopicPartition partition, long offset) {
+    replayer.getReplay(partition).corruptRanges.addOffset(offset);
+    sink.restartFeed();
   }
 
   private void recordTopologyVersions(KafkaConsumer<byte[], byte[]> consumer) {

@@ -151,11 +151,18 @@ final class LossReplayer implements AutoCloseable {
     for (long startNs = System.nanoTime();
         System.nanoTime() - startNs < MAX_CALL_NS && mayPoll(); ) {
       ConsumerRecords<byte[], byte[]> records =
-          KafkaPoller.pollRecords(running, Duration.ZERO, sink);
+          KafkaPoller.pollRecords(running, Duration.ZERO, sink, this::recordCorruptOffset);
       writeRecords(records);
       if (records.isEmpty()) {
         return;
       }
+    }
+  }
+
+  private void recordCorruptOffset(TopicPartition partition, long offset) {
+    getReplay(partition).corruptRanges.addOffset(offset);
+    if (getReplay(partition).isSkipped(offset)) {
+      sink.restartFeed();
     }
   }
 

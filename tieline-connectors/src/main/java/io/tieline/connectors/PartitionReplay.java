@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which records of one Kafka partition are written again, one pass at a time.
  *
- * <p>A pass follows a takeover, or events that the client refused. A lost site may have added
+ * <p>A pass follows a takeover, a corrupt batch, or events that the client refused. A lost site may have added
  * meters that its successor lacks until an operator repeats the change. So the unknown meters of a
  * pass get another after each topology change, for a day.
  */
@@ -28,6 +28,7 @@ final class PartitionReplay {
       Pattern.compile(" retry=([0-9]{1,18}):([0-9]{1,18}):([0-9]{1,18}):(\\S+)");
 
   final RemovalHistory removals;
+  final CorruptRanges corruptRanges;
   private final TopicPartition partition;
   private final OffsetHistory history;
 
@@ -65,6 +66,7 @@ final class PartitionReplay {
     this.partition = partition;
     history = new OffsetHistory(metadata, knownLosses);
     removals = new RemovalHistory(metadata, removalReader);
+    corruptRanges = new CorruptRanges(metadata);
     Matcher matcher = RETRY_METADATA.matcher(metadata);
     if (matcher.find()) {
       retryEndUnixMs = Long.parseLong(matcher.group(1));
@@ -146,6 +148,10 @@ final class PartitionReplay {
     } else if (nowUnixMs > retryEndUnixMs) {
       retryRange = null;
     }
+    if (range == null) {
+      // Merged with another pass, it would write all records between the two again.
+      range = corruptRanges.startAttempt();
+    }
     if (range != null) {
       runningRange = range.truncateTo(position);
       runningRefusedOffset = getFirstRefusedOffset();
@@ -189,6 +195,7 @@ final class PartitionReplay {
           new ReplayRange(range.startOffset(), range.endOffset(), unknownIds).mergeWith(retryRange);
       retryTopologyRevision = runningTopologyRevision;
     }
+    corruptRanges.finishAttempt();
     skippedRange = null;
     runningRange = null;
     runningRetryRange = null;
@@ -220,6 +227,7 @@ final class PartitionReplay {
     ReplayRange range = runningRetryRange == null ? retryRange : runningRetryRange;
     return history.formatMetadata(nowUnixMs)
         + removals.formatMetadata()
+        + corruptRanges.formatMetadata()
         + (range == null
             ? ""
             : " retry="

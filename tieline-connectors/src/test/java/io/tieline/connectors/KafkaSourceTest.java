@@ -2,6 +2,7 @@ package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.RandomAccessFile;
 import io.tieline.devtools.process.JavaProcess;
 import io.tieline.devtools.process.PortAllocator;
 import io.tieline.formats.EventMapping;
@@ -279,6 +280,43 @@ class KafkaSourceTest extends SourceTestBase {
       assertThat(getTransformer().getField("unreachable_meter_count")).isEqualTo(1);
     });
     first.stop();
+  }
+
+  @Test
+  @Tag("slow")
+  void savesACorruptBatchAtTheFirstStartAfterItsRepair() throws Exception {
+    sendReadings(0);
+    Path segment = directory.resolve("kafka/" + TOPIC + "-0/00000000000000000000.log");
+    long byteIndex = Files.size(segment) - 2;
+    sendReadings(0);
+    invertByte(segment, byteIndex);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+      TopicPartition partition = new TopicPartition(TOPIC, 0);
+      for (int startCount = 1; startCount <= 2; startCount++) {
+        long endOffset = sendReadings(0) + 1;
+        RunningSource source = new RunningSource(this::createSource);
+        waitUntil(() ->
+            assertThat(Objects.requireNonNull(listOffsets(admin).get(partition)).offset())
+                .isEqualTo(endOffset));
+        source.stop();
+      }
+      invertByte(segment, byteIndex);
+      RunningSource source = new RunningSource(this::createSource);
+      waitForReadings();
+      waitUntil(() ->
+          assertThat(listOffsets(admin).values())
+              .noneMatch(offset -> offset.metadata().contains(" corrupt=")));
+      source.stop();
+    }
+  }
+
+  private static void invertByte(Path path, long byteIndex) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(byteIndex);
+      int value = file.read();
+      file.seek(byteIndex);
+      file.write(~value);
+    }
   }
 
   private static Map<TopicPartition, OffsetAndMetadata> listOffsets(Admin admin) throws Exception {
