@@ -99,6 +99,8 @@ export declare class Client {
      * It retries until `signal` is aborted, and throws only a refusal. Store `next_cursor` to resume later.
      */
     followEvents(query?: Omit<EventQuery, "order">, signal?: AbortSignal): AsyncGenerator<EventPage>;
+    /** Moves to another node if that reaches more sites than `page` has. Its timeout delays no page. */
+    private probeNode;
     /**
      * Sends a GET request, or a POST with `body`, and tries each node at most once until one serves or refuses it.
      * Throws on a problem reply, with the HTTP status as the error's cause and the body as its `problem`.

@@ -64,6 +64,20 @@ class TransportTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(node.requests[0], ("/v1/links", f"Bearer {TOKEN}"))
         self.assertNotIn(TOKEN, "".join(logs.output))
 
+    async def test_follower_moves_to_a_node_that_reaches_more_sites(self):
+        def start_event_node(cursor, unreachable_sites):
+            page = {"events": [], "next_cursor": cursor, "has_more": False, "gap": False}
+            return self.start_node(200, json.dumps({**page, "unreachable_sites": unreachable_sites}))
+
+        nodes = [start_event_node("isolated", ["a", "b"]), self.start_node(502, PROXY_PAGE)]
+        nodes.append(start_event_node("connected", ["b"]))
+        async with asyncio.timeout(30), Client([node.url for node in nodes]) as client:
+            pages = client.follow_events()
+            while (await anext(pages)).next_cursor != "connected":
+                pass
+            for _ in range(20):
+                self.assertEqual((await anext(pages)).next_cursor, "connected")
+
     async def test_token_follows_no_redirect(self):
         other = self.start_node(200, SAVED)
         for scheme in ("http", "ws"):

@@ -1,6 +1,7 @@
 """Ingest and events over HTTP, and links over the WebSocket."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import logging
@@ -32,6 +33,15 @@ class IngestResult:
     duplicate_count: int
     errors: Sequence[Mapping[str, Any]]
     not_shown_count: int = 0  # Saved events that were not backfill, and did not become the newest of their source.
+
+
+def _create_event_path(parameters: Mapping[str, str | int | Sequence[str] | None]) -> str:
+    values = {
+        name: value if isinstance(value, (str, int)) else ",".join(value)
+        for name, value in parameters.items()
+        if value is not None
+    }
+    return f"/v1/events?{urllib.parse.urlencode(values)}"
 
 
 class Client:
@@ -102,12 +112,7 @@ class Client:
 
     async def read_events(self, **parameters: str | int | Sequence[str] | None) -> EventPage:
         """Reads one page of the event log. parameters are those of GET /v1/events: None is omitted, a list joined."""
-        values = {
-            name: value if isinstance(value, (str, int)) else ",".join(value)
-            for name, value in parameters.items()
-            if value is not None
-        }
-        reply = await self._send_request(f"/v1/events?{urllib.parse.urlencode(values)}", None, "events")
+        reply = await self._send_request(_create_event_path(parameters), None, "events")
         return EventPage.parse_reply(reply)
 
     async def follow_events(self, **parameters: str | int | Sequence[str] | None) -> AsyncIterator[EventPage]:
@@ -116,15 +121,32 @@ class Client:
         It retries without end, and raises only a refusal. Store next_cursor, and pass it as cursor to resume later.
         """
         parameters["wait_ms"] = FOLLOW_WAIT_MS
-        while True:
-            try:
-                page = await self.read_events(**parameters)
-            except OSError as error:
-                logging.getLogger(__name__).warning("no node returned events: %r", error)
-                await asyncio.sleep(FOLLOW_RETRY_DELAY_S)
-                continue
-            parameters["cursor"] = page.next_cursor
-            yield page
+        probe: asyncio.Task[None] | None = None
+        probe_numbers = itertools.count()
+        try:
+            while True:
+                try:
+                    page = await self.read_events(**parameters)
+                except OSError as error:
+                    logging.getLogger(__name__).warning("no node returned events: %r", error)
+                    await asyncio.sleep(FOLLOW_RETRY_DELAY_S)
+                    continue
+                parameters["cursor"] = page.next_cursor
+                if page.unreachable_sites and len(self._urls) > 1 and (probe is None or probe.done()):
+                    path = _create_event_path({**parameters, "wait_ms": 0})
+                    probe = asyncio.create_task(self._probe_node(next(probe_numbers), path, page))
+                yield page
+        finally:
+            if probe:
+                probe.cancel()
+
+    async def _probe_node(self, probe_number: int, path: str, page: EventPage) -> None:
+        """Moves to another node if that reaches more sites than page has. Its timeout delays no page."""
+        index = (self._request_url_index + 1 + probe_number % (len(self._urls) - 1)) % len(self._urls)
+        with contextlib.suppress(OSError, TielineError):
+            reply = await asyncio.to_thread(self._transport.send_request, self._urls[index] + path, None, "events")
+            if len(reply["unreachable_sites"]) < len(page.unreachable_sites):
+                self._request_url_index = index
 
     async def _send_request(self, path: str, body: bytes | None, reply_member: str) -> Any:
         """Returns the reply of the first node that answers, and tries each node at most once."""
@@ -133,7 +155,9 @@ class Client:
             try:
                 url = self._urls[index] + path
                 reply = await asyncio.to_thread(self._transport.send_request, url, body, reply_member)
-                self._request_url_index = index
+                # A long poll must not undo a move that happened while it waited.
+                if index != first_index:
+                    self._request_url_index = index
                 return reply
             except OSError:
                 index = (index + 1) % len(self._urls)

@@ -266,6 +266,8 @@ export class Client {
    * It retries until `signal` is aborted, and throws only a refusal. Store `next_cursor` to resume later.
    */
   async *followEvents(query: Omit<EventQuery, "order"> = {}, signal?: AbortSignal): AsyncGenerator<EventPage> {
+    let probing = false;
+    let probeCount = 0;
     for (let cursor = query.cursor; !signal?.aborted;) {
       const path = createEventPath({ ...query, cursor, wait_ms: FOLLOW_WAIT_MS });
       const page = await this.request<EventPage>(path).catch((error) => {
@@ -274,8 +276,21 @@ export class Client {
       });
       if (page === null || signal?.aborted) continue;
       cursor = page.next_cursor;
+      if (page.unreachable_sites.length > 0 && this.urls.length > 1 && !probing) {
+        probing = true;
+        void this.probeNode(probeCount++, createEventPath({ ...query, cursor }), page).finally(() => {
+          probing = false;
+        });
+      }
       yield page;
     }
+  }
+
+  /** Moves to another node if that reaches more sites than `page` has. Its timeout delays no page. */
+  private async probeNode(probeNumber: number, path: string, page: EventPage): Promise<void> {
+    const index = this.requestUrlIndex + 1 + (probeNumber % (this.urls.length - 1));
+    const other = await this.sendRequest<EventPage>(this.createUrl(path, index)).catch(() => null);
+    if (other !== null && other.unreachable_sites.length < page.unreachable_sites.length) this.requestUrlIndex = index;
   }
 
   /**
@@ -284,11 +299,13 @@ export class Client {
    * A dispatcher's action goes to the next node only if it has had no effect.
    */
   async request<T>(path: string, body?: string): Promise<T> {
-    const lastIndex = this.requestUrlIndex + this.urls.length - 1;
-    for (let index = this.requestUrlIndex; ; index++) {
+    const firstIndex = this.requestUrlIndex;
+    const lastIndex = firstIndex + this.urls.length - 1;
+    for (let index = firstIndex; ; index++) {
       try {
         const content = await this.sendRequest<T>(this.createUrl(path, index), body);
-        this.requestUrlIndex = index;
+        // A long poll must not undo a move that happened while it waited.
+        if (index !== firstIndex) this.requestUrlIndex = index;
         return content;
       } catch (error) {
         const isAction = body !== undefined && path.startsWith("/v1/rules/");

@@ -42,6 +42,20 @@ test("the WebSocket's token is in a header and not in the URL", async (context) 
   );
 });
 
+test("a follower moves to a node that reaches more sites", { timeout: 30_000 }, async (context) => {
+  const nodes = [
+    await startNode(context, 200, { events: [], next_cursor: "isolated", unreachable_sites: ["a", "b"] }),
+    await startNode(context, 502, PROXY_PAGE),
+    await startNode(context, 200, { events: [], next_cursor: "connected", unreachable_sites: ["b"] }),
+  ];
+  const cursors = [];
+  for await (const page of new Client(nodes.map((node) => node.url)).followEvents({}, context.signal)) {
+    if (cursors.length > 0 || page.next_cursor === "connected") cursors.push(page.next_cursor);
+    if (cursors.length === 20) break;
+  }
+  assert.deepEqual(cursors, Array(20).fill("connected"));
+});
+
 test("a token requires TLS except on loopback", () => {
   // The constructor opens no connection.
   for (const url of ["http://node.invalid", "http://127.0.0.1.invalid", "HTTP://192.0.2.1"])

@@ -142,6 +142,8 @@ export class Client {
      * It retries until `signal` is aborted, and throws only a refusal. Store `next_cursor` to resume later.
      */
     async *followEvents(query = {}, signal) {
+        let probing = false;
+        let probeCount = 0;
         for (let cursor = query.cursor; !signal?.aborted;) {
             const path = createEventPath({ ...query, cursor, wait_ms: FOLLOW_WAIT_MS });
             const page = await this.request(path).catch((error) => {
@@ -152,8 +154,21 @@ export class Client {
             if (page === null || signal?.aborted)
                 continue;
             cursor = page.next_cursor;
+            if (page.unreachable_sites.length > 0 && this.urls.length > 1 && !probing) {
+                probing = true;
+                void this.probeNode(probeCount++, createEventPath({ ...query, cursor }), page).finally(() => {
+                    probing = false;
+                });
+            }
             yield page;
         }
+    }
+    /** Moves to another node if that reaches more sites than `page` has. Its timeout delays no page. */
+    async probeNode(probeNumber, path, page) {
+        const index = this.requestUrlIndex + 1 + (probeNumber % (this.urls.length - 1));
+        const other = await this.sendRequest(this.createUrl(path, index)).catch(() => null);
+        if (other !== null && other.unreachable_sites.length < page.unreachable_sites.length)
+            this.requestUrlIndex = index;
     }
     /**
      * Sends a GET request, or a POST with `body`, and tries each node at most once until one serves or refuses it.
@@ -161,11 +176,14 @@ export class Client {
      * A dispatcher's action goes to the next node only if it has had no effect.
      */
     async request(path, body) {
-        const lastIndex = this.requestUrlIndex + this.urls.length - 1;
-        for (let index = this.requestUrlIndex;; index++) {
+        const firstIndex = this.requestUrlIndex;
+        const lastIndex = firstIndex + this.urls.length - 1;
+        for (let index = firstIndex;; index++) {
             try {
                 const content = await this.sendRequest(this.createUrl(path, index), body);
-                this.requestUrlIndex = index;
+                // A long poll must not undo a move that happened while it waited.
+                if (index !== firstIndex)
+                    this.requestUrlIndex = index;
                 return content;
             }
             catch (error) {
