@@ -182,7 +182,8 @@ class OpcUaSinkTest extends SinkTestBase {
     try {
       Future<?> unused = startServer(null);
       session = openSession(settings -> {});
-      assertThat(readValue(session, "transformer/b1/power_w"))
+      // Site a lists b1 as an input of its region. Only site b can tell whether b2 exists.
+      assertThat(readValue(session, "transformer/b2/power_w"))
           .isEqualTo("Bad_WaitingForInitialData null");
     } finally {
       cluster.getNode("b-1").toProcess().sendSignal("CONT");
