@@ -3,13 +3,13 @@ package io.tieline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -34,9 +34,11 @@ class KafkaOptionsTest {
             "security.protocol", "SASL_PLAINTEXT",
             "sasl.mechanism", "OAUTHBEARER",
             "sasl.jaas.config",
-                OAuthBearerLoginModule.class.getName() + " required unsecuredLoginStringClaim_sub=\"tieline\";");
+                OAuthBearerLoginModule.class.getName()
+                    + " required unsecuredLoginStringClaim_sub=\"tieline\";");
     assertThatCode(() ->
-            new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer()).close())
+            new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())
+                .close())
         .doesNotThrowAnyException();
     assertThatCode(() -> Class.forName("org.jose4j.jwt.JwtClaims")).doesNotThrowAnyException();
   }

@@ -1,21 +1,21 @@
 package io.tieline.client;
 
-import io.tieline.protocol.runtime.Endpoint;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.RemoteDirectory;
 import io.tieline.protocol.event.EventPage;
 import io.tieline.protocol.event.EventQuery;
+import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireWriter;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests pages of the event log, at first from the node that supplies the client's map.
@@ -92,7 +92,8 @@ final class EventReader {
       return;
     }
     // A large prime step spreads the probes over the sites, and still visits every node.
-    Endpoint candidate = candidates.get(Math.floorMod(probeCount++ * PROBE_STEP, candidates.size()));
+    Endpoint candidate =
+        candidates.get(Math.floorMod(probeCount++ * PROBE_STEP, candidates.size()));
     probing = true;
     control.call(
         candidate,

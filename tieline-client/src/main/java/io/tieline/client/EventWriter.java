@@ -1,9 +1,9 @@
 package io.tieline.client;
 
-import io.tieline.client.internal.WriterFeeds;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
+import io.tieline.client.internal.WriterFeeds;
 import io.tieline.client.internal.WriterFilters;
 import io.tieline.protocol.ingest.DelayedEventFilter;
 import io.tieline.protocol.ingest.EventResult;
@@ -47,10 +47,9 @@ public final class EventWriter implements AutoCloseable {
 
   static {
     WriterFilters.setAccessor(EventWriter::setFilter);
-    WriterFeeds.setAccessor(
-        writer ->
-            CompletableFuture.runAsync(
-                writer.stream::reportDroppedEvents, writer.loop.getLoop()::execute));
+    WriterFeeds.setAccessor(writer ->
+        CompletableFuture.runAsync(
+            writer.stream::reportDroppedEvents, writer.loop.getLoop()::execute));
   }
 
   private final ClientLoop loop;

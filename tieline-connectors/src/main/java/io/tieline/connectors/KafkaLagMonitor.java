@@ -172,7 +172,9 @@ final class KafkaLagMonitor {
     return firstOffset;
   }
 
-  /** Returns this feed's part of the metadata for a partition that is written up to {@code offset}. */
+  /**
+   * Returns this feed's part of the metadata for a partition that is written up to {@code offset}.
+   */
   String formatMetadata(TopicPartition partition, long offset) {
     for (KafkaProbe.Sample sample : recentSamples.reversed().values()) {
       if (sample.endOffsets().getOrDefault(partition, Long.MAX_VALUE) <= offset) {

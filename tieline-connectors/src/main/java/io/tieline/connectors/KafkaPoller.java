@@ -1,8 +1,8 @@
 package io.tieline.connectors;
 
-import java.util.function.ObjLongConsumer;
 import io.tieline.protocol.ingest.SourceReport.Warning;
 import java.time.Duration;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -21,7 +21,10 @@ final class KafkaPoller {
 
   /** Skips one offset per call, because the corrupt batch's length is unknown. */
   static ConsumerRecords<byte[], byte[]> pollRecords(
-      Consumer<byte[], byte[]> consumer, Duration timeout, MessageSink sink, ObjLongConsumer<TopicPartition> skipListener) {
+      Consumer<byte[], byte[]> consumer,
+      Duration timeout,
+      MessageSink sink,
+      ObjLongConsumer<TopicPartition> skipListener) {
     try {
       return consumer.poll(timeout);
     } catch (KafkaException exception) {

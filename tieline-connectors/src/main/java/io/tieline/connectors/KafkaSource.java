@@ -1,7 +1,5 @@
 package io.tieline.connectors;
 
-import java.util.function.Predicate;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import io.tieline.client.EventWriter;
 import io.tieline.formats.EventReader;
 import io.tieline.protocol.cluster.SiteEpoch;
@@ -17,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -25,6 +24,7 @@ import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -393,7 +393,10 @@ public final class KafkaSource implements Source {
               .toList());
       ConsumerRecords<byte[], byte[]> records =
           KafkaPoller.pollRecords(
-              consumer, replayer.isRunning() ? REPLAY_POLL_TIMEOUT : POLL_TIMEOUT, sink, this::recordCorruptOffset);
+              consumer,
+              replayer.isRunning() ? REPLAY_POLL_TIMEOUT : POLL_TIMEOUT,
+              sink,
+              this::recordCorruptOffset);
       // These records may follow a change that happened during the poll.
       recordTopologyVersions(consumer);
       for (TopicPartition partition : records.partitions()) {

@@ -94,7 +94,8 @@ final class LossReplayer implements AutoCloseable {
         continuePasses(running);
       } catch (InvalidOffsetException exception) {
         KafkaClients.resetPositions(running, exception);
-        if (exception.partitions().stream().anyMatch(key -> getReplay(key).hasUnreadSkippedRecords())) {
+        if (exception.partitions().stream()
+            .anyMatch(key -> getReplay(key).hasUnreadSkippedRecords())) {
           sink.restartFeed();
         }
       }

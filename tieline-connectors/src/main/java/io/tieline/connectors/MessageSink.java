@@ -1,12 +1,12 @@
 package io.tieline.connectors;
 
-import io.tieline.client.internal.WriterFeeds;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.client.internal.TopologyQueries;
+import io.tieline.client.internal.WriterFeeds;
 import io.tieline.client.internal.WriterFilters;
 import io.tieline.connectors.ReaddedSources.ObsoleteFilter;
 import io.tieline.csv.CsvException;
@@ -393,8 +393,8 @@ public final class MessageSink implements AutoCloseable {
   }
 
   /**
-   * A zero has waited, so its source may have been added again. It stays queued while the cluster is
-   * being asked about that.
+   * A zero has waited, so its source may have been added again. It stays queued while the cluster
+   * is being asked about that.
    */
   private void writeReleasedZeros(SkippedZeros zeros) throws InterruptedException {
     for (PendingEvent zero; (zero = zeros.peekReleasedZero()) != null; ) {
@@ -414,8 +414,8 @@ public final class MessageSink implements AutoCloseable {
   }
 
   /**
-   * Follows the last skipped message, and needs none of their results. The source repeats this call,
-   * which has no effect once every zero is written.
+   * Follows the last skipped message, and needs none of their results. The source repeats this
+   * call, which has no effect once every zero is written.
    */
   void finishSkippedBacklog() throws InterruptedException {
     SkippedZeros zeros = skippedZeros;

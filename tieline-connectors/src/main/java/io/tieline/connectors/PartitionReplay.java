@@ -17,9 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which records of one Kafka partition are written again, one pass at a time.
  *
- * <p>A pass follows a takeover, a corrupt batch, or events that the client refused. A lost site may have added
- * meters that its successor lacks until an operator repeats the change. So the unknown meters of a
- * pass get another after each topology change, for a day.
+ * <p>A pass follows a takeover, a corrupt batch, or events that the client refused. A lost site may
+ * have added meters that its successor lacks until an operator repeats the change. So the unknown
+ * meters of a pass get another after each topology change, for a day.
  */
 final class PartitionReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplay.class);

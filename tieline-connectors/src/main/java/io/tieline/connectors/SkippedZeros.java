@@ -1,13 +1,11 @@
 package io.tieline.connectors;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.tieline.runtime.wire.IdHash;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +42,8 @@ final class SkippedZeros {
   Delivery createDelivery(Delivery recordDelivery) {
     backlogDelivery.addReference();
     Delivery delivery =
-        Delivery.forSkippedMessages(backlogDelivery::removeReference, recordDelivery.deferralListener);
+        Delivery.forSkippedMessages(
+            backlogDelivery::removeReference, recordDelivery.deferralListener);
     delivery.proof = recordDelivery.proof;
     return delivery;
   }

@@ -2,11 +2,11 @@ package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.RandomAccessFile;
 import io.tieline.devtools.process.JavaProcess;
 import io.tieline.devtools.process.PortAllocator;
 import io.tieline.formats.EventMapping;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -268,7 +268,8 @@ class KafkaSourceTest extends SourceTestBase {
       OffsetAndMetadata otherOffset =
           new OffsetAndMetadata(
               1,
-              Objects.requireNonNull(listOffsets(admin).get(new TopicPartition(TOPIC, 0))).metadata()
+              Objects.requireNonNull(listOffsets(admin).get(new TopicPartition(TOPIC, 0)))
+                      .metadata()
                       .replaceAll(" feed=\\S+", "")
                   + " feed=other");
       admin.alterConsumerGroupOffsets("test", Map.of(partition, otherOffset)).all().get();

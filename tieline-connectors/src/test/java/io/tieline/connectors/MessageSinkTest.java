@@ -2,10 +2,10 @@ package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.client.View;
 import io.tieline.client.EventWriter;
-import io.tieline.protocol.ingest.SourceReport.Warning;
+import io.tieline.client.View;
 import io.tieline.formats.EventFormat;
+import io.tieline.protocol.ingest.SourceReport.Warning;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +50,11 @@ class MessageSinkTest extends ClusterTestBase {
       Delivery delivery = Delivery.forSkippedMessages(() -> {}, id -> {});
       String text = "[" + reading.formatted("M1") + "," + reading.formatted("M2") + "]";
       sink.writeMessage(
-          text.getBytes(StandardCharsets.UTF_8), new byte[0], MessageAge.SKIPPED, delivery, () -> "");
+          text.getBytes(StandardCharsets.UTF_8),
+          new byte[0],
+          MessageAge.SKIPPED,
+          delivery,
+          () -> "");
       waitUntil(() -> assertThat(delivery.proof.mayPrecede(Long.MAX_VALUE)).isTrue());
       applyMeters("M1");
       applyMeters("M1", "M2");

@@ -1,8 +1,5 @@
 package io.tieline.client.internal;
 
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.Optional;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.PublishedVersion;
 import io.tieline.protocol.runtime.Endpoint;
@@ -12,9 +9,12 @@ import io.tieline.runtime.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs one query of {@link ActorRemoval#LIST_METHOD}, on the client's loop.

@@ -1,7 +1,5 @@
 package io.tieline.client.internal;
 
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.tieline.client.TielineClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ActorRemoval;
@@ -18,12 +16,13 @@ import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.transport.NettyLoop;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +104,8 @@ public final class TopologyQueries {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void loadRemovals(RemovalLoader.Query query, CompletableFuture<List<ActorRemoval>> result) {
+  private void loadRemovals(
+      RemovalLoader.Query query, CompletableFuture<List<ActorRemoval>> result) {
     new RemovalLoader(control, selectEndpoint(), this::findCatalogEndpoint)
         .loadRemovals(query)
         .whenComplete((removals, failure) -> {
@@ -123,7 +123,9 @@ public final class TopologyQueries {
     ClusterMap map = Objects.requireNonNull(directory.getMap());
     SiteMap site = map.getSites().get(siteIndex);
     List<NodeInfo> nodes =
-        site.nodes().stream().filter(node -> site.catalog().replicas().contains(node.name())).toList();
+        site.nodes().stream()
+            .filter(node -> site.catalog().replicas().contains(node.name()))
+            .toList();
     CompletableFuture<Optional<Endpoint>> result = new CompletableFuture<>();
     AtomicInteger openCount = new AtomicInteger(nodes.size());
     if (nodes.isEmpty()) {

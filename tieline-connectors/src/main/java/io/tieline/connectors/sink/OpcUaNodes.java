@@ -1,6 +1,5 @@
 package io.tieline.connectors.sink;
 
-import java.util.Objects;
 import io.tieline.api.ActorAddress;
 import io.tieline.client.Subscription;
 import io.tieline.protocol.cluster.ClusterSettings;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -142,8 +142,7 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
       case ViewObject view -> addViewReferences(references, view.address());
       case Variable variable -> {
         references.addForward(NodeIds.HasTypeDefinition, NodeIds.BaseDataVariableType);
-        references.addInverse(
-            NodeIds.HasComponent, createId(variable.address().toString()));
+        references.addInverse(NodeIds.HasComponent, createId(variable.address().toString()));
       }
     }
     return references.list();
@@ -226,7 +225,8 @@ final class OpcUaNodes extends UaNodeManager implements UaNodeContext {
         LocalizedText.NULL_VALUE,
         UInteger.MIN,
         UInteger.MIN,
-        OpcUaValues.readVariable(subscription == null ? null : subscription.getView(), variable.name()),
+        OpcUaValues.readVariable(
+            subscription == null ? null : subscription.getView(), variable.name()),
         OpcUaValues.getDataType(variable.name()),
         ValueRanks.Scalar,
         null,

@@ -34,8 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Two sites of real nodes. A transformer's id starts with its site, and its only meter has
- * the same id. The sinks' client is in site a.
+ * Two sites of real nodes. A transformer's id starts with its site, and its only meter has the same
+ * id. The sinks' client is in site a.
  */
 @SuppressWarnings("NullAway.Init")
 abstract class SinkTestBase {
@@ -57,7 +57,8 @@ abstract class SinkTestBase {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
-            LocalClusterOptions.create(GridApplication.NAME, SITES).withNodesPerSite(getNodesPerSite()),
+            LocalClusterOptions.create(GridApplication.NAME, SITES)
+                .withNodesPerSite(getNodesPerSite()),
             createGraph("a1", "a/2", "b1"));
     client = connectClient("a");
     for (String site : SITES) {

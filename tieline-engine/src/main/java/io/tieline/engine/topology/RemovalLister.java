@@ -64,7 +64,8 @@ final class RemovalLister {
 
   private static boolean lacksVersions(ClusterMap map, List<Long> versions) {
     return map.getSites().stream()
-        .anyMatch(site -> site.topologyVersion() < ActorRemoval.getVersion(versions, site.getIndex()));
+        .anyMatch(
+            site -> site.topologyVersion() < ActorRemoval.getVersion(versions, site.getIndex()));
   }
 
   private static WireWriter writePage(List<ActorRemoval> removals) {

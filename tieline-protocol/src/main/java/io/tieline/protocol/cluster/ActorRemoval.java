@@ -27,8 +27,8 @@ public record ActorRemoval(
 
   /**
    * Request: two lists of topology versions by site index, a start index, a list of each {@link
-   * PublishedVersion} on which the client relies, and whether the node must have the last versions. Reply: how many removals between those versions
-   * follow that index, then as many of them as fit.
+   * PublishedVersion} on which the client relies, and whether the node must have the last versions.
+   * Reply: how many removals between those versions follow that index, then as many of them as fit.
    */
   public static final String LIST_METHOD = "topology.removals";
 

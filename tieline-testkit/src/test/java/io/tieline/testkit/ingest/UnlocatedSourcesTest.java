@@ -4,6 +4,7 @@ import static io.tieline.protocol.ingest.EventResult.OVERLOADED;
 import static io.tieline.protocol.ingest.EventResult.SAVED;
 import static io.tieline.testkit.ingest.ScriptedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.ingest.RouterOptions;
 import io.tieline.runtime.Role;

@@ -180,7 +180,8 @@ final class RemovalListingTest {
             .writeList(firstVersions, WireWriter::writeVarLong)
             .writeList(listVersions(), WireWriter::writeVarLong)
             .writeVarLong(0)
-            .writeList(observedVersions, (writer, version) -> version.write(writer)).writeBoolean(true);
+            .writeList(observedVersions, (writer, version) -> version.write(writer))
+            .writeBoolean(true);
     return cluster.waitForResult(
         cluster
             .createAdminClient("b")
