@@ -18,8 +18,8 @@ The value is held unless its timestamp is timely too, and a last gasp among such
 
 ## Why a held last gasp is held
 
-The grid reads "held, reporting and reachable" as "later readings may follow". A status bit for the reason would have needed a method in `Input` and a bit in each moved state.
-Making an undisputed known zero silent gives a slow meter the state that a 2-second meter already has at its adoption, so the grid needed no change.
+The grid reads "held, reporting and reachable" as "later readings may follow". The first fix made an undisputed known zero silent, as a 2-second meter already is at its adoption.
+That raised `silent_meter_count` before the meter's timeout. The status `STOPPED` ends only `isReporting`, so neither that count nor the grid changes.
 
 ## Entries of 0.3.0
 

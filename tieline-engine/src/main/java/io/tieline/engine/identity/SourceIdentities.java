@@ -174,6 +174,10 @@ public final class SourceIdentities {
     return reportMs == 0 ? getActivityMs(handle) : reportMs;
   }
 
+  public void clearReport(int handle) {
+    rows[handle * ROW_LENGTH + REPORT_MS] = 0;
+  }
+
   /** Keeps a later report. {@code timeMs} can precede the partition's first owner time. */
   public void recordReport(int handle, long timeMs) {
     long reportMs = getReportMs(handle);

@@ -24,6 +24,8 @@ public enum WorkloadKind {
   ROLLED_BACK_COMMANDS,
   /** A rule that de-energizes its own meters, with faults of its webhook and edits of the rule. */
   CLOSED_LOOP,
+  /** Outages of fast, slow and energy-only meters, beside faults of their gateway and moves. */
+  OUTAGES,
   /** Expiry, lost segments and moves, beside wrong clocks and overlapping requests. */
   RETENTION,
   /** Uneven disks and stalled backups. */
@@ -46,7 +48,7 @@ public enum WorkloadKind {
       scenario = scenario.adaptToSiteLoss(world.getRandom());
     } else if (this == TRIGGERED_FAULTS || this == MOVES) {
       scenario = scenario.adaptToTriggeredFaults(world.getRandom());
-    } else if (this == RETENTION) {
+    } else if (this == RETENTION || this == OUTAGES) {
       scenario = scenario.adaptToRetention(world.getRandom());
     }
     log.accept(scenario.toString());
@@ -63,6 +65,7 @@ public enum WorkloadKind {
                 seed % 2 == 0
                     ? new AreaSimulation(world, scenario)
                     : new ClosedLoopSimulation(world, scenario);
+            case OUTAGES -> new OutageSimulation(world, scenario);
             case RETENTION -> new RetentionSimulation(world, scenario);
             case MOVES -> new MoveSimulation(world, scenario);
             case DISK_LIMITS -> new DiskLimitSimulation(world, scenario);

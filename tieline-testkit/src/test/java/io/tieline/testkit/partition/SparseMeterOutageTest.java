@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a meter with a report interval of 20 s, or without power readings, is dark. */
 class SparseMeterOutageTest {
@@ -78,6 +80,7 @@ class SparseMeterOutageTest {
     confirmForMs(FIRST_INSTANCE, 1_000);
     confirmForMs(SECOND_INSTANCE, 9_000);
     assertCounts(1, 0);
+    assertThat(cluster.read("transformer/T").value()).containsEntry("silent_meter_count", 0L);
     cluster.save(SECOND_INSTANCE, measureReading(100, 230_000));
     assertCounts(0, 0);
   }
@@ -87,6 +90,22 @@ class SparseMeterOutageTest {
     cluster.save("", measureReading(100, 230_000));
     cluster.runForMs(1_000);
     saveBackfill(measureReading(0, 0));
+    assertCounts(1, 0);
+    cluster.runForMs(1_000);
+    saveBackfill(measureReading(100, 230_000));
+    assertCounts(0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, NULL})
+  void aLastGaspEndsTheReportsOfItsBacklog(long powerW) {
+    cluster.save(FIRST_INSTANCE, measureReading(powerW, NULL));
+    confirmForMs(FIRST_INSTANCE, 20_000);
+    List<Reading> backlog =
+        List.of(measureReading(powerW, NULL).getFirst(), measureReading(0, 0).getFirst());
+    cluster.commitBatch(0, cluster.submit(0, FIRST_INSTANCE, true, backlog));
+    assertCounts(1, 0);
+    confirmForMs(FIRST_INSTANCE, 45_000);
     assertCounts(1, 0);
   }
 

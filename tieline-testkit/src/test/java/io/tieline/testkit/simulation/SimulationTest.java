@@ -34,7 +34,7 @@ class SimulationTest {
         .isGreaterThan(
             switch (workload) {
               case CLOSED_LOOP -> 4_000;
-              case RETENTION -> 20_000;
+              case RETENTION, OUTAGES -> 20_000;
               default -> 100_000;
             });
   }

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class ActorState {
   private static final long FLAG_MASK =
-      SourceTable.SILENT | SourceTable.NOT_CURRENT | SourceTable.REPORTING;
+      SourceTable.SILENT | SourceTable.NOT_CURRENT | SourceTable.STOPPED | SourceTable.REPORTING;
   private static final int FLAG_SHIFT = Long.numberOfTrailingZeros(FLAG_MASK);
 
   /** In the byte with the flags: the state is not of the formats 1 to 3. */

@@ -67,7 +67,7 @@ final class SourceStatuses {
     hasDeferredFeed = false;
   }
 
-  /** Returns the number of sources that are reporting. */
+  /** Returns the number of sources with a pending timeout. */
   int getActiveCount() {
     return activeCount;
   }
@@ -77,7 +77,7 @@ final class SourceStatuses {
     activeCount = 0;
     graph.getFeeds().members.clear(sources.getCount());
     for (int handle = 0; handle < sources.getCount(); handle++) {
-      activeCount += sources.isReporting(handle) ? 1 : 0;
+      activeCount += SourceTable.hasPendingTimeout(sources.getMetadata(handle)) ? 1 : 0;
       if (sources.getFeedId(handle) != FeedTable.NO_FEED) {
         graph.getFeeds().members.addSource(sources.getFeedId(handle), handle);
       }
@@ -91,8 +91,8 @@ final class SourceStatuses {
     long metadata = oldMetadata & ~STATUS_MASK | status;
     int view = SourceTable.extractView(metadata);
     sources.rows[offset + SourceTable.METADATA] = metadata;
-    activeCount -= SourceTable.hasReportingStatus(oldMetadata) ? 1 : 0;
-    if (SourceTable.hasReportingStatus(metadata)) {
+    activeCount -= SourceTable.hasPendingTimeout(oldMetadata) ? 1 : 0;
+    if (SourceTable.hasPendingTimeout(metadata)) {
       activeCount++;
       if (((metadata ^ oldMetadata) & (SILENT | REPORTING)) != 0) {
         views.silenceDeadlinesMs[view] =
@@ -244,16 +244,15 @@ final class SourceStatuses {
     changeStatus(handle, 0, getUnconfirmedFlags(handle), version);
   }
 
-  /**
-   * A held known zero that is still reporting means that later events have arrived. One that has
-   * only lost its confirmation has announced its silence, and need not wait for its timeout.
-   */
   long getUnconfirmedFlags(int handle) {
-    return SourceTable.NOT_CURRENT | (isUndisputedKnownZero(handle) ? SILENT : 0);
+    return SourceTable.NOT_CURRENT | (isUndisputedKnownZero(handle) ? SourceTable.STOPPED : 0);
   }
 
   private boolean isUndisputedKnownZero(int handle) {
-    return sweep.hasFormat5Rules && !sources.isNotCurrent(handle) && isKnownZero(handle);
+    return sweep.hasFormat5Rules
+        && !sources.isNotCurrent(handle)
+        && !(sources.isSilent(handle) && sources.isReporting(handle))
+        && isKnownZero(handle);
   }
 
   private boolean isKnownZero(int handle) {

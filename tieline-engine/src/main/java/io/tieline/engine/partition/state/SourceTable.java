@@ -49,6 +49,12 @@ public final class SourceTable {
   /** The newest event was not current. */
   static final long NOT_CURRENT = 1L << 44;
 
+  /**
+   * The source shows a known zero that is {@link #NOT_CURRENT}, although no event suggests that it
+   * has ended. It has announced its silence, so it is not reporting, whatever its timeout.
+   */
+  static final long STOPPED = 1L << 46;
+
   /** The source is {@link #SILENT}, but has had a new event during the silence timeout. */
   static final long REPORTING = 1L << 47;
 
@@ -249,6 +255,11 @@ public final class SourceTable {
   }
 
   static boolean hasReportingStatus(long metadata) {
+    return hasPendingTimeout(metadata) && (metadata & STOPPED) == 0;
+  }
+
+  /** Returns whether the status will change without a further event. */
+  static boolean hasPendingTimeout(long metadata) {
     return (metadata & (SILENT | REPORTING)) != SILENT;
   }
 

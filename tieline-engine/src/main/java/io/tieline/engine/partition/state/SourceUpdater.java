@@ -427,12 +427,14 @@ final class SourceUpdater {
       buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
     }
     if (effect != Effect.CURRENT) {
+      newStatus &= effect.isShown() ? ~SourceTable.STOPPED : -1;
       if (knownZero) {
         newStatus = updateKnownZero(handle, event, effect, newStatus);
       }
       long ageMs = getReportAgeMs(handle, event, effect, knownZero);
       if (ageMs == 0 || ageMs < graph.getSilenceTimeoutMs(handle)) {
         sources.identities.recordReport(handle, graph.getTimeMs() - ageMs);
+        newStatus &= ~SourceTable.STOPPED;
         newStatus |= (newStatus & SourceTable.SILENT) != 0 ? SourceTable.REPORTING : 0;
       }
     }
@@ -523,12 +525,17 @@ final class SourceUpdater {
       return newStatus;
     }
     long confirmedStatus = confirmKnownZero(handle, newStatus);
-    // The shown timestamps exclude a later event, and a slow source's timeout adds no certainty.
-    return hasFormat5Rules()
-            && (confirmedStatus & NOT_CURRENT) != 0
-            && graph.getExtendedTimeoutMs(handle) > 0
-        ? (confirmedStatus & ~SourceTable.REPORTING) | SourceTable.SILENT
-        : confirmedStatus;
+    // A queue that is draining may have later events, which only a short timeout can wait for.
+    boolean isSlow = graph.getExtendedTimeoutMs(handle) > 0;
+    if (!hasFormat5Rules()) {
+      return confirmedStatus;
+    } else if ((confirmedStatus & NOT_CURRENT) != 0) {
+      return confirmedStatus | (isSlow ? SourceTable.STOPPED : 0);
+    } else if ((confirmedStatus & SourceTable.SILENT) == 0) {
+      // An earlier report must not make the source reporting once it becomes silent.
+      sources.identities.clearReport(handle);
+    }
+    return isSlow || backfill ? confirmedStatus & ~SourceTable.REPORTING : confirmedStatus;
   }
 
   /**
