@@ -146,7 +146,7 @@ public final class SourceEditor {
               .getSourceType(sources.getTypeIndex(handle))
               .isKnownZero(source.moveTo(handle))) {
         graph.appliedIndex = index;
-        graph.statuses.markNotCurrent(handle, graph.getNewestVersion());
+        graph.statuses.markUnconfirmed(handle, graph.getNewestVersion());
       }
     }
   }
