@@ -82,6 +82,10 @@ public final class MoveWorkload {
     runForMs(random.nextLong(5_000, 50_000));
     for (int remaining = random.nextInt(3, 7); remaining > 0; remaining--) {
       moveMeters();
+      if (random.nextInt(5) == 0) {
+        delayImports();
+        continue;
+      }
       for (int count = random.nextInt(4); count > 0; count--) {
         injectFault();
       }
@@ -108,7 +112,8 @@ public final class MoveWorkload {
   private void sendOldReadings() {
     if (sending) {
       String meterId = pickElement(grid.listMovingMeterIds());
-      if (random.nextInt(16) == 0) {
+      // The other meters can be silent for longer than the period whose readings a move includes.
+      if (random.nextInt(12) == 0 && grid.listMovingMeterIds().indexOf(meterId) < METER_COUNT / 2) {
         ledger.sendBacklog(meterId, random.nextInt(1, 20));
       } else {
         ledger.resendRandomReadings(meterId, 0.5);
@@ -138,6 +143,14 @@ public final class MoveWorkload {
     // The new partition saves a reading at once, before a clock that is ahead has been reached.
     meterIds.forEach(ledger::sendCurrentReading);
     return origin;
+  }
+
+  /** Lets the imports end when the arrival is older than the readings that a move includes. */
+  private void delayImports() {
+    logFault("delay the imports");
+    runForMs(random.nextLong(35_000, 50_000));
+    grid.resumeImports();
+    runForMs(random.nextLong(5_000, 20_000));
   }
 
   private void injectFault() {
