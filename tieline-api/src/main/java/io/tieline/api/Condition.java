@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param triggerFields the view's fields whose changes cause an evaluation. One of them must change
  *     whenever the result of a test does
- * @param sourceTest null if sources have no such events. It is not called for a source behind a
- *     lost feed, which keeps its state
+ * @param sourceTest null if sources have no such events. It runs before and after each of a
+ *     source's events, so it must be cheap. A source behind a lost feed changes its state only by
+ *     an event, and is shown to the test as reachable
  * @param viewTest null if the view has no such events
  * @param reportedFields the view's fields that its events carry
  */

@@ -1,34 +1,30 @@
 package io.tieline.engine.recorder;
 
-import io.tieline.api.ActorAddress;
-import io.tieline.api.ActorSchema;
 import io.tieline.api.Condition;
 import io.tieline.api.Input;
-import io.tieline.api.ViewType;
 import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.RecordedActors;
+import io.tieline.engine.partition.state.SourceObservations;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.engine.partition.state.ViewTable;
+import io.tieline.engine.recorder.TransitionBatch.SourceStates;
+import io.tieline.engine.recorder.TransitionBatch.ViewCondition;
 import io.tieline.engine.recording.Recording;
 import io.tieline.engine.recording.SourcePeriods;
 import io.tieline.engine.recording.Transition;
 import io.tieline.engine.recording.Transition.Kind;
-import io.tieline.engine.recording.ViewPeriods;
 import io.tieline.protocol.link.RowLayout;
-import io.tieline.runtime.EventLog;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
-/** Finds the differences between the marked views, with their sources, and the recorded state. */
+/**
+ * Finds the differences between the marked views, with their sources, and the recorded state. Those
+ * are what no capture has: silence, lost feeds, and the changes during a move or an overflow.
+ */
 final class ConditionScanner {
   /** One call of {@link #scanViews} starts no further view after it has read this many actors. */
   private static final int MAX_SCANNED_COUNT = 4_096;
@@ -42,8 +38,8 @@ final class ConditionScanner {
   private final SourceTable sources;
   private final ViewTable views;
   private final Recording recording;
-  private final EventLog log;
-  private final List<List<Condition>> conditionsByType = new ArrayList<>();
+  private final ViewConditions conditions;
+  private final SourceObservations observations;
   private final BitSet markedViews = new BitSet();
 
   /** The views whose last scan left a source undecided. */
@@ -58,35 +54,18 @@ final class ConditionScanner {
   /** By view: the version with which {@link #verifyView} last saw it. */
   private final long[] verifiedVersions;
 
-  private final ScannedView scanned = new ScannedView();
-  private final List<Transition> transitions = new ArrayList<>();
-  private long triggerMask;
+  private final long[] row = new long[RowLayout.MAX_LENGTH];
   private int nextView;
-  private boolean backlog;
-  private boolean failureLogged;
 
-  ConditionScanner(ActorGraph graph, EventLog log) {
+  ConditionScanner(ActorGraph graph, ViewConditions conditions) {
     this.graph = graph;
-    this.log = log;
+    this.conditions = conditions;
+    observations = new SourceObservations(graph);
     sources = graph.getSources();
     views = graph.getViews();
     recording = graph.getRecording();
-    for (int typeIndex = 0; typeIndex < graph.getSettings().schemas().size(); typeIndex++) {
-      conditionsByType.add(
-          graph.getType(typeIndex) instanceof ViewType type ? type.getConditions() : List.of());
-      for (Condition condition : conditionsByType.getLast()) {
-        condition
-            .triggerFields()
-            .forEach(field -> triggerMask |= 1L << (RowLayout.FIRST_FIELD + field));
-      }
-    }
     verifiedVersions = new long[views.getCount()];
     markedViews.set(0, views.getCount());
-  }
-
-  /** Returns the indexes in {@link RowLayout} whose changes must mark a view. */
-  long getTriggerMask() {
-    return triggerMask;
   }
 
   void markView(int view) {
@@ -95,11 +74,6 @@ final class ConditionScanner {
 
   boolean hasMarkedViews() {
     return !markedViews.isEmpty();
-  }
-
-  /** Returns whether the last scan stopped at one of its limits. */
-  boolean hasBacklog() {
-    return backlog;
   }
 
   /**
@@ -133,13 +107,13 @@ final class ConditionScanner {
         markedViews.set(view);
       }
     } catch (Throwable thrown) {
-      logFailure(view, thrown);
+      conditions.logFailure(view, thrown);
     }
   }
 
   private boolean hasEndedSource(int view) {
     ViewNode node = views.getNode(view);
-    for (Condition condition : conditionsByType.get(node.typeIndex())) {
+    for (Condition condition : conditions.listConditions(view)) {
       Predicate<Input> test = condition.sourceTest();
       SourcePeriods periods = recording.getSourcePeriods(condition.name());
       for (int index = 0; test != null && index < node.sources().size(); index++) {
@@ -154,11 +128,11 @@ final class ConditionScanner {
     return false;
   }
 
-  /** Scans some of the marked views, in turn. The result is valid until the next call. */
-  List<Transition> scanViews() {
-    transitions.clear();
+  /** Scans some of the marked views, in turn. {@code batch} must have all queued captures. */
+  void scanViews(TransitionBatch batch) {
+    ViewScan scan = new ViewScan(batch);
     int remaining = MAX_SCANNED_COUNT;
-    while (hasMarkedViews() && remaining > 0 && !isFull()) {
+    while (hasMarkedViews() && remaining > 0 && !scan.isFull()) {
       int view = markedViews.nextSetBit(nextView);
       view = view < 0 ? markedViews.nextSetBit(0) : view;
       nextView = view + 1;
@@ -166,43 +140,31 @@ final class ConditionScanner {
       deferredViews.clear(view);
       remaining -= 1 + views.getNode(view).sources().size();
       try {
-        scanned.scanView(view);
+        scan.scanView(view);
       } catch (Throwable thrown) {
-        logFailure(view, thrown);
+        conditions.logFailure(view, thrown);
       }
     }
-    backlog = hasMarkedViews();
-    return transitions;
   }
 
-  private boolean isFull() {
-    return transitions.size() >= MAX_TRANSITION_COUNT;
-  }
-
-  /** A test changes no state, so its exception costs only the view's events. */
-  private void logFailure(int view, Throwable thrown) {
-    if (!failureLogged) {
-      failureLogged = true;
-      log.logWarning(
-          "a condition of "
-              + views.getNode(view).address()
-              + " threw "
-              + thrown
-              + "; its events are not logged");
-    }
-  }
-
-  /** The scan of one view, and the flyweight that shows it to the application. */
-  private final class ScannedView implements Condition.ViewRow {
-    private final long[] row = new long[RowLayout.MAX_LENGTH];
+  /** Adds the transitions of one view at a time to a batch. */
+  private final class ViewScan {
+    private final TransitionBatch batch;
+    private final int maxTransitionCount;
     private int view;
     private int matchingCount;
 
     /** The time of the latest start or end among the sources; 0 without one. */
     private long sourceChangeMs;
 
-    /** Since when the partition and the view's feeds could deliver each event. */
-    private long observedSinceMs;
+    ViewScan(TransitionBatch batch) {
+      this.batch = batch;
+      maxTransitionCount = batch.transitions.size() + MAX_TRANSITION_COUNT;
+    }
+
+    boolean isFull() {
+      return batch.transitions.size() >= maxTransitionCount;
+    }
 
     void scanView(int newView) {
       view = newView;
@@ -215,78 +177,78 @@ final class ConditionScanner {
         return;
       }
       views.readPublishedRow(view, row);
-      ViewPeriods periods = recording.getViewPeriods(node.address());
-      observedSinceMs =
-          Math.max(recording.getLastGapEndMs(node.address()), scanFeeds(node, periods));
+      scanFeeds(node);
       watchedViews.clear(view);
       activeViews.clear(view);
-      for (Condition condition : conditionsByType.get(node.typeIndex())) {
+      for (Condition condition : conditions.listConditions(view)) {
         matchingCount = 0;
         sourceChangeMs = 0;
         if (condition.sourceTest() != null) {
-          scanSources(node, condition.name(), condition.sourceTest());
+          scanSources(node, batch.getSourceStates(condition.name()), condition.sourceTest());
         }
         if (isFull()) {
           markedViews.set(view);
           return;
         }
-        Predicate<Condition.ViewRow> test = condition.viewTest();
-        if (test != null && test.test(this) != periods.isInCondition(condition.name())) {
-          addViewTransition(
-              node, condition, periods.isInCondition(condition.name()) ? Kind.END : Kind.START);
+        if (condition.viewTest() != null) {
+          testView(
+              new ViewCondition(node.address(), condition.name()), condition, condition.viewTest());
         }
       }
     }
 
-    /** Returns when the number of unreachable sources last changed. */
-    private long scanFeeds(ViewNode node, ViewPeriods periods) {
-      if (node.inputs().isEmpty()
-          && row[RowLayout.UNREACHABLE_COUNT] == periods.getUnreachableCount()) {
-        return periods.getCountChangeMs();
+    private void testView(
+        ViewCondition key, Condition condition, Predicate<Condition.ViewRow> test) {
+      TestedView tested = new TestedView(graph, view, row, matchingCount);
+      if (test.test(tested) == batch.containsView(key)) {
+        return;
+      }
+      if (condition.sourceTest() == null && tested.isUnobserved()) {
+        deferredViews.set(view);
+        return;
+      }
+      batch.addViewChange(
+          key,
+          sourceChangeMs == 0 ? graph.getWallClockMs() : sourceChangeMs,
+          tested.createValue(condition));
+    }
+
+    private void scanFeeds(ViewNode node) {
+      int recordedCount = recording.getViewPeriods(node.address()).getUnreachableCount();
+      if (node.inputs().isEmpty() && row[RowLayout.UNREACHABLE_COUNT] == recordedCount) {
+        return;
       }
       int count = 0;
-      FeedTable.Feed newestFeed = null;
+      long newestLossMs = 0;
+      String name = "";
       int sourceCount = row[RowLayout.UNREACHABLE_COUNT] == 0 ? 0 : node.sources().size();
       for (int index = 0; index < sourceCount; index++) {
-        FeedTable.Feed feed = findLostFeed(node.sources().getInt(index));
+        int handle = node.sources().getInt(index);
+        FeedTable.Feed feed =
+            sources.isUnreachable(handle)
+                ? graph.getFeeds().findFeed(sources.getFeedId(handle))
+                : null;
         if (feed != null) {
           count++;
-          if (newestFeed == null || feed.getProofWallClockMs() > newestFeed.getProofWallClockMs()) {
-            newestFeed = feed;
+          if (observations.getLossMs(handle) > newestLossMs) {
+            newestLossMs = observations.getLossMs(handle);
+            name = feed.getWriterName();
           }
         }
       }
-      if (count == periods.getUnreachableCount()) {
-        return periods.getCountChangeMs();
+      if (count != recordedCount) {
+        long unixMs = count > recordedCount ? newestLossMs : graph.getWallClockMs();
+        Map<String, Object> value = new TestedView(graph, view, row, 0).createValue();
+        batch.transitions.add(
+            new Transition(Kind.UNREACHABLE_COUNT, name, node.address(), count, unixMs, value));
       }
-      long unixMs =
-          newestFeed != null && count > periods.getUnreachableCount()
-              ? getLossMs(newestFeed)
-              : graph.getWallClockMs();
-      String name = newestFeed == null ? "" : newestFeed.getWriterName();
-      transitions.add(
-          new Transition(
-              Kind.UNREACHABLE_COUNT, name, node.address(), count, unixMs, createValue(node)));
-      return Math.max(unixMs, periods.getCountChangeMs());
     }
 
-    private FeedTable.@Nullable Feed findLostFeed(int handle) {
-      return sources.isUnreachable(handle)
-          ? graph.getFeeds().findFeed(sources.getFeedId(handle))
-          : null;
-    }
-
-    private long getLossMs(FeedTable.Feed feed) {
-      long proofMs = feed.getProofWallClockMs();
-      return proofMs == 0 ? graph.getWallClockMs() : Math.min(proofMs, graph.getWallClockMs());
-    }
-
-    private void scanSources(ViewNode node, String name, Predicate<Input> test) {
-      SourcePeriods periods = recording.getSourcePeriods(name);
+    private void scanSources(ViewNode node, SourceStates states, Predicate<Input> test) {
       IntArrayList handles = node.sources();
       for (int index = 0; index < handles.size() && !isFull(); index++) {
         int handle = handles.getInt(index);
-        if (scanSource(node.address(), name, test, periods, handle)) {
+        if (scanSource(test, states, handle)) {
           matchingCount++;
           watchedViews.set(view);
           if (sources.isReporting(handle)) {
@@ -297,97 +259,37 @@ final class ConditionScanner {
     }
 
     /** Returns whether the source is in the condition once its transition is applied. */
-    private boolean scanSource(
-        ActorAddress address,
-        String name,
-        Predicate<Input> test,
-        SourcePeriods periods,
-        int handle) {
-      boolean recorded = periods.containsSource(handle);
+    private boolean scanSource(Predicate<Input> test, SourceStates states, int handle) {
+      boolean recorded = states.containsSource(handle);
       if (sources.isFrozen(handle)) {
         deferredViews.set(view);
         return recorded;
       }
-      FeedTable.Feed lostFeed = findLostFeed(handle);
-      if (lostFeed != null) {
-        if (recorded && !periods.isUnknown(handle)) {
-          long lossMs = Math.max(getLossMs(lostFeed), observedSinceMs);
-          transitions.add(new Transition(Kind.UNKNOWN, name, address, handle, lossMs, Map.of()));
+      if (recorded) {
+        SourceCaptureReader.updateUnknown(observations, states, handle, graph.getWallClockMs());
+      }
+      if (sources.isUnreachable(handle) || test.test(graph.readSource(handle)) == recorded) {
+        return recorded;
+      }
+      if (recorded && !sources.isNotCurrent(handle) && test.test(observations.readAsLive(handle))) {
+        // Its newest event has started the condition, so only another event can end it.
+        return true;
+      }
+      if (!recorded && !sources.isReporting(handle)) {
+        if (sources.getReportMs(handle) == 0) {
+          // It has only backfill, so its silence has no start.
+          return false;
         }
-        return recorded;
+        if (observations.isSilenceUndecided(handle)
+            && !test.test(observations.readAsLive(handle))) {
+          deferredViews.set(view);
+          return false;
+        }
       }
-      if (recorded && periods.isUnknown(handle)) {
-        transitions.add(
-            new Transition(Kind.KNOWN, name, address, handle, graph.getWallClockMs(), Map.of()));
-      }
-      Input source = graph.readSource(handle);
-      if (test.test(source) == recorded) {
-        return recorded;
-      }
-      if (!recorded && !source.isReporting() && sources.getReportMs(handle) == 0) {
-        // It has only backfill, so its silence has no start.
-        return false;
-      }
-      if (!recorded
-          && !source.isReporting()
-          && graph.getWallClockMs() < observedSinceMs + graph.getSilenceTimeoutMs(handle)) {
-        // Its silence may be that of its feed or of this partition.
-        deferredViews.set(view);
-        return false;
-      }
-      long unixMs = Math.max(observedSinceMs, getLastEventMs(handle));
-      sourceChangeMs = Math.max(sourceChangeMs, unixMs);
-      transitions.add(
-          new Transition(
-              recorded ? Kind.END : Kind.START, name, address, handle, unixMs, Map.of()));
+      long unixMs =
+          Math.max(observations.getObservedSinceMs(handle), observations.getLastEventMs(handle));
+      sourceChangeMs = Math.max(sourceChangeMs, states.addChange(handle, unixMs));
       return !recorded;
-    }
-
-    private long getLastEventMs(int handle) {
-      long timeMs = Math.max(sources.getActivityMs(handle), sources.getReportMs(handle));
-      return graph.getWallClockMs() - (timeMs == 0 ? 0 : Math.max(0, graph.getTimeMs() - timeMs));
-    }
-
-    /** Names the view's nearest parent in this partition, by which a reader can group events. */
-    private Map<String, Object> createValue(ViewNode node) {
-      Map<String, Object> value = new LinkedHashMap<>();
-      node.parents().stream()
-          .map(views::getNode)
-          .min(Comparator.comparingInt(ViewNode::typeIndex))
-          .ifPresent(parent -> value.put("parent_view", parent.address().toString()));
-      return value;
-    }
-
-    private void addViewTransition(ViewNode node, Condition condition, Kind kind) {
-      Map<String, Object> value = createValue(node);
-      if (condition.sourceTest() != null) {
-        value.put("matching_source_count", (long) matchingCount);
-      }
-      List<String> fieldNames = graph.getType(node.typeIndex()).getSchema().fields();
-      for (int field : condition.reportedFields()) {
-        if (get(field) != ActorSchema.NULL) {
-          value.put(fieldNames.get(field), get(field));
-        }
-      }
-      long unixMs = sourceChangeMs == 0 ? graph.getWallClockMs() : sourceChangeMs;
-      transitions.add(
-          new Transition(
-              kind, condition.name(), node.address(), Transition.NO_SOURCE, unixMs, value));
-    }
-
-    @Override
-    public long get(int field) {
-      return row[RowLayout.FIRST_FIELD + field];
-    }
-
-    @Override
-    public long getParameter(int index) {
-      return views.getParameter(view, index);
-    }
-
-    @Override
-    public int getMatchingSourceCount() {
-      return matchingCount;
     }
   }
 }

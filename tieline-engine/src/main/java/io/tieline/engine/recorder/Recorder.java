@@ -3,8 +3,10 @@ package io.tieline.engine.recorder;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.recording.CaptureQueue;
+import io.tieline.engine.recording.CaptureQueue.Capture;
+import io.tieline.engine.recording.CaptureQueue.Position;
 import io.tieline.engine.recording.Recording;
-import io.tieline.engine.recording.Transition;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Logs the events and samples of one {@link PartitionOwner}. It has one entry of transitions in
  * flight, so each scan compares the graph with a recorded state that includes the previous scan.
+ * The captured transitions precede a scan, because the present state follows them.
  */
 public final class Recorder {
   /** A view of views is sampled in each round. */
@@ -27,6 +30,9 @@ public final class Recorder {
 
   /** Scans are due at the multiples of this time, unless one has left work. */
   private static final long SCAN_PERIOD_NS = 50_000_000;
+
+  /** One entry has at most this many captures of sources, and as many of views. */
+  private static final int MAX_CAPTURE_COUNT = 2_048;
 
   /** Recording pauses while sealing is this far behind. */
   private static final long MAX_UNSEALED_BYTES = 32 << 20;
@@ -40,6 +46,8 @@ public final class Recorder {
   private final Replica replica;
   private final ActorGraph graph;
   private final ToLongFunction<byte[]> proposer;
+  private final ViewConditions conditions;
+  private final ViewCaptures viewCaptures;
   private final ConditionScanner scanner;
   private final Sampler sampler;
   private final Timer roundTimer;
@@ -48,6 +56,9 @@ public final class Recorder {
 
   /** The index of the transitions that are not yet applied; otherwise at most 0. */
   private long pendingIndex;
+
+  /** Whether the last scan stopped at one of its limits. */
+  private boolean backlog;
 
   private int round;
   private boolean closed;
@@ -66,17 +77,24 @@ public final class Recorder {
     this.replica = replica;
     this.proposer = proposer;
     graph = owner.getGraph();
-    scanner = new ConditionScanner(graph, loop.getLog());
+    conditions = new ViewConditions(graph, loop.getLog());
+    viewCaptures = predecessor == null ? new ViewCaptures() : predecessor.viewCaptures;
+    if (predecessor != null && predecessor.pendingIndex > 0) {
+      // That entry has preceded the edit.
+      viewCaptures.removeLoggedCaptures();
+    }
+    scanner = new ConditionScanner(graph, conditions);
     sampler = new Sampler(owner, predecessor == null ? null : predecessor.sampler);
     roundTimer = loop.createTimer(this::runRound);
     scanTimer = loop.createTimer(this::scanViews);
-    owner.setViewListener(ENGINE_TRIGGER_MASK | scanner.getTriggerMask(), this::onViewChanged);
+    owner.setViewListener(ENGINE_TRIGGER_MASK | conditions.getTriggerMask(), this::onViewChanged);
     roundTimer.scheduleBy(loop.getNowNs());
   }
 
   private void onViewChanged(int view) {
     if (!closed) {
       sampler.checkFeeds(view);
+      viewCaptures.captureView(graph, conditions, view);
       scanner.markView(view);
       scanTimer.scheduleBy((loop.getNowNs() / SCAN_PERIOD_NS + 1) * SCAN_PERIOD_NS);
     }
@@ -99,7 +117,9 @@ public final class Recorder {
       }
     }
     scanner.verifyViews(firstView, endView);
-    if (scanner.hasMarkedViews()) {
+    if (scanner.hasMarkedViews()
+        || !viewCaptures.isEmpty()
+        || !graph.getRecording().getCaptures().isEmpty()) {
       scanTimer.scheduleBy(nowNs + 1);
     }
   }
@@ -109,21 +129,43 @@ public final class Recorder {
         || graph.getRecording().getEvents().getUnsealedBytes() >= MAX_UNSEALED_BYTES) {
       return;
     }
-    List<Transition> transitions = scanner.scanViews();
-    if (!transitions.isEmpty()) {
-      Recording.encodeTransitions(startEntry(), replica.getMedianWallClockMs(), transitions);
-      pendingIndex = proposer.applyAsLong(entry.toByteArray());
-      if (pendingIndex < 0) {
-        transitions.forEach(
-            transition -> scanner.markView(graph.getViews().findOwnedView(transition.view())));
-      }
-    } else {
+    CaptureQueue queue = graph.getRecording().getCaptures();
+    List<Capture> captures = queue.listCaptures(MAX_CAPTURE_COUNT);
+    TransitionBatch batch = new TransitionBatch(graph);
+    new SourceCaptureReader(graph, conditions, batch).addTransitions(captures, scanner::markView);
+    boolean complete =
+        viewCaptures.addTransitions(graph, batch, MAX_CAPTURE_COUNT)
+            && captures.size() == queue.getCount();
+    if (complete && queue.getOverflowMs() == 0) {
+      scanner.scanViews(batch);
+    }
+    backlog = !complete || scanner.hasMarkedViews();
+    if (batch.transitions.isEmpty() && queue.isEmpty()) {
+      viewCaptures.removeLoggedCaptures();
       continueScan();
+      return;
+    }
+    Position position =
+        complete
+            ? Position.createEnd(graph.getNewestVersion())
+            : captures.isEmpty()
+                ? new Position(0, 0)
+                : new Position(captures.getLast().version(), captures.getLast().ordinal());
+    Recording.encodeTransitions(
+        startEntry(),
+        replica.getMedianWallClockMs(),
+        position,
+        complete ? queue.getOverflowMs() : 0,
+        batch.transitions);
+    pendingIndex = proposer.applyAsLong(entry.toByteArray());
+    if (pendingIndex < 0) {
+      batch.transitions.forEach(
+          transition -> scanner.markView(graph.getViews().findOwnedView(transition.view())));
     }
   }
 
   private void continueScan() {
-    if (scanner.hasBacklog()) {
+    if (backlog) {
       scanTimer.scheduleBy(loop.getNowNs() + 1);
     }
   }
@@ -136,6 +178,7 @@ public final class Recorder {
   public void onApplied(long index) {
     if (index == pendingIndex) {
       pendingIndex = 0;
+      viewCaptures.removeLoggedCaptures();
       continueScan();
     }
   }

@@ -33,10 +33,17 @@ public final class Recording {
   /** An idle owner logs the time once a second, so a shorter step proves no gap. */
   private static final long MIN_GAP_MS = 2_000;
 
+  // The parts of an exported source, other than its periods. No condition has such a name.
+  private static final String GAP_TAG = "";
+  private static final String END_TAG = "#end";
+  private static final String LOSS_TAG = "#loss";
+  private static final String PARENTS_TAG = "#parents";
+
   /** What follows the type of a log entry. Ordinals are logged. */
   private enum Body {
-    TRANSITIONS,
-    SAMPLES
+    TRANSITIONS_V4,
+    SAMPLES,
+    TRANSITIONS
   }
 
   /** What the transitions need from the graph. */
@@ -48,6 +55,11 @@ public final class Recording {
     boolean acceptsView(ActorAddress view);
 
     ActorAddress getSourceAddress(int handle);
+
+    int getSourceCount();
+
+    /** Returns the time of the last applied event. */
+    long getWallClockMs();
   }
 
   private final RecordStream events = new RecordStream(Segment.Kind.EVENTS);
@@ -55,17 +67,32 @@ public final class Recording {
   private final SortedMap<String, SourcePeriods> sourcePeriods = new TreeMap<>();
   private final Map<ActorAddress, ViewPeriods> viewPeriods = new LinkedHashMap<>();
   private final EventBatch batch = new EventBatch();
+  private final FeedLosses feedLosses = new FeedLosses();
+  private final FormerLinks formerLinks = new FormerLinks();
+  private CaptureQueue captures = new CaptureQueue();
 
   /** Changes whenever events may have been lost, so that their numbers may be used again. */
   private int lineage;
 
   private long lineageStartNumber;
   private long lastRecordedMs;
+  private long lastGapStartMs;
   private long lastGapEndMs;
 
+  /** Whether the ends of periods are kept, as they are from the first entry of format 5 on. */
+  private boolean keepsEnds;
+
+  /**
+   * @param position the captures up to it are in {@code transitions}, or need none
+   * @param overflowMs since when the captures after it have been dropped; 0 if they have not
+   */
   public static WireWriter encodeTransitions(
-      WireWriter output, long nowMs, List<Transition> transitions) {
-    startBody(output, Body.TRANSITIONS, nowMs);
+      WireWriter output,
+      long nowMs,
+      CaptureQueue.Position position,
+      long overflowMs,
+      List<Transition> transitions) {
+    position.write(startBody(output, Body.TRANSITIONS, nowMs)).writeVarLong(overflowMs);
     for (int index = 0; index < transitions.size(); index++) {
       transitions.get(index).write(index == 0 ? null : transitions.get(index - 1), output);
     }
@@ -90,6 +117,29 @@ public final class Recording {
     return samples;
   }
 
+  public FeedLosses getFeedLosses() {
+    return feedLosses;
+  }
+
+  public FormerLinks getFormerLinks() {
+    return formerLinks;
+  }
+
+  public CaptureQueue getCaptures() {
+    return captures;
+  }
+
+  /** Continues the queue of {@code original}, of whose snapshot this is a copy. */
+  public void takeCaptures(Recording original) {
+    captures = original.captures;
+  }
+
+  /** Returns whether the source is in the condition once its captures are logged. */
+  public boolean isCapturedInCondition(String condition, int handle) {
+    return captures.containsSource(
+        condition, handle, getSourcePeriods(condition).containsSource(handle));
+  }
+
   public int getLineage() {
     return lineage;
   }
@@ -105,6 +155,11 @@ public final class Recording {
    */
   public long getLastGapEndMs(ActorAddress view) {
     return Math.max(lastGapEndMs, getViewPeriods(view).inheritedGapEndMs);
+  }
+
+  /** Returns the start of the gap of {@link #getLastGapEndMs}; 0 if that is unknown. */
+  public long getLastGapStartMs(ActorAddress view) {
+    return getLastGapEndMs(view) == lastGapEndMs ? lastGapStartMs : 0;
   }
 
   /**
@@ -145,16 +200,29 @@ public final class Recording {
     Body body = input.readEnum(Body.values());
     long nowMs = input.readVarLong();
     switch (body) {
+      case TRANSITIONS_V4 -> applyTransitions(input, actors);
       case TRANSITIONS -> {
-        for (Transition transition = null; input.hasRemaining(); ) {
-          transition = Transition.read(transition, input);
-          applyTransition(transition, actors);
+        keepsEnds = true;
+        captures.removeCaptures(CaptureQueue.Position.read(input));
+        long overflowMs = input.readVarLong();
+        applyTransitions(input, actors);
+        if (overflowMs != 0) {
+          captures.endOverflow();
+          recordGap(
+              Math.max(overflowMs, lastGapEndMs), actors.getWallClockMs(), actors.getSourceCount());
         }
       }
       case SAMPLES ->
           samples.appendBatch(input.readVarInt(), nowMs, input.readRaw(input.getRemaining()));
     }
     flushEvents(nowMs);
+  }
+
+  private void applyTransitions(WireReader input, Actors actors) {
+    for (Transition transition = null; input.hasRemaining(); ) {
+      transition = Transition.read(transition, input);
+      applyTransition(transition, actors);
+    }
   }
 
   private void applyTransition(Transition transition, Actors actors) {
@@ -169,8 +237,7 @@ public final class Recording {
   }
 
   private void applySourceTransition(Transition transition, ActorAddress source) {
-    SourcePeriods periods =
-        sourcePeriods.computeIfAbsent(transition.name(), _ -> new SourcePeriods());
+    SourcePeriods periods = findOrAddPeriods(transition.name());
     int handle = transition.argument();
     Transition.Kind kind = transition.kind();
     long unixMs = transition.unixMs();
@@ -188,7 +255,7 @@ public final class Recording {
           source,
           endMs,
           new Period(startMs, periods.computeUnknownMs(handle, endMs), Rows.ABSENT));
-      periods.removeSource(handle);
+      periods.removeSource(handle, keepsEnds ? endMs : 0);
     } else {
       periods.setUnknown(handle, kind == Transition.Kind.UNKNOWN, unixMs);
     }
@@ -202,6 +269,9 @@ public final class Recording {
     } else if (transition.kind() == Transition.Kind.END) {
       Long startMs = periods.startsMs.remove(transition.name());
       if (startMs != null) {
+        if (keepsEnds) {
+          periods.endsMs.put(transition.name(), Math.max(transition.unixMs(), startMs));
+        }
         addEvent(
             transition,
             view,
@@ -263,6 +333,7 @@ public final class Recording {
     if (startMs == 0 || sourceCount == 0) {
       return;
     }
+    lastGapStartMs = keepsEnds ? startMs : 0;
     lastGapEndMs = Math.max(startMs, endMs);
     sourcePeriods.values().forEach(periods -> periods.addUnknownTime(lastGapEndMs - startMs));
     long unreachableCount =
@@ -305,18 +376,30 @@ public final class Recording {
   }
 
   /**
-   * Returns the state that moves with a source; usually empty.
+   * Returns the state that moves with a source.
    *
    * @param gapEndMs the end of a gap that may explain the source's silence; 0 without one
+   * @param parents null to omit them, as format 4 does
    */
-  public byte[] exportSource(int handle, long gapEndMs) {
+  public byte[] exportSource(int handle, long gapEndMs, FormerLinks.@Nullable MovedSource parents) {
     WireWriter output = new WireWriter(0);
     if (gapEndMs != 0) {
-      output.writeString("").writeVarLong(gapEndMs);
+      output.writeString(GAP_TAG).writeVarLong(gapEndMs);
+    }
+    if (feedLosses.getStartMs(handle) != 0) {
+      output
+          .writeString(LOSS_TAG)
+          .writeVarLong(feedLosses.getStartMs(handle))
+          .writeVarLong(feedLosses.getEndMs(handle));
+    }
+    if (parents != null) {
+      parents.write(output.writeString(PARENTS_TAG));
     }
     sourcePeriods.forEach((name, periods) -> {
       if (periods.containsSource(handle)) {
         periods.writeSource(handle, 0, output.writeString(name));
+      } else if (periods.getChangeMs(handle) != 0) {
+        output.writeString(END_TAG).writeString(name).writeVarLong(periods.getChangeMs(handle));
       }
     });
     return output.toByteArray();
@@ -325,17 +408,37 @@ public final class Recording {
   /**
    * Replaces the state of a source by a result of {@link #exportSource}. Call it after {@link
    * #importView}.
+   *
+   * @return whether the state names a parent other than {@code view}
    */
-  public void importSource(int handle, ActorAddress view, byte[] state) {
-    sourcePeriods.values().forEach(periods -> periods.removeSource(handle));
+  public boolean importSource(
+      int handle, ActorAddress source, ActorAddress view, byte[] state, long nowMs) {
+    long key = EventRows.computeKey(source.toString());
+    sourcePeriods.values().forEach(periods -> periods.removeSource(handle, 0));
+    feedLosses.setLoss(handle, 0, 0);
+    formerLinks.removeActor(key);
+    boolean changesParent = false;
     for (WireReader input = new WireReader(state); input.hasRemaining(); ) {
       String name = input.readString();
-      if (name.isEmpty()) {
-        inheritGap(view, input.readVarLong());
-      } else {
-        sourcePeriods.computeIfAbsent(name, _ -> new SourcePeriods()).readSource(handle, 0, input);
+      switch (name) {
+        case GAP_TAG -> inheritGap(view, input.readVarLong());
+        case LOSS_TAG -> feedLosses.setLoss(handle, input.readVarLong(), input.readVarLong());
+        case END_TAG ->
+            findOrAddPeriods(input.readString()).removeSource(handle, input.readVarLong());
+        case PARENTS_TAG -> {
+          FormerLinks.MovedSource parents = FormerLinks.MovedSource.read(key, input);
+          long parentKey = EventRows.computeKey(view.toString());
+          changesParent = parents.parentKey() != parentKey;
+          formerLinks.putSource(parents.withParent(parentKey, nowMs));
+        }
+        default -> findOrAddPeriods(name).readSource(handle, 0, input);
       }
     }
+    return changesParent;
+  }
+
+  private SourcePeriods findOrAddPeriods(String condition) {
+    return sourcePeriods.computeIfAbsent(condition, _ -> new SourcePeriods());
   }
 
   /** Returns the state that moves with a view. */
@@ -348,7 +451,7 @@ public final class Recording {
   /** Replaces the state of a view by a result of {@link #exportView}. */
   public void importView(ActorAddress view, byte[] state) {
     viewPeriods.compute(
-        view, (_, _) -> state.length == 0 ? null : ViewPeriods.read(new WireReader(state)));
+        view, (_, _) -> state.length == 0 ? null : ViewPeriods.read(new WireReader(state), true));
   }
 
   public void writeSnapshot(WireWriter output) {
@@ -362,10 +465,12 @@ public final class Recording {
     output.writeList(
         viewPeriods.entrySet(),
         (writer, entry) -> entry.getValue().write(MapCodec.writeAddress(writer, entry.getKey())));
+    feedLosses.writeSnapshot(output.writeBoolean(keepsEnds).writeVarLong(lastGapStartMs));
+    formerLinks.writeSnapshot(output);
   }
 
   /** Fills a new object. */
-  public void restoreSnapshot(WireReader input) {
+  public void restoreSnapshot(WireReader input, int formatVersion) {
     lineage = input.readInt();
     lineageStartNumber = input.readVarLong();
     lastRecordedMs = input.readVarLong();
@@ -373,12 +478,16 @@ public final class Recording {
     events.restoreSnapshot(input);
     samples.restoreSnapshot(input);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      sourcePeriods
-          .computeIfAbsent(input.readString(), _ -> new SourcePeriods())
-          .restoreSnapshot(input);
+      findOrAddPeriods(input.readString()).restoreSnapshot(input, formatVersion);
     }
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      viewPeriods.put(MapCodec.readAddress(input), ViewPeriods.read(input));
+      viewPeriods.put(MapCodec.readAddress(input), ViewPeriods.read(input, formatVersion >= 5));
+    }
+    if (formatVersion >= 5) {
+      keepsEnds = input.readBoolean();
+      lastGapStartMs = input.readVarLong();
+      feedLosses.restoreSnapshot(input);
+      formerLinks.restoreSnapshot(input);
     }
   }
 }

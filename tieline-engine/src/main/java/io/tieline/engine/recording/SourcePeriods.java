@@ -10,6 +10,8 @@ import java.util.BitSet;
  */
 public final class SourcePeriods {
   private final BitSet handles = new BitSet();
+
+  /** For a source that is not in the condition, the end of its last period, or 0. */
   private long[] startsMs = new long[0];
 
   /** While the condition is unknown, the total minus the present time, which is negative. */
@@ -26,6 +28,11 @@ public final class SourcePeriods {
 
   public long getStartMs(int handle) {
     return startsMs[handle];
+  }
+
+  /** Returns the time of the source's last start or end; 0 without one. */
+  public long getChangeMs(int handle) {
+    return handle < startsMs.length ? startsMs[handle] : 0;
   }
 
   public boolean isUnknown(int handle) {
@@ -48,7 +55,11 @@ public final class SourcePeriods {
     unknownTimesMs[handle] = 0;
   }
 
-  void removeSource(int handle) {
+  /** {@code endMs} is 0 to forget the source. */
+  void removeSource(int handle, long endMs) {
+    if (endMs != getChangeMs(handle)) {
+      addSource(handle, endMs);
+    }
     handles.clear(handle);
   }
 
@@ -80,14 +91,28 @@ public final class SourcePeriods {
       writeSource(handle, previousMs, output);
       previousMs = startsMs[handle];
     }
+    BitSet ended = new BitSet();
+    for (int handle = 0; handle < startsMs.length; handle++) {
+      ended.set(handle, startsMs[handle] != 0 && !handles.get(handle));
+    }
+    output.writeBytes(ended.toByteArray());
+    for (int handle = ended.nextSetBit(0); handle >= 0; handle = ended.nextSetBit(handle + 1)) {
+      output.writeSignedVarLong(startsMs[handle] - previousMs);
+      previousMs = startsMs[handle];
+    }
   }
 
-  void restoreSnapshot(WireReader input) {
+  void restoreSnapshot(WireReader input, int formatVersion) {
     BitSet stored = BitSet.valueOf(input.readBytes());
     long previousMs = 0;
     for (int handle = stored.nextSetBit(0); handle >= 0; handle = stored.nextSetBit(handle + 1)) {
       readSource(handle, previousMs, input);
       previousMs = startsMs[handle];
+    }
+    BitSet ended = formatVersion >= 5 ? BitSet.valueOf(input.readBytes()) : new BitSet();
+    for (int handle = ended.nextSetBit(0); handle >= 0; handle = ended.nextSetBit(handle + 1)) {
+      previousMs += input.readSignedVarLong();
+      removeSource(handle, previousMs);
     }
   }
 }

@@ -9,7 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A difference between an actor and its recorded state, which the owner has found and logs.
+ * A difference between an actor and its recorded state, which the owner has captured or found, and
+ * logs.
  *
  * @param name the condition; for {@link Kind#UNREACHABLE_COUNT}, a lost feed or empty
  * @param argument a source's handle, or {@link #NO_SOURCE}; for {@link Kind#UNREACHABLE_COUNT},

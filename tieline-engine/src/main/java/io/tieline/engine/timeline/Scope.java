@@ -9,7 +9,8 @@ import java.util.stream.LongStream;
 /**
  * The actors that a read selects: a view and the views below it, with their sources.
  *
- * @param keys sorted; empty selects every actor
+ * @param keys sorted; empty selects every actor. Besides the views' keys it has those of sources
+ *     that have moved into them, and the complements of those that have left them
  * @param unreachableSites their views may be missing from {@code keys}, so they must not be read
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -42,7 +43,8 @@ record Scope(long[] keys, long digest, List<String> unreachableSites) {
   }
 
   boolean containsEvent(Rows rows, int row) {
-    return containsKey(rows.get(row, EventRows.PARENT_KEY))
-        || containsKey(rows.get(row, EventRows.ACTOR_KEY));
+    long actorKey = rows.get(row, EventRows.ACTOR_KEY);
+    return containsKey(actorKey)
+        || (containsKey(rows.get(row, EventRows.PARENT_KEY)) && !containsKey(~actorKey));
   }
 }

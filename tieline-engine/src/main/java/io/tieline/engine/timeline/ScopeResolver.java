@@ -30,11 +30,13 @@ final class ScopeResolver {
 
   private final EventLoop loop;
   private final QueryService queries;
+  private final OwnerCalls calls;
   private final SequencedMap<ActorAddress, Entry> entries = new LinkedHashMap<>();
 
-  ScopeResolver(EventLoop loop, QueryService queries) {
+  ScopeResolver(EventLoop loop, QueryService queries, OwnerCalls calls) {
     this.loop = loop;
     this.queries = queries;
+    this.calls = calls;
   }
 
   /** {@code view} is an address, or empty for all actors. */
@@ -49,7 +51,7 @@ final class ScopeResolver {
         && loop.getNowNs() < cached.expiryNs()) {
       return CompletableFuture.completedFuture(cached.scopes());
     }
-    CompletableFuture<Scopes> result = new CompletableFuture<>();
+    CompletableFuture<QueryPage> result = new CompletableFuture<>();
     queries.queryView(
         map,
         // A view that spans sites is in no local view.
@@ -57,25 +59,26 @@ final class ScopeResolver {
             ? QueryRequest.VIEW_KEYS
             : QueryRequest.SPANNING_VIEW_KEYS,
         address,
-        page -> result.complete(cacheScopes(map, address, page)),
+        result::complete,
         failure -> result.completeExceptionally(new ActorLookupException(address, failure)));
-    return result;
+    return result.thenCompose(page -> {
+      LongStream keys =
+          LongStream.concat(
+              page.streamViewKeys(), LongStream.of(EventRows.computeKey(address.toString())));
+      return FormerLinkRead.completeScope(
+              calls, map, Scope.create(keys, page.listUnreachableSites(map)))
+          .thenApply(scope -> cacheScopes(map, address, scope, page.isTopologyChanging()));
+    });
   }
 
-  private Scopes cacheScopes(ClusterMap map, ActorAddress address, QueryPage page) {
+  private Scopes cacheScopes(ClusterMap map, ActorAddress address, Scope found, boolean changing) {
     Entry former = entries.remove(address);
     // A walk can miss a view that is moving, whose events a cursor would then pass.
-    long[] formerKeys =
-        former != null && page.isTopologyChanging()
-            ? former.scopes().reachable().keys()
-            : new long[0];
     Scope scope =
-        Scope.create(
-            LongStream.concat(
-                LongStream.concat(Arrays.stream(formerKeys), page.streamViewKeys()),
-                LongStream.of(EventRows.computeKey(address.toString()))),
-            page.listUnreachableSites(map));
-    boolean complete = !page.isTopologyChanging() && scope.unreachableSites().isEmpty();
+        former != null && changing
+            ? found.addKeys(Arrays.stream(former.scopes().reachable().keys()))
+            : found;
+    boolean complete = !changing && scope.unreachableSites().isEmpty();
     Scopes scopes =
         new Scopes(
             scope,

@@ -58,11 +58,11 @@ public final class TimelineService {
     this.host = host;
     partitions = new PartitionQueries(directory, client);
     calls = new OwnerCalls(loop, self, directory, client, partitions, host);
-    scopes = new ScopeResolver(loop, queries);
+    scopes = new ScopeResolver(loop, queries, calls);
   }
 
   public void registerControlMethods(ControlServer server) {
-    List.of(EventRead.METHOD, SampleRead.METHOD, ReportRead.METHOD)
+    List.of(EventRead.METHOD, SampleRead.METHOD, ReportRead.METHOD, FormerLinkRead.METHOD)
         .forEach(method -> calls.registerMethod(server, method));
     server.register(EventQuery.METHOD, Role.VIEWER, this::handleEventQuery);
   }

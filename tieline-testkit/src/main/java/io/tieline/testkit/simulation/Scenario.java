@@ -240,6 +240,28 @@ public record Scenario(
         0);
   }
 
+  /** Returns one or two sites of three nodes, with the default silence timeout. */
+  Scenario adaptToEvents(RandomGenerator random) {
+    return new Scenario(
+        Collections.nCopies(random.nextInt(1, 3), 3),
+        1,
+        false,
+        random.nextInt(5, 20),
+        segmentBytes,
+        replicationLimits,
+        frameLimitBytes,
+        maxSyncUs,
+        maxSearchUs,
+        inSiteDelayUs,
+        crossSiteDelayMs,
+        ClusterSettings.DEFAULT_SILENT_AFTER_MS,
+        30_000,
+        false,
+        List.of(),
+        0,
+        0);
+  }
+
   /** Starts the nodes, with empty disks. */
   SimulatedCluster startNodes(SimulatedWorld world) {
     world.setFrameLimitBytes(frameLimitBytes);

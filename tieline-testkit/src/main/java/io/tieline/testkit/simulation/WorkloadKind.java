@@ -20,6 +20,8 @@ public enum WorkloadKind {
   TRIGGERED_FAULTS,
   /** Repeated and reverted moves of meters during the imports of their stored readings. */
   MOVES,
+  /** Outages of meters, whose events and reports are checked against the true times. */
+  EVENTS,
   /** The ground-truth workload with rollbacks that undo view moves and feed retirements. */
   ROLLED_BACK_COMMANDS,
   /** A rule that de-energizes its own meters, with faults of its webhook and edits of the rule. */
@@ -48,6 +50,8 @@ public enum WorkloadKind {
       scenario = scenario.adaptToSiteLoss(world.getRandom());
     } else if (this == TRIGGERED_FAULTS || this == MOVES) {
       scenario = scenario.adaptToTriggeredFaults(world.getRandom());
+    } else if (this == EVENTS) {
+      scenario = scenario.adaptToEvents(world.getRandom());
     } else if (this == RETENTION || this == OUTAGES) {
       scenario = scenario.adaptToRetention(world.getRandom());
     }
@@ -69,6 +73,7 @@ public enum WorkloadKind {
             case RETENTION -> new RetentionSimulation(world, scenario);
             case MOVES -> new MoveSimulation(world, scenario);
             case DISK_LIMITS -> new DiskLimitSimulation(world, scenario);
+            case EVENTS -> new EventSimulation(world, scenario);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };

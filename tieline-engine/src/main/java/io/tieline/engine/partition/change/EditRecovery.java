@@ -16,20 +16,23 @@ import java.util.List;
  * @param replacedActors actors that left the partition and came back, or were removed and added
  *     again. The state that the partition has of them is discarded
  * @param unarchivedActors added actors that had a state which no archive has
+ * @param exportedActors obsolete copies whose state a lost change has moved to another partition
  */
 public record EditRecovery(
     List<ActorAddress> heldSources,
     List<byte[]> states,
     List<byte[]> rules,
     List<ActorAddress> replacedActors,
-    List<ActorAddress> unarchivedActors) {
+    List<ActorAddress> unarchivedActors,
+    List<ActorAddress> exportedActors) {
   WireWriter write(WireWriter output) {
     return output
         .writeList(heldSources, MapCodec::writeAddress)
         .writeList(states, WireWriter::writeBytes)
         .writeList(rules, WireWriter::writeBytes)
         .writeList(replacedActors, MapCodec::writeAddress)
-        .writeList(unarchivedActors, MapCodec::writeAddress);
+        .writeList(unarchivedActors, MapCodec::writeAddress)
+        .writeList(exportedActors, MapCodec::writeAddress);
   }
 
   static EditRecovery read(WireReader input) {
@@ -39,6 +42,8 @@ public record EditRecovery(
         input.readList(WireReader::readBytes),
         // Format 2 ends here.
         input.hasRemaining() ? input.readList(MapCodec::readAddress) : List.of(),
+        input.hasRemaining() ? input.readList(MapCodec::readAddress) : List.of(),
+        // Format 4 ends here.
         input.hasRemaining() ? input.readList(MapCodec::readAddress) : List.of());
   }
 }

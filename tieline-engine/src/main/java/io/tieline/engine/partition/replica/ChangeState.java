@@ -441,7 +441,7 @@ public final class ChangeState {
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
     RecoverySteps.reportMissingStates(graph, getEdit(), states.keySet());
-    new RecordedActors(graph).recordEdit(getEdit(), status.version());
+    new RecordedActors(graph).recordEdit(getEdit(), status.version(), siteLinks);
     if (editor == null) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
     } else {

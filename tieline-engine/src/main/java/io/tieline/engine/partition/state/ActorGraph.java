@@ -429,6 +429,7 @@ public final class ActorGraph {
             new WireReader(snapshot.getArray(), 0, snapshot.getLength()),
             SNAPSHOT_VERSION,
             null);
+    graph.getRecording().takeCaptures(getRecording());
     graph.adaptRows();
     graph.evaluator.deriveAllViews();
     Arrays.fill(graph.views.silenceDeadlinesMs, 0);

@@ -3,11 +3,21 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
+import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.recording.EventRows;
+import io.tieline.engine.recording.FormerLinks;
+import io.tieline.engine.recording.FormerLinks.DepartedView;
+import io.tieline.engine.recording.FormerLinks.MovedSource;
 import io.tieline.engine.recording.Recording;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
 /** Connects a graph's actors to its {@link Recording}, also through topology edits. */
@@ -46,9 +56,42 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     return graph.getSourceAddress(handle);
   }
 
+  @Override
+  public int getSourceCount() {
+    return graph.getSourceCount();
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return graph.getWallClockMs();
+  }
+
+  /**
+   * The entries of earlier formats keep no former links, on whichever replica they are replayed.
+   */
+  private boolean keepsFormerLinks() {
+    return graph.getSources().sweep.hasFormat5Rules;
+  }
+
+  private static long computeKey(ActorAddress actor) {
+    return EventRows.computeKey(actor.toString());
+  }
+
+  private MovedSource getParents(ActorAddress source, int handle) {
+    return graph
+        .getRecording()
+        .getFormerLinks()
+        .getSource(computeKey(source), computeKey(getViewAddress(handle)));
+  }
+
   byte[] exportState(ActorAddress actor, int handle) {
     return isSource(actor)
-        ? graph.getRecording().exportSource(handle, findRecentGapEndMs(handle))
+        ? graph
+            .getRecording()
+            .exportSource(
+                handle,
+                findRecentGapEndMs(handle),
+                keepsFormerLinks() ? getParents(actor, handle) : null)
         : graph.getRecording().exportView(actor);
   }
 
@@ -69,15 +112,31 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     return graph.getViews().getNode(graph.getSources().getView(handle)).address();
   }
 
-  /** Call this before the edit is applied. The conditions of a removed actor end. */
-  public void recordEdit(PartitionEdit edit, long topologyVersion) {
+  /**
+   * Call this before the edit is applied. The conditions of a removed actor end, unless it is an
+   * obsolete copy whose conditions have moved on with the actor.
+   *
+   * @param siteLinks the partition's links to other sites before the edit
+   */
+  public void recordEdit(PartitionEdit edit, long topologyVersion, List<SiteLink> siteLinks) {
     Recording recording = graph.getRecording();
+    Set<ActorAddress> endedActors = new HashSet<>(edit.listRemovedActors());
+    if (edit.recovery() != null) {
+      edit.recovery().exportedActors().forEach(endedActors::remove);
+    }
+    if (keepsFormerLinks()) {
+      recording.getFormerLinks().removeExpiredLinks(graph.getWallClockMs());
+      edit.views().forEach(this::recordRelinkedSources);
+      if (!edit.inPlace()) {
+        recordDepartedViews(edit, topologyVersion, siteLinks, endedActors);
+      }
+    }
     for (Move departure : edit.departures()) {
       ActorAddress actor = departure.address();
       int handle = graph.findHandle(actor);
-      if (departure.peerId() == Move.REMOVED && handle >= 0 && isSource(actor)) {
+      if (endedActors.contains(actor) && handle >= 0 && isSource(actor)) {
         recording.endSource(handle, actor, getViewAddress(handle), graph.getWallClockMs());
-      } else if (departure.peerId() == Move.REMOVED) {
+      } else if (endedActors.contains(actor)) {
         recording.endView(actor, graph.getWallClockMs());
       }
       importState(actor, handle, NO_STATE);
@@ -87,6 +146,63 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     value.put("arrived_count", (long) edit.arrivals().size());
     value.put("departed_count", (long) edit.departures().size());
     recording.appendEvent(EventRows.TOPOLOGY_CHANGE_TYPE, null, graph.getWallClockMs(), value);
+  }
+
+  private void recordRelinkedSources(ViewEntry entry) {
+    for (ActorAddress source : entry.listSources()) {
+      int handle = graph.findHandle(source);
+      if (handle >= 0 && !getViewAddress(handle).equals(entry.address())) {
+        graph
+            .getRecording()
+            .getFormerLinks()
+            .putSource(
+                getParents(source, handle)
+                    .withParent(computeKey(entry.address()), graph.getWallClockMs()));
+        restartFeedLoss(handle);
+      }
+    }
+  }
+
+  /** The former parent of an unreachable source has counted its unknown time until now. */
+  private void restartFeedLoss(int handle) {
+    if (graph.getSources().isUnreachable(handle)) {
+      graph.getRecording().getFeedLosses().setLoss(handle, graph.getWallClockMs(), 0);
+    }
+  }
+
+  private void recordDepartedViews(
+      PartitionEdit edit,
+      long topologyVersion,
+      List<SiteLink> siteLinks,
+      Set<ActorAddress> removedActors) {
+    FormerLinks links = graph.getRecording().getFormerLinks();
+    ViewTable views = graph.getViews();
+    Set<ActorAddress> keptViews = new HashSet<>();
+    for (ViewEntry entry : edit.views()) {
+      keptViews.add(entry.address());
+      links.removeActor(computeKey(entry.address()));
+    }
+    Map<ActorAddress, List<SiteLink>> linksByInput =
+        siteLinks.stream().collect(Collectors.groupingBy(SiteLink::input));
+    for (int view = 0; view < views.getCount(); view++) {
+      ViewNode node = views.getNode(view);
+      ActorAddress address = node.address();
+      if (!keptViews.contains(address) && (node.isRemote() || removedActors.contains(address))) {
+        List<Long> parentKeys =
+            Stream.concat(
+                    node.parents().stream().map(parent -> views.getNode(parent).address()),
+                    linksByInput.getOrDefault(address, List.of()).stream().map(SiteLink::parent))
+                .map(RecordedActors::computeKey)
+                .toList();
+        links.putView(
+            new DepartedView(
+                computeKey(address),
+                topologyVersion,
+                !node.isRemote(),
+                parentKeys,
+                graph.getWallClockMs()));
+      }
+    }
   }
 
   /**
@@ -110,7 +226,14 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
 
   private void importState(ActorAddress actor, int handle, byte[] state) {
     if (handle >= 0 && isSource(actor)) {
-      graph.getRecording().importSource(handle, getViewAddress(handle), state);
+      boolean changesParent =
+          graph
+              .getRecording()
+              .importSource(handle, actor, getViewAddress(handle), state, graph.getWallClockMs());
+      new SourceObservations(graph).updateFeedLoss(handle);
+      if (changesParent) {
+        restartFeedLoss(handle);
+      }
     } else if (handle >= 0) {
       graph.getRecording().importView(actor, state);
     }

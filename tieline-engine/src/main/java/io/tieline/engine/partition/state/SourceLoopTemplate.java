@@ -2,6 +2,7 @@ package io.tieline.engine.partition.state;
 
 import static io.tieline.engine.partition.state.SourceTable.METADATA;
 
+import io.tieline.api.Input;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
 import io.tieline.engine.partition.state.Flyweights.DerivedRow;
@@ -12,6 +13,7 @@ import io.tieline.protocol.ingest.EventStage;
 import io.tieline.protocol.link.RowLayout;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
+import java.util.function.Predicate;
 
 /**
  * The code that {@link SourceLoops} copies for each shape. It is never loaded under its own name,
@@ -38,10 +40,11 @@ final class SourceLoopTemplate extends SourceLoops {
   }
 
   @Override
-  void applyEvents(
+  int applyEvents(
       ActorGraph graph,
       SourceType sourceType,
       ViewType viewType,
+      Predicate<Input> stopTest,
       long[] values,
       int start,
       int end,
@@ -56,6 +59,7 @@ final class SourceLoopTemplate extends SourceLoops {
       SourceRow source = new SourceRow(rows, offset, FIELD_CAPACITY, sourceType, SourceRow.LIVE);
       viewType.addInput(
           source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.RETRACT, MASKS));
+      boolean passed = passesTest(stopTest, source);
       sourceType.applyEvent(new StagedEvent(values, index, SHAPE.eventFieldCount()), source);
       viewType.addInput(
           source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.ADD, MASKS));
@@ -65,6 +69,19 @@ final class SourceLoopTemplate extends SourceLoops {
             new Parameters(graph.getViews(), view),
             graph.getWallClockMs());
       }
+      if (passed || passesTest(stopTest, source)) {
+        return index;
+      }
+    }
+    return end;
+  }
+
+  /** {@link TransitionCapture} handles an exception. */
+  private static boolean passesTest(Predicate<Input> test, Input source) {
+    try {
+      return test.test(source);
+    } catch (Throwable thrown) {
+      return true;
     }
   }
 

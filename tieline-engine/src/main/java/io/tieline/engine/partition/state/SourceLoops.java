@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.api.Input;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * The loops that call the application for each reading. Stateless.
@@ -60,11 +62,15 @@ abstract class SourceLoops {
   /**
    * Applies a range of a stage's {@code values} as newest events. Their sources must be live, and
    * their views dirty and of this shape's type.
+   *
+   * @return {@code end}, or the index of the last applied event if its source has passed {@code
+   *     stopTest} before or after it
    */
-  abstract void applyEvents(
+  abstract int applyEvents(
       ActorGraph graph,
       SourceType sourceType,
       ViewType viewType,
+      Predicate<Input> stopTest,
       long[] values,
       int start,
       int end,

@@ -107,6 +107,9 @@ final class SourceStatuses {
       graph.observer.onFeedChanged(view, oldFeedId, feedId);
       graph.getFeeds().moveSource(handle, oldFeedId, feedId);
     }
+    if (((metadata ^ oldMetadata) & FEED_LOST) != 0) {
+      new SourceObservations(graph).updateFeedLoss(handle);
+    }
   }
 
   /** Marks the sources whose silence timeout has passed at the owner time {@code timeMs}. */

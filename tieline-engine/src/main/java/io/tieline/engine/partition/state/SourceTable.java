@@ -432,7 +432,7 @@ public final class SourceTable {
     legacy.restoreSnapshot(input);
     history.restoreSnapshot(input, formatVersion);
     additions.restoreSnapshot(input, count);
-    recording.restoreSnapshot(input);
+    recording.restoreSnapshot(input, formatVersion);
     sweep.restoreSnapshot(input, formatVersion);
   }
 

@@ -50,6 +50,7 @@ final class SourceUpdater {
   private final Display display;
   private final ViewEvaluator evaluator;
   private final SourceCursor source;
+  private final TransitionCapture capture;
 
   @SuppressWarnings("NullAway.Init") // Set by startBatch.
   private ApplyBuffers buffers;
@@ -88,6 +89,7 @@ final class SourceUpdater {
         new Display(sources.identities, graph.getSettings().silentAfterMs(), this::compareRegister);
     evaluator = graph.evaluator;
     source = new SourceCursor(sources, graph.types);
+    capture = new TransitionCapture(graph);
   }
 
   /** {@code status} is what a source gets with a current event of the batch. */
@@ -352,7 +354,7 @@ final class SourceUpdater {
         Verdict.fromCode(buffers.stageCodes[index]));
   }
 
-  /** Applies recorded events whose views have one type, and returns {@code end}. */
+  /** Applies recorded events whose views have one type, and returns the index of the next. */
   private int applyCommonEvents(long[] values, int start, int end) {
     int viewTypeIndex = views.getTypeIndex(sources.getView((int) values[start]));
     SourceType sourceType = graph.types.getSourceType(typeIndex);
@@ -363,15 +365,35 @@ final class SourceUpdater {
         sourceType.applyEvent(
             new StagedEvent(values, index, eventFieldCount), source.moveTo((int) values[index]));
         evaluator.addSource((int) values[index]);
+        captureEvent(index, true);
       }
       return end;
     }
     ViewType viewType = graph.types.getLayout(viewTypeIndex).type();
-    graph
-        .types
-        .getLoops(graph, typeIndex, viewTypeIndex)
-        .applyEvents(graph, sourceType, viewType, values, start, end, version);
-    return end;
+    int stopIndex =
+        graph
+            .types
+            .getLoops(graph, typeIndex, viewTypeIndex)
+            .applyEvents(
+                graph,
+                sourceType,
+                viewType,
+                capture.getAnyTest(viewTypeIndex),
+                values,
+                start,
+                end,
+                version);
+    if (stopIndex == end) {
+      return end;
+    }
+    captureEvent(stopIndex, true);
+    return stopIndex + 1;
+  }
+
+  private void captureEvent(int index, boolean shown) {
+    if (hasFormat5Rules()) {
+      capture.captureEvent(buffers.stage.values, index, shown, backfill);
+    }
   }
 
   private void applyRareEvent(int handle, int index) {
@@ -379,6 +401,9 @@ final class SourceUpdater {
     if (refusal != null) {
       buffers.refuseEvent(index, refusal);
     } else if (replay == null) {
+      if (hasFormat5Rules()) {
+        capture.captureSilence(handle);
+      }
       applyEffect(handle, index, updateDisplay(buffers.stage.values, handle, index));
     } else {
       replayEvent(replay, handle, index);
@@ -443,6 +468,7 @@ final class SourceUpdater {
     }
     sources.setVersion(handle, version);
     evaluator.addSource(handle);
+    captureEvent(index, effect.isShown());
   }
 
   /**

@@ -244,6 +244,7 @@ public final class ConflictMerger {
                 .toList();
     // A reader may hold a higher version from an obsolete copy.
     builder.markActorGained();
-    builder.setRecovery(new EditRecovery(keptCopies, states, rules, List.of(), unarchivedActors));
+    builder.setRecovery(
+        new EditRecovery(keptCopies, states, rules, List.of(), unarchivedActors, List.of()));
   }
 }

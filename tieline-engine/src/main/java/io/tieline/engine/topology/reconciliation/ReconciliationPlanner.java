@@ -366,12 +366,27 @@ public final class ReconciliationPlanner {
                       .map(MissedEdits.Export::bytes)
                       .toList(),
                   replacedActorsByPartition.getOrDefault(partitionId, List.of()),
-                  unarchivedActorsByPartition.getOrDefault(partitionId, List.of())));
+                  unarchivedActorsByPartition.getOrDefault(partitionId, List.of()),
+                  listExportedActors(partitionId)));
     } else if (!heldSources.isEmpty()) {
       assembler
           .getBuilder(partitionId)
-          .setRecovery(new EditRecovery(heldSources, List.of(), List.of(), List.of(), List.of()));
+          .setRecovery(
+              new EditRecovery(heldSources, List.of(), List.of(), List.of(), List.of(), List.of()));
     }
+  }
+
+  /** See {@link EditRecovery#exportedActors}. */
+  private List<ActorAddress> listExportedActors(int partitionId) {
+    Set<ActorAddress> copies =
+        new HashSet<>(removedActorsByPartition.getOrDefault(partitionId, List.of()));
+    return edits.stream()
+        .filter(edit -> edit.partitionId() == partitionId)
+        .flatMap(edit -> edit.departures().stream())
+        .filter(
+            move -> move.peerId() != PartitionEdit.Move.REMOVED && copies.contains(move.address()))
+        .map(PartitionEdit.Move::address)
+        .toList();
   }
 
   /**

@@ -1,0 +1,167 @@
+package io.tieline.engine.recording;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The starts and ends of sources' conditions that events have caused, until an owner has logged
+ * them.
+ *
+ * <p>Every replica fills its own queue while it applies the events, and each entry of transitions
+ * names the position that it has reached. A new owner therefore continues where the former one
+ * stopped. The queue is no replicated state: only the owner's decides what is logged, so replicas
+ * may run different versions of the application's tests.
+ */
+public final class CaptureQueue {
+  /** About a million captures. */
+  private static final long DEFAULT_MAX_BYTES = 64 << 20;
+
+  private static final int CAPTURE_BYTES = 56;
+
+  /** The version of the entry that caused a capture, and the number of its earlier captures. */
+  public record Position(long version, int ordinal) {
+    /** Follows every capture of {@code version}. */
+    public static Position createEnd(long version) {
+      return new Position(version, Integer.MAX_VALUE);
+    }
+
+    boolean includesCapture(long otherVersion, int otherOrdinal) {
+      return otherVersion < version || (otherVersion == version && otherOrdinal <= ordinal);
+    }
+
+    WireWriter write(WireWriter output) {
+      return output.writeVarLong(version).writeVarLong(ordinal);
+    }
+
+    static Position read(WireReader input) {
+      return new Position(input.readVarLong(), input.readVarInt());
+    }
+  }
+
+  /**
+   * Consecutive captures of one view that all start, or all end, a condition.
+   *
+   * @param row the view's row after the last of them
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Run(ActorAddress view, String condition, boolean starts, long[] row) {}
+
+  public record Capture(
+      long version, int ordinal, int handle, long unixMs, Run run, int byteCount) {}
+
+  /** The sources that have captures of one condition, and the state after the last of each. */
+  private static final class QueuedSources {
+    int[] counts = new int[0];
+    final BitSet states = new BitSet();
+  }
+
+  private final ArrayDeque<Capture> captures = new ArrayDeque<>();
+  private final Map<String, QueuedSources> queuedSources = new HashMap<>();
+  private final Map<ActorAddress, Run> lastRuns = new HashMap<>();
+  private long maxBytes = DEFAULT_MAX_BYTES;
+  private long byteCount;
+  private long lastVersion;
+  private int nextOrdinal;
+  private long overflowVersion;
+  private long overflowMs;
+
+  public void setMaxBytes(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Returns whether an owner has nothing to log. */
+  public boolean isEmpty() {
+    return captures.isEmpty() && overflowMs == 0;
+  }
+
+  public int getCount() {
+    return captures.size();
+  }
+
+  /** Returns up to {@code maxCount} of the oldest captures. */
+  public List<Capture> listCaptures(int maxCount) {
+    return captures.stream().limit(maxCount).toList();
+  }
+
+  /** Returns since when captures are being dropped; 0 if they are not. */
+  public long getOverflowMs() {
+    return overflowMs;
+  }
+
+  /** Drops all captures from now on, until an owner has emptied the queue and logged the gap. */
+  public void recordOverflow(long version, long unixMs) {
+    if (overflowMs == 0) {
+      overflowVersion = version;
+      overflowMs = unixMs;
+    }
+  }
+
+  void endOverflow() {
+    overflowMs = 0;
+  }
+
+  /** Returns whether the source is in the condition once its captures are logged. */
+  boolean containsSource(String condition, int handle, boolean recorded) {
+    QueuedSources queued = captures.isEmpty() ? null : queuedSources.get(condition);
+    return queued == null || handle >= queued.counts.length || queued.counts[handle] == 0
+        ? recorded
+        : queued.states.get(handle);
+  }
+
+  /** Returns the run that a capture continues; null if it needs a new one. */
+  public @Nullable Run findRun(ActorAddress view, String condition, boolean starts) {
+    Run run = lastRuns.get(view);
+    return run != null && run.starts() == starts && run.condition().equals(condition) ? run : null;
+  }
+
+  /**
+   * {@code nowMs} is the time of the entry {@code version}, and {@code unixMs} that of the event.
+   */
+  public void addCapture(long version, long nowMs, int handle, long unixMs, Run run) {
+    if (byteCount >= maxBytes) {
+      recordOverflow(version, nowMs);
+    }
+    if (overflowMs != 0) {
+      return;
+    }
+    nextOrdinal = version == lastVersion ? nextOrdinal : 0;
+    lastVersion = version;
+    boolean startsRun = !run.equals(lastRuns.put(run.view(), run));
+    int size = CAPTURE_BYTES + (startsRun ? CAPTURE_BYTES + Long.BYTES * run.row().length : 0);
+    captures.add(new Capture(version, nextOrdinal++, handle, unixMs, run, size));
+    byteCount += size;
+    QueuedSources queued = queuedSources.computeIfAbsent(run.condition(), _ -> new QueuedSources());
+    if (handle >= queued.counts.length) {
+      queued.counts = Arrays.copyOf(queued.counts, handle + handle / 2 + 16);
+    }
+    queued.counts[handle]++;
+    queued.states.set(handle, run.starts());
+  }
+
+  /** Removes the captures up to {@code logged}. */
+  void removeCaptures(Position logged) {
+    while (!captures.isEmpty()
+        && logged.includesCapture(captures.element().version(), captures.element().ordinal())) {
+      Capture capture = captures.remove();
+      byteCount -= capture.byteCount();
+      Objects.requireNonNull(queuedSources.get(capture.run().condition()))
+          .counts[capture.handle()]--;
+    }
+    if (captures.isEmpty()) {
+      lastRuns.clear();
+    }
+    if (logged.includesCapture(overflowVersion, Integer.MAX_VALUE)) {
+      // The owner had room for what this replica has dropped, or it logs the gap in this entry.
+      endOverflow();
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.tieline.testkit.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.event.RecordedEvent;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each second of a meter counts once, and its outages follow it to its present parent. */
+class MovedOutageTest {
+  private static OutageFixture createFixture(boolean hasSmallPartitions) {
+    return new OutageFixture(
+        List.of("a"),
+        hasSmallPartitions ? SimulatedCluster.SMALL_PARTITIONS : PlacementLimits.DEFAULT,
+        _ -> {});
+  }
+
+  private static void interruptSupply(OutageFixture fixture, List<String> meters) {
+    meters.forEach(fixture::sendLastGasp);
+    fixture.grid.runForMs(1_000);
+    meters.forEach(fixture::restoreSupply);
+    fixture.grid.runForMs(1_000);
+  }
+
+  private static List<Long> countInterruptions(OutageFixture fixture, String... views) {
+    fixture.grid.runForMs(2_000);
+    return Stream.of(views).map(view -> fixture.grid.computeReport(view).sustainedCount).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplacedTransformerStaysInItsSubstation(boolean hasSmallPartitions) {
+    OutageFixture fixture = createFixture(hasSmallPartitions);
+    interruptSupply(fixture, OutageFixture.listMeters(2));
+    fixture.grid.placeTransformer("T9", "S1", "a");
+    OutageFixture.listMeters(2).forEach(meter -> fixture.grid.placeMeter(meter, "T9"));
+    fixture.grid.placeMeter("M22", "T3");
+    fixture.grid.removeMeter("M23");
+    fixture.grid.applyTopology();
+
+    assertThat(
+            countInterruptions(
+                fixture, "region/R", "substation/S1", "substation/S2", "transformer/T9"))
+        .containsExactly(4L, 3L, 1L, 2L);
+    assertThat(fixture.grid.listEvents("substation/S1", "outage_end"))
+        .map(RecordedEvent::view)
+        .containsExactlyInAnyOrder("meter/M20", "meter/M21", "meter/M23", "transformer/T2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endedOutagesFollowTheirMeter(boolean hasSmallPartitions) {
+    OutageFixture fixture = createFixture(hasSmallPartitions);
+    for (String transformer : List.of("T3", "T2")) {
+      interruptSupply(fixture, List.of("M11"));
+      fixture.grid.placeMeter("M11", transformer);
+      fixture.grid.applyTopology();
+      fixture.grid.runForMs(1_000);
+    }
+
+    assertThat(
+            countInterruptions(
+                fixture, "transformer/T1", "transformer/T2", "transformer/T3", "substation/S1"))
+        .containsExactly(0L, 2L, 0L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theUnknownTimeOfAMovedMeterCountsOnce(boolean hasSmallPartitions) {
+    OutageFixture fixture = createFixture(hasSmallPartitions);
+    long lossMs = fixture.grid.getNowMs();
+    fixture.otherGateway.paused = true;
+    fixture.grid.runForMs(10_000);
+    fixture.grid.placeMeter("M10", "T3");
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(3_000);
+
+    assertThat(fixture.grid.computeReport("").unknownSourceMs)
+        .isCloseTo(fixture.grid.getNowMs() - lossMs, within(1_500L));
+  }
+
+  @Test
+  @Tag("slow")
+  void aTakeoverFromBeforeAMoveEndsNoOutageAgain() {
+    OutageFixture fixture =
+        new OutageFixture(
+            List.of("b", "a", "c"),
+            PlacementLimits.DEFAULT,
+            grid -> grid.placeTransformer("T1", "S1", "b"));
+    SimulatedCluster cluster = fixture.cluster;
+    fixture.sendLastGasp("M20");
+    fixture.grid.runForMs(10_000);
+    ClusterMap map = cluster.getNewestMap("b");
+    cluster.waitForResult(
+        cluster
+            .createAdminClient("b")
+            .changeSettings(
+                map, map.getSites().getFirst(), Map.of("standby_interval_ms", "86400000")));
+    fixture.grid.runForMs(10_000);
+    fixture.grid.placeTransformer("T2", "S1", "b");
+    fixture.grid.applyTopology();
+    fixture.restoreSupply("M20");
+    fixture.grid.runForMs(1_000);
+    cluster.listNodes("a").forEach(SimulatedNode::losePower);
+    cluster.listNodes("a").forEach(SimulatedNode::markRemoved);
+    cluster.waitForResult(
+        new SiteTakeover(cluster.createAdminClient("b"), cluster.getNewestMap("b"), "a", null)
+            .takeOverSite());
+    fixture.grid.runForMs(10_000);
+
+    for (String actor : List.of("meter/M20", "transformer/T2")) {
+      assertThat(fixture.listOutageEvents(actor))
+          .map(event -> event.type() + " " + event.site())
+          .containsExactly("outage_start a", "outage_end b");
+    }
+  }
+}
