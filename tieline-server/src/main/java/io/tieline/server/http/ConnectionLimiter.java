@@ -8,12 +8,15 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.tieline.transport.TimedEventLoop;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.transport.Transport;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +35,27 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private final int maxConnectionCount;
   private final AtomicInteger connectionCount = new AtomicInteger();
 
+  /** Completes once the server of the last {@link #startServer} can handle connections. */
+  private volatile Future<?> serverReady = Future.succeededFuture();
+
   ConnectionLimiter(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;
   }
 
   int getConnectionCount() {
     return connectionCount.get();
+  }
+
+  /**
+   * Calls {@code listenCall} of a server with this limiter's transport. Vert.x starts the bind
+   * before it assigns an event loop to the server, and drops what it accepts in between.
+   * Connections therefore stay in the kernel's backlog until the result completes.
+   */
+  <T> Future<T> startServer(Supplier<Future<T>> listenCall) {
+    Promise<T> result = Promise.promise();
+    serverReady = result.future();
+    listenCall.get().onComplete(result);
+    return result.future();
   }
 
   /**
@@ -88,6 +106,10 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     return () -> {
       ServerChannel channel = factory.newChannel();
       channel.pipeline().addFirst(this);
+      if (!serverReady.isComplete()) {
+        channel.config().setAutoRead(false);
+        serverReady.onSuccess(_ -> channel.config().setAutoRead(true));
+      }
       return channel;
     };
   }

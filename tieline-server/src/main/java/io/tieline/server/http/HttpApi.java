@@ -108,7 +108,7 @@ public final class HttpApi {
             .exceptionHandler(Failures::logConnectionFailure)
             .requestHandler(request -> routeWhenWritable(router, request));
     try {
-      server.listen().toCompletionStage().toCompletableFuture().get();
+      limiter.startServer(server::listen).toCompletionStage().toCompletableFuture().get();
     } catch (ExecutionException exception) {
       vertx.close();
       throw new IOException(
