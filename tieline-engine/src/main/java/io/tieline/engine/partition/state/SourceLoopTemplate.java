@@ -59,7 +59,13 @@ final class SourceLoopTemplate extends SourceLoops {
       SourceRow source = new SourceRow(rows, offset, FIELD_CAPACITY, sourceType, SourceRow.LIVE);
       viewType.addInput(
           source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.RETRACT, MASKS));
-      boolean passed = passesTest(stopTest, source);
+      // No method of this class is inlined, so the two tests cannot share one.
+      boolean passed;
+      try {
+        passed = stopTest.test(source);
+      } catch (Throwable thrown) {
+        passed = true;
+      }
       sourceType.applyEvent(new StagedEvent(values, index, SHAPE.eventFieldCount()), source);
       viewType.addInput(
           source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.ADD, MASKS));
@@ -69,20 +75,15 @@ final class SourceLoopTemplate extends SourceLoops {
             new Parameters(graph.getViews(), view),
             graph.getWallClockMs());
       }
-      if (passed || passesTest(stopTest, source)) {
+      try {
+        if (passed || stopTest.test(source)) {
+          return index;
+        }
+      } catch (Throwable thrown) {
         return index;
       }
     }
     return end;
-  }
-
-  /** {@link TransitionCapture} handles an exception. */
-  private static boolean passesTest(Predicate<Input> test, Input source) {
-    try {
-      return test.test(source);
-    } catch (Throwable thrown) {
-      return true;
-    }
   }
 
   @Override

@@ -64,7 +64,7 @@ abstract class SourceLoops {
    * their views dirty and of this shape's type.
    *
    * @return {@code end}, or the index of the last applied event if its source has passed {@code
-   *     stopTest} before or after it
+   *     stopTest} before or after it, or that test has thrown
    */
   abstract int applyEvents(
       ActorGraph graph,
