@@ -41,6 +41,8 @@ record LegacyEvidence(
     type.applyEvent(event, afterNewest);
     type.applyLateEvent(event, afterLate);
     for (CarriedField carried : type.getCarriedFields()) {
+      // A late event with the newest timestamp can supply a value, and then differs from the row.
+      afterLate.set(carried.field(), row.get(carried.field()));
       afterNewest.set(carried.ageField(), afterLate.get(carried.ageField()));
     }
     return Arrays.equals(afterNewest.values, afterLate.values);
