@@ -60,7 +60,16 @@ export interface ClientOptions {
     /** The minimum time between updates, at most 500. */
     intervalMs?: number;
     /** Node.js before 22 has no global WebSocket; pass that of the `ws` package. */
-    WebSocket?: typeof WebSocket;
+    WebSocket?: new (url: URL, protocols: string[]) => {
+        readonly OPEN: number;
+        readonly readyState: number;
+        onopen: unknown;
+        onmessage: unknown;
+        onerror: unknown;
+        onclose: unknown;
+        send(data: string): void;
+        close(): void;
+    };
 }
 export interface Subscription {
     /** Returns the copy with its status and age at this moment. */

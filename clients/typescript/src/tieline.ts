@@ -63,7 +63,19 @@ export interface ClientOptions {
   /** The minimum time between updates, at most 500. */
   intervalMs?: number;
   /** Node.js before 22 has no global WebSocket; pass that of the `ws` package. */
-  WebSocket?: typeof WebSocket;
+  WebSocket?: new (
+    url: URL,
+    protocols: string[],
+  ) => {
+    readonly OPEN: number;
+    readonly readyState: number;
+    onopen: unknown;
+    onmessage: unknown;
+    onerror: unknown;
+    onclose: unknown;
+    send(data: string): void;
+    close(): void;
+  };
 }
 
 interface Proof {
@@ -389,7 +401,7 @@ export class Client {
     const url = this.createUrl("/v1/links", this.socketUrlIndex);
     url.protocol = url.protocol.replace("http", "ws");
     if (this.options.intervalMs) url.searchParams.set("interval_ms", String(this.options.intervalMs));
-    const socket = new (this.options.WebSocket ?? WebSocket)(url, listSubprotocols(this.options.token));
+    const socket = new (this.options.WebSocket ?? WebSocket)(url, listSubprotocols(this.options.token)) as WebSocket;
     this.socket = socket;
     this.groups = new Map();
     this.retryTimesMs.clear();
