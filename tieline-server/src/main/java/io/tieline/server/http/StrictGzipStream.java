@@ -13,6 +13,8 @@ final class StrictGzipStream extends GZIPInputStream {
   /** The input's bytes after those that the inflater has been given. */
   private int unreadBytes;
 
+  private boolean reading;
+
   /** {@code input.available()} must return all remaining bytes. */
   StrictGzipStream(InputStream input) throws IOException {
     super(input, BUFFER_BYTES);
@@ -26,7 +28,20 @@ final class StrictGzipStream extends GZIPInputStream {
 
   @Override
   public int read(byte[] destination, int offset, int maxCount) throws IOException {
-    int count = super.read(destination, offset, maxCount);
+    // The superclass calls this method again after each member. Returning to the loop below keeps
+    // the stack's depth independent of the number of empty members.
+    if (reading) {
+      return 0;
+    }
+    int count;
+    reading = true;
+    try {
+      do {
+        count = super.read(destination, offset, maxCount);
+      } while (count == 0 && maxCount > 0);
+    } finally {
+      reading = false;
+    }
     if (count < 0 && inf.getRemaining() + unreadBytes != TRAILER_BYTES) {
       throw new ZipException("other data follows the last gzip member");
     }

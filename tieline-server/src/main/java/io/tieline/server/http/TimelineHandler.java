@@ -1,5 +1,9 @@
 package io.tieline.server.http;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.stream.Collectors;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.csv.CsvException;
@@ -100,6 +104,13 @@ record TimelineHandler(NodeBridge node, TimelineService service) {
                     json -> TimelineJson.writeSeries(json, view, field, series)));
   }
 
+  /** A header is ASCII, and a name may contain the separator, so each is percent-encoded. */
+  static String encodeSites(Collection<String> sites) {
+    return sites.stream()
+        .map(site -> URLEncoder.encode(site, StandardCharsets.UTF_8).replace("+", "%20"))
+        .collect(Collectors.joining(","));
+  }
+
   private static Future<Void> sendCsv(RoutingContext request, SampleSeries series) {
     StringBuilder text = new StringBuilder("unix_ms,min,mean,max,status\n");
     for (SampleSeries.Sample sample : series.listSamples()) {
@@ -112,7 +123,7 @@ record TimelineHandler(NodeBridge node, TimelineService service) {
     return request
         .response()
         .putHeader(HttpHeaders.CONTENT_TYPE, "text/csv; charset=utf-8")
-        .putHeader("Tieline-Unreachable-Sites", String.join(",", series.getUnreachableSites()))
+        .putHeader("Tieline-Unreachable-Sites", encodeSites(series.getUnreachableSites()))
         .end(text.toString());
   }
 

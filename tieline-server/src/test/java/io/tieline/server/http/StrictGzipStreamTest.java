@@ -28,6 +28,15 @@ class StrictGzipStreamTest {
     }
   }
 
+  @Test
+  void readsAnyNumberOfEmptyMembers() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (int index = 0; index < 100_000; index++) {
+      appendMember(output, index == 50_000 ? 20 : 0);
+    }
+    assertThat(countContentBytes(output.toByteArray())).isEqualTo(20);
+  }
+
   /** The first member ends at each offset around the end of the stream's buffer. */
   @Test
   void readsWholeMembersAndRefusesADamagedOrTruncatedLastOne() throws IOException {
