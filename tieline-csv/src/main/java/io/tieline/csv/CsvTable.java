@@ -1,5 +1,6 @@
 package io.tieline.csv;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -188,11 +189,13 @@ public final class CsvTable {
    * later lines only if there is none.
    */
   private @Nullable String joinLines(List<String> record) {
+    // A row that stray quotes have swallowed has all of its cells, unlike a part of this row.
+    List<String> fullLines = record.stream().filter(header::hasEveryColumn).toList();
     if (record.size() == 1
         || !cells.split(String.join("\n", record))
         || header.findShapeError(cells) != null
-        || record.stream().filter(line -> header.resemblesRow(line, cells)).count() > 1
-        || record.stream().anyMatch(line -> header.resemblesAnotherRow(line, cells))) {
+        || fullLines.stream().filter(line -> header.resemblesRow(line, cells)).count() > 1
+        || fullLines.stream().anyMatch(line -> header.resemblesAnotherRow(line, cells))) {
       return QUOTE_ERROR;
     }
     for (int column = 0; column < cellIndexes.length; column++) {
@@ -207,6 +210,17 @@ public final class CsvTable {
   /** Returns the line, counted from 1, on which the row starts. */
   public long getLineNumber() {
     return lineNumber;
+  }
+
+  /** Returns whether the input ends, without a line break, in a cell of this row that is read. */
+  public boolean endsWithinValue() {
+    return lines.endsWithinCell()
+        && IntStream.of(cellIndexes).anyMatch(index -> index == cells.getCount() - 1);
+  }
+
+  /** Returns the column's name as the header spells it; empty if the table lacks the column. */
+  public String getHeaderText(int columnIndex) {
+    return hasColumn(columnIndex) ? header.getCellText(cellIndexes[columnIndex]) : "";
   }
 
   public boolean hasColumn(int columnIndex) {
@@ -234,11 +248,11 @@ public final class CsvTable {
     return text;
   }
 
-  /** Like {@link #getText}, but refuses what a spreadsheet writes in place of an id. */
+  /** Like {@link #getText}, but undoes {@link Ids#escapeId}, and refuses what a spreadsheet writes in place of an id. */
   public String getId(int columnIndex) {
     String id = getText(columnIndex);
     Ids.checkId(names.get(columnIndex), id);
-    return id;
+    return Ids.unescapeId(id);
   }
 
   /**

@@ -14,6 +14,9 @@ final class Header {
   private static final String SEPARATORS = ",;\t";
   private static final int MAX_TITLE_COUNT = 200;
 
+  /** The bytes 1F 8B, decoded as UTF-8. */
+  private static final String GZIP_SIGNATURE = "\u001f\ufffd";
+
   final char separator;
 
   final List<Title> titles;
@@ -51,6 +54,9 @@ final class Header {
     while (titles.size() <= MAX_TITLE_COUNT && lines.readLine()) {
       long lineNumber = lines.lineCount;
       String line = lines.copyLine();
+      if (line.startsWith(GZIP_SIGNATURE)) {
+        throw new CsvException("the input is compressed with gzip; decompress it first");
+      }
       if (line.indexOf('\0') >= 0) {
         throw new CsvException(
             "line " + lineNumber + ": the input is not UTF-8 text; save it as CSV UTF-8");
@@ -112,7 +118,7 @@ final class Header {
       return index;
     }
     index = normalizedNames.indexOf(ColumnNames.normalizeName(name));
-    return index >= 0 && hasMinusSign(cellTexts.get(index)) ? -1 : index;
+    return index >= 0 && (hasMinusSign(cellTexts.get(index)) || ColumnNames.haveDifferentPrefixes(name, cellTexts.get(index))) ? -1 : index;
   }
 
   /** Beside {@code Power + W}, the hyphen of {@code Power - W} is a sign. */
@@ -143,6 +149,10 @@ final class Header {
     return cellTexts.stream()
         .limit(IntStream.of(cellIndexes).filter(index -> index >= 0).min().orElse(0))
         .anyMatch(Numbers::isDecimal);
+  }
+
+  String getCellText(int cellIndex) {
+    return cellTexts.get(cellIndex);
   }
 
   long countKnownColumns() {
@@ -236,6 +246,11 @@ final class Header {
         && resemblesRow(line, row)
         && streamRequiredIndexes()
             .anyMatch(index -> !cells.getText(index).replace("\"", "").equals(row.getText(index)));
+  }
+
+  boolean hasEveryColumn(String line) {
+    Cells cells = splitIgnoringQuotes(line);
+    return cells != null && cells.getCount() >= namedCellCount;
   }
 
   /** Returns how many required columns of {@code row}, which has no shape error, hold a number. */

@@ -58,16 +58,39 @@ public final class Ids {
    */
   public static void checkColumn(String columnName, Set<String> ids) {
     checkRounding(columnName, ids);
+    checkAppearance(columnName, ids);
+    String pair = findEqualPair(ids, Ids::normalizeSpelling);
+    if (pair != null) {
+      LoggerFactory.getLogger(Ids.class)
+          .warn("{} has the similar ids {}; they name different actors", columnName, pair);
+    }
+  }
+
+  /** Throws {@link CsvException} if two of {@code ids} cannot be told apart on a screen. */
+  public static void checkAppearance(String columnName, Set<String> ids) {
     String pair = findEqualPair(ids, Ids::normalizeAppearance);
     if (pair != null) {
       throw new CsvException(
           columnName + " has the ids " + pair + ", which look the same; use one spelling");
     }
-    pair = findEqualPair(ids, Ids::normalizeSpelling);
-    if (pair != null) {
-      LoggerFactory.getLogger(Ids.class)
-          .warn("{} has the similar ids {}; they name different actors", columnName, pair);
+  }
+
+  /** Prefixes an apostrophe if a spreadsheet would evaluate {@code id} as a formula. */
+  public static String escapeId(String id) {
+    return isFormula(id) ? "'" + id : id;
+  }
+
+  static String unescapeId(String cell) {
+    return cell.startsWith("'") && isFormula(cell) ? cell.substring(1) : cell;
+  }
+
+  /** Skips apostrophes, so that an id that looks escaped is escaped too. */
+  private static boolean isFormula(String text) {
+    int index = 0;
+    while (index < text.length() && text.charAt(index) == '\'') {
+      index++;
     }
+    return index < text.length() && "=+-@".indexOf(text.charAt(index)) >= 0;
   }
 
   private static void checkRounding(String columnName, Set<String> ids) {

@@ -22,6 +22,9 @@ final class LineReader {
   private int limit;
   private boolean afterCarriageReturn;
 
+  /** Whether the input has ended within a line, and not at a closing quote. */
+  private boolean endsWithinCell;
+
   /** The current line is {@code text[start, end)}, until the next read. A peek preserves it. */
   char[] text = buffer;
 
@@ -49,6 +52,11 @@ final class LineReader {
       start++;
     }
     return true;
+  }
+
+  /** Returns whether the current line is the last, and its last cell has no delimiter after it. */
+  boolean endsWithinCell() {
+    return endsWithinCell && lookahead.isEmpty();
   }
 
   String copyLine() {
@@ -118,6 +126,7 @@ final class LineReader {
       start = position;
       end = lineEnd;
     }
+    endsWithinCell = lineEnd == limit && buffer[lineEnd - 1] != '"';
     afterCarriageReturn = lineEnd < limit && buffer[lineEnd] == '\r';
     position = Math.min(limit, lineEnd + 1);
     return true;

@@ -231,6 +231,21 @@ class CsvTableTest {
   }
 
   @Test
+  void readsAQuotedLineBreakInAnExtraColumnAtEveryPosition() throws IOException {
+    for (int index = 0; index <= 4; index++) {
+      List<String> names = new ArrayList<>(List.of("id", "power_w", "rating", "other"));
+      List<String> cells = new ArrayList<>(List.of("a", "1", "250", "7"));
+      names.add(index, "note");
+      cells.add(index, "\"first\nsecond\"");
+      assertThat(readRows(String.join(",", names) + "\n" + String.join(",", cells) + "\n"))
+          .as("%s", names)
+          .singleElement()
+          .asString()
+          .startsWith("a=1");
+    }
+  }
+
+  @Test
   void columnNamesInExtraCellsMakeNoHeader() throws IOException {
     assertThat(readRows("id,power_w,first,second\na,1,power_w,rating\nb,2,,"))
         .containsExactly("a=1", "b=2");

@@ -117,8 +117,14 @@ public final class MeterChanges implements TopologyChanges {
       if (columnIndex == SITE) {
         TopologyReader.checkSite(sites, value);
       }
-      String previous = values.put(new Property(transformer.id(), columnIndex), value);
+      Property property = new Property(transformer.id(), columnIndex);
+      if (columnIndex == TopologyReader.CRITICAL) {
+        values.merge(property, value, (old, stated) -> Boolean.parseBoolean(old) ? old : stated);
+        continue;
+      }
+      String previous = values.put(property, value);
       if (previous != null && !previous.equals(value)) {
+        Ids.checkAppearance(COLUMNS.get(columnIndex), Set.of(previous, value));
         throw new IllegalArgumentException(
             "transformer "
                 + quoteText(transformer.id())

@@ -53,7 +53,7 @@ public final class TopologyReader {
     String ratingText = "";
     long ratingVa;
     long ratingLineNumber;
-    @Nullable Assignment critical;
+    boolean critical;
 
     PendingTransformer(Assignment substation, Assignment site, String regionId) {
       this.substation = substation;
@@ -123,7 +123,7 @@ public final class TopologyReader {
                 pending.site.value(),
                 pending.ratingVa,
                 List.copyOf(pending.meterIds),
-                pending.critical != null && Boolean.parseBoolean(pending.critical.value()),
+                pending.critical,
                 pending.reportIntervalsS)));
     return new Topology(result);
   }
@@ -161,14 +161,7 @@ public final class TopologyReader {
     checkSameValue("transformer", transformerId, "sites", transformer.site, site);
     checkSameValue("substation", substationId, "regions", region, regionId);
     readRating(transformerId, transformer);
-    if (!table.isEmpty(CRITICAL)) {
-      String critical = Boolean.toString(readCritical(table));
-      if (transformer.critical == null) {
-        transformer.critical = new Assignment(critical, lineNumber);
-      }
-      checkSameValue(
-          "transformer", transformerId, "values of critical", transformer.critical, critical);
-    }
+    transformer.critical |= !table.isEmpty(CRITICAL) && readCritical(table);
     int intervalS = table.isEmpty(INTERVAL) ? 0 : readIntervalS(table);
     if (intervalS > 0) {
       transformer.reportIntervalsS.put(meterId, intervalS);
@@ -221,6 +214,7 @@ public final class TopologyReader {
 
   static void checkSite(List<String> sites, String site) {
     if (!sites.isEmpty() && !sites.contains(site)) {
+      sites.forEach(known -> Ids.checkAppearance(REQUIRED_COLUMNS.get(SITE), Set.of(known, site)));
       throw new IllegalArgumentException(
           "unknown site " + quoteText(site) + "; the cluster's sites are " + sites);
     }
@@ -270,6 +264,7 @@ public final class TopologyReader {
   private static void checkSameValue(
       String type, String id, String property, Assignment first, String value) {
     if (!first.value().equals(value)) {
+      Ids.checkAppearance("the column of " + property, Set.of(first.value(), value));
       throw new IllegalArgumentException(
           type
               + " "

@@ -1,5 +1,6 @@
 package io.tieline.grid.topology;
 
+import io.tieline.csv.Ids;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -41,11 +42,11 @@ public final class TopologyWriter {
         for (String meterId : transformer.meterIds()) {
           writer.writeRecord(
               List.of(
-                      meterId,
-                      transformer.id(),
-                      transformer.substationId(),
-                      regionId,
-                      transformer.site(),
+                      Ids.escapeId(meterId),
+                      Ids.escapeId(transformer.id()),
+                      Ids.escapeId(transformer.substationId()),
+                      Ids.escapeId(regionId),
+                      Ids.escapeId(transformer.site()),
                       ratingKva,
                       transformer.critical() ? "true" : "",
                       Objects.toString(transformer.reportIntervalsS().get(meterId), ""))

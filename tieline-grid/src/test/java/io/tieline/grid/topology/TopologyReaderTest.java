@@ -68,9 +68,6 @@ class TopologyReaderTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readText(header + "m1,T1,S1,R1,a,hospital\n"))
         .withMessageContaining("line 2: critical");
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> readText(header + "m1,T1,S1,R1,a,1\nm2,T1,S1,R1,a,no\n"))
-        .withMessageContaining("two values of critical");
   }
 
   @Test
