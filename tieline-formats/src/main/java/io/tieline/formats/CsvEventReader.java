@@ -63,6 +63,11 @@ final class CsvEventReader extends EventReader {
   }
 
   @Override
+  public void rejectTruncatedEvent() {
+    rejectTruncatedRow(table);
+  }
+
+  @Override
   boolean parseEvent() throws IOException {
     if (!table.readRow()) {
       return false;

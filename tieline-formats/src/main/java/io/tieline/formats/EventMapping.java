@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import io.tieline.csv.ColumnNames;
 import io.tieline.api.EventSchema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,13 +35,17 @@ public final class EventMapping {
     TOPIC_LEVEL
   }
 
-  record Location(Scope scope, int index, ValueConverter converter) {}
+  /** {@code isExpected} is true if the mapping states the location, and not as optional. */
+  record Location(Scope scope, int index, ValueConverter converter, boolean isExpected) {}
 
   /** A record's slot. A CSV file must have the column of a required one. */
   record Slot(JsonPointer pointer, boolean required) {}
 
   /** By value index, with the id last: the locations, of which the first with a value counts. */
   final List<List<Location>> locations = new ArrayList<>();
+
+  /** Those of {@code generation} and {@code sequence} that are read under their own name. */
+  final List<String> unmappedCounterNames = new ArrayList<>();
 
   final PointerTree recordTree = new PointerTree();
   final List<Slot> recordSlots = new ArrayList<>();
@@ -73,7 +78,10 @@ public final class EventMapping {
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
       try {
-        locations.add(createLocations(name, index, fields.get(name), layout));
+        // Solar power under the name Generation must not order the readings as well.
+        boolean isClaimed =
+            index < EventReader.TIMESTAMP && fields.get(name) == null && hasColumn(fields, name);
+        locations.add(isClaimed ? List.of() : createLocations(name, index, fields.get(name), layout));
       } catch (IllegalArgumentException exception) {
         throw new IllegalArgumentException(name + ": " + exception.getMessage(), exception);
       }
@@ -98,6 +106,20 @@ public final class EventMapping {
     }
   }
 
+  /** Returns whether an entry reads the column or top-level key {@code name}, in any spelling. */
+  private static boolean hasColumn(
+      Map<String, @Nullable List<MappingFile.@Nullable Entry>> fields, String name) {
+    return fields.values().stream()
+        .filter(Objects::nonNull)
+        .flatMap(List::stream)
+        .filter(Objects::nonNull)
+        .map(entry ->
+            entry.pointer() != null && entry.pointer().startsWith("/")
+                ? entry.pointer().substring(1)
+                : Objects.requireNonNullElse(entry.column(), ""))
+        .anyMatch(column -> ColumnNames.normalizeName(column).equals(name));
+  }
+
   private static char parseSeparator(@Nullable String separator) {
     if (separator != null && !separator.equals(".") && !separator.equals(",")) {
       throw new IllegalArgumentException(
@@ -119,11 +141,14 @@ public final class EventMapping {
                 ? ValueConverter.Kind.TIME
                 : ValueConverter.Kind.MEASUREMENT;
     MappingFile.Entry defaults =
-        new MappingFile.Entry(null, null, null, null, null, null, null, null, null, null);
+        new MappingFile.Entry(null, null, null, null, null, null, null, null, null, null, null);
     if (entries == null) {
       boolean required = isId || layout.isRequired(valueIndex);
-      return List.of(
-          createLocation(name, defaults, new ValueConverter(name, kind, defaults), required));
+      ValueConverter converter = new ValueConverter(name, kind, defaults, false, decimalSeparator);
+      if (kind == ValueConverter.Kind.COUNTER) {
+        unmappedCounterNames.add(name);
+      }
+      return List.of(createLocation(name, defaults, converter, required, false));
     }
     List<Location> result = new ArrayList<>();
     for (MappingFile.Entry listed : entries) {
@@ -133,13 +158,15 @@ public final class EventMapping {
               .anyMatch(Objects::nonNull)) {
         throw new IllegalArgumentException("an id is text, and takes no conversion");
       }
-      result.add(createLocation(name, entry, new ValueConverter(name, kind, entry), true));
+      ValueConverter converter = new ValueConverter(name, kind, entry, true, decimalSeparator);
+      boolean isExpected = !Boolean.TRUE.equals(entry.optional());
+      result.add(createLocation(name, entry, converter, isExpected || isId, isExpected));
     }
     return result;
   }
 
   private Location createLocation(
-      String name, MappingFile.Entry entry, ValueConverter converter, boolean required) {
+      String name, MappingFile.Entry entry, ValueConverter converter, boolean required, boolean isExpected) {
     if (Stream.of(
                 entry.pointer(),
                 entry.envelopePointer(),
@@ -154,18 +181,18 @@ public final class EventMapping {
     }
     if (Boolean.TRUE.equals(entry.kafkaKey())) {
       checkArgument(input == Input.KAFKA, "kafka_key applies only to source kafka");
-      return new Location(Scope.KAFKA_KEY, 0, converter);
+      return new Location(Scope.KAFKA_KEY, 0, converter, isExpected);
     }
     if (entry.topicLevel() != null) {
       checkArgument(input == Input.MQTT, "topic_level applies only to source mqtt");
       checkArgument(entry.topicLevel() >= 1, "topic_level counts from 1");
-      return new Location(Scope.TOPIC_LEVEL, entry.topicLevel(), converter);
+      return new Location(Scope.TOPIC_LEVEL, entry.topicLevel(), converter, isExpected);
     }
     if (entry.envelopePointer() != null) {
       checkArgument(recordsPointer != null, "envelope_pointer needs the key records");
       PointerTree node = envelopeTree.addPointer(PointerTree.parsePointer(entry.envelopePointer()));
       node.slot = node.slot == PointerTree.NO_SLOT ? envelopeSlotCount++ : node.slot;
-      return new Location(Scope.ENVELOPE, node.slot, converter);
+      return new Location(Scope.ENVELOPE, node.slot, converter, isExpected);
     }
     JsonPointer pointer =
         entry.pointer() == null
@@ -178,7 +205,7 @@ public final class EventMapping {
     } else if (required) {
       recordSlots.set(node.slot, new Slot(pointer, true));
     }
-    return new Location(Scope.RECORD, node.slot, converter);
+    return new Location(Scope.RECORD, node.slot, converter, isExpected);
   }
 
   private static void checkArgument(boolean condition, String message) {

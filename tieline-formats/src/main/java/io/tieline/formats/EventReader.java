@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import io.tieline.csv.CsvTable;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
@@ -127,6 +128,27 @@ public abstract class EventReader {
     if (error == null) {
       error = cause;
     }
+  }
+
+  /**
+   * Rejects the event if the end of the input may have cut off one of its values. This is for a
+   * file, which may still be written; a request or a message has a length.
+   */
+  public void rejectTruncatedEvent() {
+    // A truncated JSON object is a syntax error.
+  }
+
+  final void rejectTruncatedRow(CsvTable table) {
+    if (table.endsWithinValue()) {
+      rejectEvent(
+          "the last line has no line break, so its last value may be truncated;"
+              + " if the file is complete, add a line break and run the command again");
+    }
+  }
+
+  /** Returns the names of the mapped fields whose keys no JSON record has had so far. */
+  public List<String> listUnmatchedFields() {
+    return List.of();
   }
 
   private @Nullable String findIdViolation(String id) {

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses ISO 8601 times, in the basic and the extended format, and with a space for the T. */
-final class IsoTimestamps {
+public final class IsoTimestamps {
   private static final DateTimeFormatter FORMATTER =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
@@ -38,7 +38,12 @@ final class IsoTimestamps {
       Pattern.compile(
           "(\\d{4})-(\\d\\d)-(\\d\\d)[T ]([01]\\d|2[0-3]):(\\d\\d):(\\d\\d)(?:\\.(\\d{1,9}))?(Z|[+-]\\d\\d:\\d\\d)?");
 
-  private record ParsedTime(LocalDateTime time, @Nullable ZoneOffset offset) {}
+  /** 24:00, which ends the last interval of a day. The groups surround the hour. */
+  private static final Pattern END_OF_DAY =
+      Pattern.compile("([\\d-]{8,10}[Tt ]+)24(:?00(?::?00(?:\\.0+)?)?(?:[ Zz+-].*)?)");
+
+  /** {@code offset} is null for a local time. */
+  public record ParsedTime(LocalDateTime time, @Nullable ZoneOffset offset) {}
 
   private IsoTimestamps() {}
 
@@ -52,8 +57,7 @@ final class IsoTimestamps {
     try {
       parsed = parseTime(text);
     } catch (DateTimeException exception) {
-      throw new InvalidValueException(
-          name, text, "is neither a number nor an ISO 8601 date and time");
+      throw new InvalidValueException(name, text, describeError(text));
     }
     LocalDateTime time = parsed.time();
     ZoneOffset offset = parsed.offset();
@@ -76,11 +80,30 @@ final class IsoTimestamps {
     return time.toInstant(offset).toEpochMilli();
   }
 
-  private static ParsedTime parseTime(String text) {
+  private static String describeError(String text) {
+    if (text.matches("\\d{4}-\\d\\d-\\d\\d")) {
+      return "is a date, and has no time of day";
+    }
+    return text.contains(":59:60")
+        ? "is a leap second, which Unix time lacks"
+        : "is neither a number nor an ISO 8601 date and time";
+  }
+
+  private static ParsedTime parseOtherForm(String text) {
+    Matcher endOfDay = END_OF_DAY.matcher(text);
+    boolean isEndOfDay = endOfDay.matches();
+    TemporalAccessor fields =
+        FORMATTER.parse(isEndOfDay ? endOfDay.group(1) + "00" + endOfDay.group(2) : text);
+    return new ParsedTime(
+        LocalDateTime.from(fields).plusDays(isEndOfDay ? 1 : 0),
+        fields.query(TemporalQueries.offset()));
+  }
+
+  /** Throws {@link DateTimeException} if {@code text} is not a date and time. */
+  public static ParsedTime parseTime(String text) {
     Matcher groups = COMMON_FORM.matcher(text);
     if (!groups.matches()) {
-      TemporalAccessor fields = FORMATTER.parse(text);
-      return new ParsedTime(LocalDateTime.from(fields), fields.query(TemporalQueries.offset()));
+      return parseOtherForm(text.replace(',', '.'));
     }
     int[] numbers = new int[7];
     for (int group = 1; group <= numbers.length && groups.start(group) >= 0; group++) {

@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import java.util.List;
 import io.tieline.api.EventField;
 import io.tieline.csv.ColumnNames;
 import io.tieline.csv.CsvException;
@@ -49,6 +50,11 @@ abstract class JsonEventReader extends EventReader {
     if (document != null) {
       document.clearRecords();
     }
+  }
+
+  @Override
+  public final List<String> listUnmatchedFields() {
+    return document == null ? List.of() : document.listUnmatchedFields();
   }
 
   /** Consumes the next element or line, with {@link #parseObject}. Returns false at the end. */

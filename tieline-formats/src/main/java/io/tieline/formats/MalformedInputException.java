@@ -4,7 +4,7 @@ package io.tieline.formats;
 public final class MalformedInputException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
-  MalformedInputException(String message) {
+  public MalformedInputException(String message) {
     super(message);
   }
 }

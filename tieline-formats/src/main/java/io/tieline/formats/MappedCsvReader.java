@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 final class MappedCsvReader extends EventReader {
   private final CsvTable table;
   private final MappedRecord row;
+  private final List<String> counterNames;
+  private final int[] counterColumnIndexes;
 
   MappedCsvReader(InputStream input, EventLayout layout, EventMapping mapping) throws IOException {
     super(layout);
@@ -19,9 +21,12 @@ final class MappedCsvReader extends EventReader {
     List<String> optional = listColumns(slots.stream().filter(slot -> !slot.required()));
     List<String> columns = Stream.concat(required.stream(), optional.stream()).toList();
     int[] columnIndexes = listColumns(slots.stream()).stream().mapToInt(columns::indexOf).toArray();
+    counterNames = mapping.unmappedCounterNames;
+    counterColumnIndexes = counterNames.stream().mapToInt(columns::indexOf).toArray();
     try {
       table = new CsvTable(input, required, optional, this::addIgnoredName);
-    } catch (CsvException exception) {
+      checkCounterColumns();
+    } catch (CsvException | InvalidValueException exception) {
       throw new MalformedInputException(String.valueOf(exception.getMessage()));
     }
     row =
@@ -35,7 +40,34 @@ final class MappedCsvReader extends EventReader {
           char getDecimalSeparator() {
             return mapping.decimalSeparator;
           }
+
+          @Override
+          boolean isRow() {
+            return true;
+          }
         };
+  }
+
+  /**
+   * Another system's {@code Generation} may be solar power, and its {@code Sequence} a phase order.
+   * Reading or ignoring such a column would each be a guess at the readings' identity.
+   */
+  private void checkCounterColumns() {
+    for (int index = 0; index < counterColumnIndexes.length; index++) {
+      String name = counterNames.get(index);
+      String column = table.getHeaderText(counterColumnIndexes[index]);
+      if (!column.isEmpty() && !column.equals(name)) {
+        throw new InvalidValueException(
+            ("the column %1$s may be the device's counter %2$s; in the mapping's fields, add"
+                    + " '%2$s: {column: %2$s}' if it is, and '%2$s: []' if it is not")
+                .formatted(CsvException.quoteText(column), name));
+      }
+    }
+  }
+
+  @Override
+  public void rejectTruncatedEvent() {
+    rejectTruncatedRow(table);
   }
 
   private static List<String> listColumns(Stream<EventMapping.Slot> slots) {
@@ -49,6 +81,12 @@ final class MappedCsvReader extends EventReader {
     }
     lineNumber = table.getLineNumber();
     row.copyEvent(this);
+    try {
+      // A later header may have added the column.
+      checkCounterColumns();
+    } catch (InvalidValueException exception) {
+      rejectEvent(String.valueOf(exception.getMessage()));
+    }
     return true;
   }
 }

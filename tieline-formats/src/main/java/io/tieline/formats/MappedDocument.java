@@ -1,5 +1,9 @@
 package io.tieline.formats;
 
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventField;
+import java.util.List;
+import java.util.stream.IntStream;
 import io.tieline.csv.CsvException;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
@@ -28,12 +32,79 @@ final class MappedDocument extends MappedRecord {
   private boolean hasRecordsKey;
   private boolean isString;
 
+  /** By value index: whether the field's key is expected, and no record so far has had it. */
+  private final boolean[] unmatchedValues;
+
+  /** Whether a record so far has had a member that the mapping does not read. */
+  private boolean hasUnreadMember;
+
   MappedDocument(EventMapping mapping, JsonScanner scanner, EventReader reader) {
     super(mapping);
     this.scanner = scanner;
     this.reader = reader;
     recordLength = FIRST_SLOT + mapping.recordSlots.size();
     envelopePositions = new int[mapping.envelopeSlotCount];
+    unmatchedValues = new boolean[reader.valueNames.size()];
+    for (int index = 0; index < unmatchedValues.length; index++) {
+      unmatchedValues[index] =
+          mapping.locations.get(index).stream()
+              .anyMatch(location -> location.isExpected() && isMeasurementKey(location));
+    }
+  }
+
+  /** An entry with {@code values} yields only special cases, such as a last gasp. */
+  private static boolean isMeasurementKey(EventMapping.Location location) {
+    return !location.converter().codes.hasValues()
+        && (location.scope() == EventMapping.Scope.RECORD
+            || location.scope() == EventMapping.Scope.ENVELOPE);
+  }
+
+  List<String> listUnmatchedFields() {
+    return IntStream.range(0, unmatchedValues.length)
+        .filter(index -> unmatchedValues[index])
+        .mapToObj(reader.valueNames::get)
+        .toList();
+  }
+
+  private void recordMatchedKeys() {
+    for (int index = 0; index < unmatchedValues.length; index++) {
+      if (unmatchedValues[index]) {
+        for (EventMapping.Location location : mapping.locations.get(index)) {
+          if (isMeasurementKey(location)
+              && getPosition(location.index(), location.scope() == EventMapping.Scope.RECORD)
+                  != ABSENT) {
+            unmatchedValues[index] = false;
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Rejects an event that lacks a required field whose pointer may be misspelled, because it would
+   * count twice once the mapping is corrected. A special value shows that the omission is intended.
+   */
+  private void checkRequiredKeys() {
+    List<EventField> fields = reader.schema.fields();
+    long[] values = reader.getFields();
+    String missingName = null;
+    for (int index = 0; index < fields.size(); index++) {
+      EventField field = fields.get(index);
+      if (field.isSufficient(values[index]) && field.maxSufficientValue() < field.maximum()) {
+        return;
+      }
+      if (field.required()
+          && unmatchedValues[EventReader.FIRST_FIELD + index]
+          && values[index] == ActorSchema.NULL) {
+        missingName = field.name();
+      }
+    }
+    if (missingName != null) {
+      reader.rejectEvent(
+          "no record so far has a key of "
+              + missingName
+              + "; correct its entry in the mapping, or add 'optional: true' if records may lack it");
+    }
   }
 
   void clearRecords() {
@@ -71,6 +142,10 @@ final class MappedDocument extends MappedRecord {
           "expected a record, got " + CsvException.quoteText(scanner.decodeValueAt(start)));
     }
     copyEvent(reader);
+    recordMatchedKeys();
+    if (hasUnreadMember) {
+      checkRequiredKeys();
+    }
     return true;
   }
 
@@ -95,6 +170,7 @@ final class MappedDocument extends MappedRecord {
       return scanRecord(depth);
     }
     if ((first != '{' && first != '[') || (node.children.isEmpty() && !node.holdsRecords)) {
+      hasUnreadMember |= !node.children.isEmpty() && first != 'n';
       return scanner.skipValue(depth);
     }
     scanner.position++;
@@ -120,6 +196,7 @@ final class MappedDocument extends MappedRecord {
       return false;
     }
     PointerTree node = parent.children.get(key);
+    hasUnreadMember |= node == null;
     if (node == null && inRecord && arrayIndex < 0) {
       reader.addIgnoredName(key);
     }
@@ -156,6 +233,11 @@ final class MappedDocument extends MappedRecord {
     }
     isString = scanner.text[position] == '"';
     return scanner.decodeValueAt(position);
+  }
+
+  @Override
+  boolean isRow() {
+    return false;
   }
 
   @Override

@@ -21,6 +21,9 @@ abstract class MappedRecord {
   /** Returns the decimal separator of the text that {@link #getSlotText} last returned. */
   abstract char getDecimalSeparator();
 
+  /** Returns whether the record is a row of a table. */
+  abstract boolean isRow();
+
   /** Sets the id and the values of {@code reader}'s event, or rejects it. */
   final void copyEvent(EventReader reader) {
     int valueCount = reader.valueNames.size();
@@ -46,7 +49,7 @@ abstract class MappedRecord {
       long value =
           text.isEmpty()
               ? ActorSchema.NULL
-              : location.converter().convertText(text, getDecimalSeparator());
+              : location.converter().convertText(text, getDecimalSeparator(), isRow());
       if (value != ActorSchema.NULL) {
         reader.setValue(valueIndex, value);
         return;

@@ -1,5 +1,9 @@
 package io.tieline.formats;
 
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.dataformat.yaml.YAMLParser;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -31,6 +35,7 @@ record MappingFile(
       @Nullable String column,
       @Nullable Boolean kafkaKey,
       @Nullable Integer topicLevel,
+      @Nullable Boolean optional,
       @Nullable String unit,
       @Nullable BigDecimal scale,
       @Nullable String zone,
@@ -48,9 +53,15 @@ record MappingFile(
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .build();
     try {
-      return Objects.requireNonNullElse(
-          mapper.readValue(Files.readAllBytes(file), MappingFile.class),
-          new MappingFile(null, null, null));
+      byte[] content = Files.readAllBytes(file);
+      checkTokens(mapper, content, false);
+      MappingFile mapping =
+          Objects.requireNonNullElse(
+              mapper.readValue(content, MappingFile.class), new MappingFile(null, null, null));
+      if (",".equals(mapping.decimalSeparator())) {
+        checkTokens(mapper, content, true);
+      }
+      return mapping;
     } catch (UnrecognizedPropertyException exception) {
       throw new IllegalArgumentException(
           "%s is not a key; the keys are %s"
@@ -65,6 +76,41 @@ record MappingFile(
           exception);
     } catch (JacksonException exception) {
       throw new IllegalArgumentException(exception.getOriginalMessage(), exception);
+    }
+  }
+
+  /** Refuses the YAML that would be bound to another value than its author means. */
+  private static void checkTokens(YAMLMapper mapper, byte[] content, boolean hasDecimalComma) {
+    try (YAMLParser parser = (YAMLParser) mapper.createParser(content)) {
+      String previousInteger = "";
+      long previousEndOffset = 0;
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        TokenStreamLocation location = parser.currentTokenLocation();
+        String prefix = "line " + location.getLineNr() + ": ";
+        if (parser.isCurrentAlias()) {
+          throw new IllegalArgumentException(prefix + "YAML aliases are not supported");
+        }
+        TokenStreamContext context = parser.streamReadContext();
+        TokenStreamContext object = context.inArray() ? context.getParent() : context;
+        String code =
+            token.isScalarValue() && "no_data".equals(object.currentName())
+                ? parser.getString()
+                : "";
+        if (!context.inArray() && code.matches("(?s).*[,;\\s].*")) {
+          throw new IllegalArgumentException(
+              prefix + "no_data must be a list in brackets, got '" + code + "'");
+        }
+        if (hasDecimalComma
+            && !previousInteger.isEmpty()
+            && code.matches("[0-9]+")
+            && location.getCharOffset() == previousEndOffset + 1) {
+          throw new IllegalArgumentException(
+              "%s%s,%s in no_data is one number or two; quote it, or add a space after the comma"
+                  .formatted(prefix, previousInteger, code));
+        }
+        previousInteger = code.matches("[+-]?[0-9]+") ? code : "";
+        previousEndOffset = location.getCharOffset() + code.length();
+      }
     }
   }
 

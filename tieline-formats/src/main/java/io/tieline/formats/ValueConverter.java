@@ -36,6 +36,10 @@ final class ValueConverter {
   /** Bounds the digits and the exponent of a number, and so the time to round it. */
   private static final int MAX_DIGIT_COUNT = 400;
 
+  // The Unix milliseconds of the years 2001 to 2286, which have 13 digits.
+  private static final long MIN_UNIX_MS = 1_000_000_000_000L;
+  private static final long MAX_UNIX_MS = 9_999_999_999_999L;
+
   private final String name;
   private final Kind kind;
   private final BigDecimal factor;
@@ -44,14 +48,14 @@ final class ValueConverter {
   /** A number among local times is more likely a spreadsheet's day count than Unix milliseconds. */
   private final boolean refusesNumbers;
 
-  private final Set<String> noDataTexts = new HashSet<>();
+  /** Without a unit, another length is likely Unix seconds or a date such as 202501091300. */
+  private final boolean requiresUnixMs;
 
-  /** Compares by value, so that -9999 includes -9999.0. */
-  private final Set<BigDecimal> noDataNumbers = new TreeSet<>();
+  final ValueCodes codes;
 
-  private final Map<String, Long> values = new HashMap<>();
-
-  ValueConverter(String name, Kind kind, MappingFile.Entry entry) {
+  /** {@code isMapped} is false for a field that the mapping omits, which is in its own unit. */
+  ValueConverter(
+      String name, Kind kind, MappingFile.Entry entry, boolean isMapped, char decimalSeparator) {
     this.name = name;
     this.kind = kind;
     BigDecimal scale = Objects.requireNonNullElse(entry.scale(), BigDecimal.ONE);
@@ -60,22 +64,9 @@ final class ValueConverter {
     }
     factor = entry.unit() == null ? scale : scale.multiply(Units.computeFactor(entry.unit(), name));
     zone = entry.zone() == null ? null : parseZone(entry.zone(), kind);
-    refusesNumbers = zone != null && entry.unit() == null && entry.scale() == null;
-    for (String code : Objects.requireNonNullElse(entry.noData(), List.<@Nullable String>of())) {
-      String text = Objects.requireNonNullElse(code, "null");
-      noDataTexts.add(text);
-      if (text.matches("[+-]?[0-9]+(\\.[0-9]+)?([eE][+-]?[0-9]{1,3})?")) {
-        noDataNumbers.add(new BigDecimal(text));
-      }
-    }
-    if (entry.values() != null) {
-      if (entry.values().isEmpty() || entry.unit() != null || entry.scale() != null) {
-        throw new IllegalArgumentException("values needs an entry, and excludes unit and scale");
-      }
-      entry
-          .values()
-          .forEach((text, value) -> values.put(text, value == null ? ActorSchema.NULL : value));
-    }
+    requiresUnixMs = isMapped && kind == Kind.TIME && entry.unit() == null && entry.scale() == null;
+    refusesNumbers = requiresUnixMs && zone != null;
+    codes = new ValueCodes(entry, kind, decimalSeparator);
   }
 
   private static ZoneId parseZone(String zone, Kind kind) {
@@ -94,20 +85,21 @@ final class ValueConverter {
   /**
    * Returns the value of {@code text}, which is not empty, or {@link ActorSchema#NULL}.
    *
+   * @param isCell whether {@code text} is from a table, which a spreadsheet may have saved
    * @throws InvalidValueException if it is invalid
    */
-  long convertText(String text, char decimalSeparator) {
-    if (!values.isEmpty()) {
-      return values.getOrDefault(text, ActorSchema.NULL);
+  long convertText(String text, char decimalSeparator, boolean isCell) {
+    if (codes.hasValues()) {
+      return codes.getValue(text, decimalSeparator);
     }
-    if (!noDataTexts.isEmpty() && noDataTexts.contains(text)) {
+    if (codes.isNoData(text)) {
       return ActorSchema.NULL;
     }
     if (kind == Kind.TIME && !isNumeric(text)) {
       return IsoTimestamps.parseUnixMs(name, text, zone);
     }
     BigDecimal number = parseNumber(text, decimalSeparator);
-    if (noDataNumbers.contains(number)) {
+    if (codes.isNoData(number)) {
       return ActorSchema.NULL;
     }
     if (refusesNumbers) {
@@ -116,10 +108,24 @@ final class ValueConverter {
           text,
           "is a number, but the mapping has a zone; if it is a Unix time, add its unit");
     }
+    // A negative scale means that the exponent stands for digits that are not written.
+    if (isCell
+        && number.scale() < 0
+        && number.ulp().multiply(factor).abs().compareTo(BigDecimal.ONE) > 0) {
+      throw new InvalidValueException(
+          name, text, "has an exponent and has lost digits; format the column as a number");
+    }
     try {
       long value = number.multiply(factor).setScale(0, kind.roundingMode).longValueExact();
       if (value == ActorSchema.NULL) {
         throw new InvalidValueException(name, text, "is out of range");
+      }
+      if (requiresUnixMs && (value < MIN_UNIX_MS || value > MAX_UNIX_MS)) {
+        throw new InvalidValueException(
+            name,
+            text,
+            "is not 13 digits of Unix milliseconds; if it is a count of s or ms, add its unit,"
+                + " and if it is a date, write it as ISO 8601");
       }
       return value;
     } catch (ArithmeticException exception) {

@@ -30,7 +30,7 @@ class EventMappingTest {
       records: /data/rows
       fields:
         id: {envelope_pointer: /device/serial}
-        timestamp_ms: {pointer: /t}
+        timestamp_ms: {pointer: /t, unit: ms}
         power_w:
           - {pointer: /event, values: {OFF: 0}}
           - {pointer: /values/0, unit: kW}
