@@ -9,10 +9,8 @@ The testers, all models, saw these once or read them in the code. None has a scr
 | audit | One run | `data_lost` was reported after two takeovers during a move, although the final counts were exact |
 | recheck | One run | Without a standby, emptying a force-recovered node leaves no loss report. The status advises to keep its directory for a salvage |
 | brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |
-| ledger | One run | A valid quoted line break in an extra CSV column is rejected in some column orders, and counts as two readings, so each later `index` in `errors` is one too high |
 | ledger | One run | The error for ids that look alike names no line. The TCP connection of a WebSocket that never reads was still open 10 s after its Close frame |
 | endpoints | One run | With two nodes of three dead, the survivor exports no `tieline_pinned_*` series, and answers 503 for its own region |
-| endpoints | One run | `ingest` refuses a CSV file whose title starts with `[`, and numpy's `# meter_id` header |
 | migration | One run | `take-over-site` commits onto a host whose application lacks an appended field, and the partition then waits for that upgrade |
 
 Failures that the developers, also models, saw and did not trace:

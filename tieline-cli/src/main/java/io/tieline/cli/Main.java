@@ -116,6 +116,7 @@ public final class Main {
     return parser
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .registerConverter(URI.class, Main::parseUrl)
+        .setExecutionStrategy(Main::executeCommand)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
@@ -125,6 +126,19 @@ public final class Main {
           }
           return 1;
         });
+  }
+
+  /** A {@link PrintWriter} hides write errors, so a truncated export would look complete. */
+  private static int executeCommand(CommandLine.ParseResult parseResult) {
+    int exitCode = new CommandLine.RunLast().execute(parseResult);
+    CommandLine parser = parseResult.commandSpec().commandLine();
+    if (!parser.getOut().checkError()) {
+      return exitCode;
+    }
+    parser
+        .getErr()
+        .println("error: cannot write to standard output; the disk is full or the pipe is closed");
+    return exitCode == 0 ? 1 : exitCode;
   }
 
   /** The default converter's message quotes {@code text}, which may hold a password. */

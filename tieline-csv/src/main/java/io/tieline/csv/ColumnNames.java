@@ -1,7 +1,7 @@
 package io.tieline.csv;
 
-import java.util.regex.Matcher;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Compares column names as people write them. */

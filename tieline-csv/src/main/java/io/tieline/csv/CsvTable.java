@@ -1,6 +1,5 @@
 package io.tieline.csv;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -248,7 +248,10 @@ public final class CsvTable {
     return text;
   }
 
-  /** Like {@link #getText}, but undoes {@link Ids#escapeId}, and refuses what a spreadsheet writes in place of an id. */
+  /**
+   * Like {@link #getText}, but undoes {@link Ids#escapeId}, and refuses what a spreadsheet writes
+   * in place of an id.
+   */
   public String getId(int columnIndex) {
     String id = getText(columnIndex);
     Ids.checkId(names.get(columnIndex), id);

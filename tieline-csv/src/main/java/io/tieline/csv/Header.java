@@ -118,7 +118,11 @@ final class Header {
       return index;
     }
     index = normalizedNames.indexOf(ColumnNames.normalizeName(name));
-    return index >= 0 && (hasMinusSign(cellTexts.get(index)) || ColumnNames.haveDifferentPrefixes(name, cellTexts.get(index))) ? -1 : index;
+    return index >= 0
+            && (hasMinusSign(cellTexts.get(index))
+                || ColumnNames.haveDifferentPrefixes(name, cellTexts.get(index)))
+        ? -1
+        : index;
   }
 
   /** Beside {@code Power + W}, the hyphen of {@code Power - W} is a sign. */

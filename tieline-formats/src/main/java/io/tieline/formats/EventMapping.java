@@ -1,7 +1,7 @@
 package io.tieline.formats;
 
-import io.tieline.csv.ColumnNames;
 import io.tieline.api.EventSchema;
+import io.tieline.csv.ColumnNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,7 +81,8 @@ public final class EventMapping {
         // Solar power under the name Generation must not order the readings as well.
         boolean isClaimed =
             index < EventReader.TIMESTAMP && fields.get(name) == null && hasColumn(fields, name);
-        locations.add(isClaimed ? List.of() : createLocations(name, index, fields.get(name), layout));
+        locations.add(
+            isClaimed ? List.of() : createLocations(name, index, fields.get(name), layout));
       } catch (IllegalArgumentException exception) {
         throw new IllegalArgumentException(name + ": " + exception.getMessage(), exception);
       }
@@ -166,7 +167,11 @@ public final class EventMapping {
   }
 
   private Location createLocation(
-      String name, MappingFile.Entry entry, ValueConverter converter, boolean required, boolean isExpected) {
+      String name,
+      MappingFile.Entry entry,
+      ValueConverter converter,
+      boolean required,
+      boolean isExpected) {
     if (Stream.of(
                 entry.pointer(),
                 entry.envelopePointer(),

@@ -1,10 +1,10 @@
 package io.tieline.formats;
 
-import io.tieline.csv.CsvTable;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.csv.CsvException;
+import io.tieline.csv.CsvTable;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventValidator;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.tieline.formats;
 
-import java.util.List;
 import io.tieline.api.EventField;
 import io.tieline.csv.ColumnNames;
 import io.tieline.csv.CsvException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

@@ -2,10 +2,10 @@ package io.tieline.formats;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
-import java.util.List;
-import java.util.stream.IntStream;
 import io.tieline.csv.CsvException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 
 /**

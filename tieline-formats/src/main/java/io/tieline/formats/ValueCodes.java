@@ -42,8 +42,8 @@ final class ValueCodes {
       }
       entry
           .values()
-          .forEach((text, value) ->
-              values.put(text.strip(), value == null ? ActorSchema.NULL : value));
+          .forEach(
+              (text, value) -> values.put(text.strip(), value == null ? ActorSchema.NULL : value));
       for (String text : List.copyOf(values.keySet())) {
         BigInteger integer = parsePrefixedInteger(text);
         values.putIfAbsent(

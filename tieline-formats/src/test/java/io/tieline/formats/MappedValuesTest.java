@@ -66,7 +66,8 @@ class MappedValuesTest {
     assertThat(readTimestamp("unit: ns", "1.736427600250E+18")).isEqualTo("1736427600250");
     assertThat(readPower("unit: MW", "1e-05")).isEqualTo("10");
     assertThat(readPower("no_data: [9.9e37]", "9,9E+37")).isEqualTo("-");
-    assertThat(readFile("{}", EventFormat.JSON, "{\"id\":\"a\",\"timestamp_ms\":1e3,\"power_w\":1}"))
+    assertThat(
+            readFile("{}", EventFormat.JSON, "{\"id\":\"a\",\"timestamp_ms\":1e3,\"power_w\":1}"))
         .containsExactly("a[-, -, 1000, 1, -]");
   }
 

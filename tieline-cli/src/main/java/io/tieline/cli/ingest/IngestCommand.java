@@ -18,7 +18,6 @@ import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,11 +40,7 @@ import picocli.CommandLine.Spec;
     description =
         "Save the events of a CSV, JSON or JSON Lines file of any size. Running it again is safe.")
 public final class IngestCommand implements Callable<Integer> {
-  private static final int PREVIEW_BYTES = 256;
   private static final int PROGRESS_INTERVAL_EVENTS = 4096;
-  private static final String MISSING_LINE_BREAK_WARNING =
-      "the last line has no line break, so it may be incomplete; if the file was still being"
-          + " written, run the command again when it is complete";
 
   @Spec private CommandSpec command;
 
@@ -56,7 +51,7 @@ public final class IngestCommand implements Callable<Integer> {
       names = "--format",
       paramLabel = "FORMAT",
       description =
-          "csv, json or json_lines. Default: JSON if the file starts with [, JSON Lines if with {, otherwise CSV.")
+          "csv, json or json_lines. Default: JSON Lines if the first line is a JSON object, JSON for an array or a longer object, otherwise CSV.")
   private @Nullable EventFormat format;
 
   @Option(
@@ -97,12 +92,12 @@ public final class IngestCommand implements Callable<Integer> {
         TielineClient client = JsonClient.connectClient(connection, "ingest");
         ProgressBar progress = new ProgressBar(command.commandLine().getErr())) {
       ActorSchema schema = client.getMap().getSettings().selectSourceType(type);
-      LineEndTracker lineEnds = new LineEndTracker(source);
-      InputStream input = new BufferedInputStream(lineEnds, 1 << 16);
+      InputStream input = new BufferedInputStream(source, 1 << 16);
       EventLayout layout =
           EventMapping.loadLayout(
               Objects.requireNonNull(schema.events()), mapping, EventMapping.Input.FILE);
-      EventFormat inputFormat = format == null ? chooseFormat(input, layout) : format;
+      EventFormat inputFormat =
+          format == null ? FormatSelector.selectFormat(input, layout.hasEnvelope()) : format;
       EventReader reader = inputFormat.openReader(input, layout);
       long size = !isStandardInput && Files.isRegularFile(file) ? Files.size(file) : 0;
       Upload upload =
@@ -115,6 +110,7 @@ public final class IngestCommand implements Callable<Integer> {
       String inputError = null;
       try {
         for (long count = 1; reader.readEvent(); count++) {
+          reader.rejectTruncatedEvent();
           upload.addEvent(reader);
           if (count % PROGRESS_INTERVAL_EVENTS == 0) {
             progress.showProgress(
@@ -122,10 +118,6 @@ public final class IngestCommand implements Callable<Integer> {
                 size,
                 String.format("%,d events", count));
           }
-        }
-        // A truncated JSON object is a syntax error, but a truncated CSV number is a number.
-        if (inputFormat == EventFormat.CSV && lineEnds.isWithinLine()) {
-          progress.printLine("warning: " + file + ": " + MISSING_LINE_BREAK_WARNING);
         }
       } catch (MalformedInputException exception) {
         inputError = exception.getMessage();
@@ -136,6 +128,10 @@ public final class IngestCommand implements Callable<Integer> {
         progress.printLine(
             "warning: " + file + ": ignoring the column " + CsvException.quoteText(name));
       }
+      for (String name : reader.listUnmatchedFields()) {
+        progress.printLine(
+            "warning: " + file + ": no record has a key that the mapping gives for " + name);
+      }
       Upload.Result result = upload.finishUpload();
       progress.close();
       output.printResult(result, result.formatSummary());
@@ -143,18 +139,5 @@ public final class IngestCommand implements Callable<Integer> {
     } catch (MalformedInputException exception) {
       throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
     }
-  }
-
-  private static EventFormat chooseFormat(InputStream input, EventLayout layout)
-      throws IOException {
-    input.mark(PREVIEW_BYTES);
-    String start =
-        new String(input.readNBytes(PREVIEW_BYTES), StandardCharsets.UTF_8)
-            .replace('\ufeff', ' ')
-            .strip();
-    input.reset();
-    return start.startsWith("[") || (start.startsWith("{") && layout.hasEnvelope())
-        ? EventFormat.JSON
-        : start.startsWith("{") ? EventFormat.JSON_LINES : EventFormat.CSV;
   }
 }

@@ -131,7 +131,9 @@ public final class EventsCommand implements Callable<Integer> {
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
     PrintWriter errors = command.commandLine().getErr();
     String problem = "";
-    for (boolean first = true; System.nanoTime() - deadlineNs < 0; first = false) {
+    for (boolean first = true;
+        System.nanoTime() - deadlineNs < 0 && !command.commandLine().getOut().checkError();
+        first = false) {
       String formerProblem = problem;
       try {
         JsonNode page =

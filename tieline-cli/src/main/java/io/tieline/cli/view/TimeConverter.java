@@ -1,13 +1,13 @@
 package io.tieline.cli.view;
 
+import io.tieline.formats.IsoTimestamps;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -45,11 +45,11 @@ public final class TimeConverter implements ITypeConverter<Long> {
       } else if (text.matches("[0-9]{4}-[0-9]{2}-[0-9]{2}")) {
         return LocalDate.parse(text).atStartOfDay(zone).toInstant().toEpochMilli();
       }
-      String isoText = text.replace(' ', 'T');
-      return isoText.matches(".*T[0-9:.]+")
-          ? convertLocalTime(LocalDateTime.parse(isoText), zone)
-          : OffsetDateTime.parse(isoText).toInstant().toEpochMilli();
-    } catch (DateTimeParseException exception) {
+      IsoTimestamps.ParsedTime parsed = IsoTimestamps.parseTime(text);
+      return parsed.offset() == null
+          ? convertLocalTime(parsed.time(), zone)
+          : parsed.time().toInstant(parsed.offset()).toEpochMilli();
+    } catch (DateTimeException exception) {
       throw new TypeConversionException("expected " + FORMS + "; got '" + text + "'");
     }
   }

@@ -132,13 +132,6 @@ class IngestCommandsTest {
   }
 
   @Test
-  void ingestWarnsOfALastLineWithoutLineBreak() throws Exception {
-    String text = "meter_id,sequence,timestamp_ms,power_w,voltage_mv\nM3,1,1800000000000,5,22980";
-    assertThat(ingestText(text).errors()).contains("the last line has no line break");
-    assertThat(ingestText(text + "0\r\n").errors()).doesNotContain("line break");
-  }
-
-  @Test
   void ingestPassesMeasuredTimesAndCountsReadingsThatAreNotShown() throws Exception {
     String header = "meter_id,sequence,timestamp_ms,Measured (ms),power_w\n";
     JsonNode result = ingestText(header + "M4,1,1,9000,5\nM4,2,2,1000,6\n").parseLastLine();

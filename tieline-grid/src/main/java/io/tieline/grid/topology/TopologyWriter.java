@@ -1,8 +1,8 @@
 package io.tieline.grid.topology;
 
-import io.tieline.csv.Ids;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import io.tieline.csv.Ids;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
