@@ -17,6 +17,8 @@
 **The same mistake elsewhere.** A confirmed process also confirmed every site that its map placed on other nodes, assuming that one could only arrive later. An outdated map thus confirmed a site that had been hosted there
 all along. That now needs the maps of a majority of the site's nodes.
 
+**A regression of that fix**, which another model found: a site that moved to a host with half of its nodes stopped was unconfirmed, and stopped serving. A move or takeover now confirms the arriving site itself.
+
 **Cost.** A site that hosts all others needs `cluster confirm-site`, for itself and for each of them, after all of its processes restart. `take-over-site` gives that confirmation itself when it leaves no standby, so a
 cluster of two sites that restarts without one still needs a single command.
 

@@ -41,21 +41,25 @@ public final class SiteConfirmation {
   }
 
   /**
-   * Confirms the sites that have no standby once {@code placed} is taken over. The operator has
-   * attested that the only other site with nodes is stopped, so nothing else can be running them.
+   * Confirms what a move or takeover to {@code placed} attests, before its commit. The site's new
+   * epoch begins while the host's processes run. If a takeover leaves no standby, the only other
+   * site with nodes is stopped, so nothing else can be running the host's other sites either.
    *
-   * @param hostNodes the reachable nodes of the site that takes it over
+   * @param hostNodes the reachable nodes of the site that is to host it
    */
-  public static CompletableFuture<List<List<String>>> confirmSitesForTakeover(
+  public static CompletableFuture<List<List<String>>> confirmArrival(
       AdminClient admin, ClusterMap map, SiteMap placed, List<NodeInfo> hostNodes) {
     ClusterMap placedMap = map.withSite(placed);
+    boolean coversHost =
+        placed.epoch().findInitialLoss() != null
+            && StandbyLayout.findStandbySite(placedMap, placed).isEmpty();
     return AdminClient.runForEach(
-        StandbyLayout.findStandbySite(placedMap, placed).isPresent()
-            ? List.<SiteMap>of()
-            : map.getSites().stream()
-                .filter(site ->
-                    getSite(placedMap, site.name()).getHostName().equals(placed.getHostName()))
-                .toList(),
+        map.getSites().stream()
+            .filter(site ->
+                site.getHostName().equals(placed.getHostName())
+                    ? coversHost
+                    : site.name().equals(placed.name()) && placed.isHosted())
+            .toList(),
         site -> sendConfirmation(admin, hostNodes, site, false));
   }
 

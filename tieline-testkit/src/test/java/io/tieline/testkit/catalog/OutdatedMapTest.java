@@ -85,6 +85,22 @@ final class OutdatedMapTest {
     waitUntilHostIsReady();
   }
 
+  @Test
+  void aSiteMovesToAHostOfWhichHalfTheNodesHaveNeverAnswered() {
+    GridFixture large = new GridFixture(1, 2, 6, 60).initialize();
+    List<SimulatedNode> nodes = large.cluster.listNodes(host);
+    for (SimulatedNode node : nodes.subList(3, 6)) {
+      large.cluster.waitForResult(large.createEditor().drainNode(node.getName()));
+    }
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.subList(0, 3).forEach(SimulatedNode::start);
+    large.world.runFor(5 * SECOND);
+
+    large.cluster.waitForResult(new SiteMove(large.admin, large.getMap(), guest, host).moveSite());
+
+    assertThat(nodes.getFirst().getNode().getDirectory().listConfirmationWaits()).isEmpty();
+  }
+
   private void moveGuestTo(String destination) {
     cluster.waitForResult(
         new SiteMove(

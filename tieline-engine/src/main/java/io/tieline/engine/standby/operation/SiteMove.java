@@ -1,6 +1,7 @@
 package io.tieline.engine.standby.operation;
 
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
+import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -106,6 +107,9 @@ public final class SiteMove {
     checkDestination();
     CompletableFuture<?> result =
         notifyStandby()
+            .thenCompose(ignored ->
+                SiteConfirmation.confirmArrival(
+                    admin, map, placeSite(getSite(), seeder.createSeedId()), usableNodes))
             .thenCompose(ignored ->
                 prepareStandbys(survey).thenCombine(buildTables(), (prepared, built) -> true));
     for (int count = 0; count < WARM_UP_TRIAL_COUNT; count++) {

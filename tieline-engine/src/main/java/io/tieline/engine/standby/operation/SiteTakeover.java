@@ -187,7 +187,7 @@ public final class SiteTakeover {
             site.name(), site.getHostName(), loss.startUnixMs(), List.of(), survey.map(), true),
         site,
         () ->
-            SiteConfirmation.confirmSitesForTakeover(
+            SiteConfirmation.confirmArrival(
                     admin, survey.map(), site, survey.listReachableNodes(site.getHostName()))
                 .thenApply(ignored -> true));
   }
@@ -352,7 +352,7 @@ public final class SiteTakeover {
         new Result(site.name(), host.name(), completeUnixMs, unreachableSites, map, false),
         placed,
         () ->
-            SiteConfirmation.confirmSitesForTakeover(
+            SiteConfirmation.confirmArrival(
                     admin, map, placed, survey.listReachableNodes(host.name()))
                 .thenCompose(ignored -> seeder.stageSeeds(placed, copy, false, source)));
   }
