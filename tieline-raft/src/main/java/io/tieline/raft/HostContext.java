@@ -35,6 +35,9 @@ final class HostContext {
   EpochPolicy epochPolicy = EpochPolicy.NONE;
   IntFunction<List<String>> replicaAssignment = _ -> List.of();
 
+  /** See {@link Replica#isReclaimingLog}. */
+  boolean reclaimingLog;
+
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
   private final SequencedSet<RaftGroup> backloggedGroups = new LinkedHashSet<>();

@@ -560,6 +560,11 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public boolean isReclaimingLog() {
+    return context.reclaimingLog;
+  }
+
+  @Override
   public long getPendingBytes() {
     return applier.getPendingBytes();
   }

@@ -104,6 +104,12 @@ public interface Replica {
   boolean hasBacklog();
 
   /**
+   * Returns whether this node's disk is low on space, and snapshots that free log are in progress.
+   * It ends without further proposals, so the proposer can refuse its input meanwhile.
+   */
+  boolean isReclaimingLog();
+
+  /**
    * Returns when this leader sent the latest round that a majority confirmed, once all that was
    * committed by then is applied; or {@link #NO_TIME}.
    */

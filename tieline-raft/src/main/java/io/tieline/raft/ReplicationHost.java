@@ -41,6 +41,9 @@ public final class ReplicationHost {
 
   private static final long MAINTENANCE_INTERVAL_NS = 200_000_000;
 
+  /** A snapshot that takes longer is on a stalled disk, which must not block other nodes' writes. */
+  private static final long RECLAIM_TIMEOUT_NS = 10_000_000_000L;
+
   private final HostContext context;
   private final StateMachineFactory factory;
   private final Timer tickTimer;
@@ -52,6 +55,7 @@ public final class ReplicationHost {
   /** Ordered by id, and replaced on each change so that callbacks may create groups. */
   private List<RaftGroup> groups = List.of();
 
+  private long snapshotStartNs;
   private long nextMaintenanceNs;
 
   /** {@code resolver} gives the endpoint of a node name, or null while it is unknown. */
@@ -372,13 +376,23 @@ public final class ReplicationHost {
         removeGroup(group, group.getMetadata());
       }
     }
-    if (groups.stream().noneMatch(group -> group.snapshots.isSaving())) {
+    if (!isSavingSnapshot()) {
+      snapshotStartNs = context.loop.getNowNs();
       groups.stream()
           .map(group -> group.snapshots)
           .filter(SnapshotManager::needsSnapshot)
           .max(Comparator.comparingLong(SnapshotManager::getBytesSinceSnapshot))
           .ifPresent(SnapshotManager::saveSnapshot);
     }
+    context.reclaimingLog =
+        context.store.isLowOnSpace()
+            && context.store.exceedsSizeLimit()
+            && isSavingSnapshot()
+            && context.loop.getNowNs() - snapshotStartNs < RECLAIM_TIMEOUT_NS;
+  }
+
+  private boolean isSavingSnapshot() {
+    return groups.stream().anyMatch(group -> group.snapshots.isSaving());
   }
 
   private final class Dispatcher implements PeerChannel.Listener {

@@ -174,7 +174,8 @@ public final class HistoryService {
                     .writeList(
                         List.of(Segment.Kind.values()),
                         (output, kind) ->
-                            output.writeSignedVarLong(quotas.getReplicaQuota().getCutoffMs(kind))));
+                            output.writeSignedVarLong(quotas.getReplicaQuota().getCutoffMs(kind)))
+.writeBoolean(history.isReplicaReclaimingLog()));
           }
         });
   }

@@ -107,6 +107,16 @@ public final class PartitionHistory {
     return service.lookupQueue.isBusy() || getState().getUnsealedBytes() >= BUSY_UNSEALED_BYTES;
   }
 
+  /** Returns whether this node or another voter must free log before it gets more readings. */
+  public boolean isVoterReclaimingLog() {
+    return replica.isReclaimingLog()
+        || (leadership != null && leadership.reports().checkReclaimingVoters());
+  }
+
+  boolean isReplicaReclaimingLog() {
+    return replica.isReclaimingLog();
+  }
+
   /**
    * Reads up to {@code limit} readings of a series that were saved from {@code fromMs} to {@code
    * toMs}, both included. {@code cursor} is empty for the first page. {@code callback} runs later.

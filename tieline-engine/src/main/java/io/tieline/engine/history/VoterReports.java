@@ -31,6 +31,8 @@ final class VoterReports {
   /** Unlike a report, an element outlasts a failed poll. */
   private final Set<String> copyingVoters = new HashSet<>();
 
+  private final Set<String> reclaimingVoters = new HashSet<>();
+
   private long nextPollNs;
 
   VoterReports(HistoryService service, Replica replica) {
@@ -46,6 +48,7 @@ final class VoterReports {
     nextPollNs = service.loop.getNowNs() + MIN_POLL_INTERVAL_NS;
     reports.keySet().retainAll(replica.getVoters());
     copyingVoters.retainAll(replica.getVoters());
+    reclaimingVoters.retainAll(replica.getVoters());
     for (String voter : replica.getVoters()) {
       if (polledVoters.add(voter)) {
         service.callNode(
@@ -62,6 +65,11 @@ final class VoterReports {
                           reply.readVarLong(),
                           reply.readList(WireReader::readSignedVarLong));
                   reports.put(voter, report);
+                  if (reply.readBoolean()) {
+                    reclaimingVoters.add(voter);
+                  } else {
+                    reclaimingVoters.remove(voter);
+                  }
                   if (report.missingBytes() > 0) {
                     copyingVoters.add(voter);
                   } else {
@@ -71,6 +79,7 @@ final class VoterReports {
                 failure -> {
                   polledVoters.remove(voter);
                   reports.remove(voter);
+                  reclaimingVoters.remove(voter);
                 }));
       }
     }
@@ -85,6 +94,18 @@ final class VoterReports {
         reports.get(member) instanceof Report report
             ? report.cutoffsMs().get(kind.ordinal())
             : SegmentQuota.NO_CUTOFF);
+  }
+
+  /**
+   * Returns whether a voter has reported {@link Replica#isReclaimingLog}. If so, the voters are asked
+   * again.
+   */
+  boolean checkReclaimingVoters() {
+    if (reclaimingVoters.isEmpty()) {
+      return false;
+    }
+    pollVoters();
+    return true;
   }
 
   boolean isCopyingSegments(String voter) {

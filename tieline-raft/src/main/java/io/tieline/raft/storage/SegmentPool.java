@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The segment files. One spare file is prepared in the background, by renaming a released segment
@@ -16,6 +17,9 @@ import java.util.TreeMap;
 final class SegmentPool {
   /** The limit on released segments is half of those in use, but at least this. */
   private static final int MIN_KEPT_COUNT = 8;
+
+  /** Room for the log that is written until the snapshots free some, or the owners refuse writes. */
+  private static final int RESERVED_SEGMENT_COUNT = 16;
 
   private static final int ZERO_CHUNK_BYTES = 256 << 10;
 
@@ -27,6 +31,11 @@ final class SegmentPool {
   private final ArrayDeque<Long> releasedSequences = new ArrayDeque<>();
   private long spareSequence;
   private boolean spareReady;
+
+  /** The disk's free space after the last job of this pool. */
+  private long freeBytes = Long.MAX_VALUE;
+
+  private long totalSnapshotBytes;
 
   SegmentPool(Disk disk) {
     this.disk = disk;
@@ -53,6 +62,19 @@ final class SegmentPool {
     return usedSegments.size();
   }
 
+  long getTotalSnapshotBytes() {
+    return totalSnapshotBytes;
+  }
+
+  void setTotalSnapshotBytes(long byteCount) {
+    totalSnapshotBytes = byteCount;
+  }
+
+  /** Returns whether the free space is below the reserve for the log and the next snapshots. */
+  boolean isLowOnSpace() {
+    return freeBytes < (long) RESERVED_SEGMENT_COUNT * disk.getSegmentBytes() + totalSnapshotBytes;
+  }
+
   boolean hasSpare() {
     return spareReady;
   }
@@ -70,8 +92,7 @@ final class SegmentPool {
     String name = SegmentFormat.getName(++spareSequence);
     Long recycledSequence = releasedSequences.poll();
     int segmentBytes = disk.getSegmentBytes();
-    disk.submit(
-        JobQueue.BACKGROUND,
+    submitJob(
         files -> {
           if (recycledSequence == null) {
             writeZeros(files, name, segmentBytes);
@@ -85,7 +106,7 @@ final class SegmentPool {
 
   /** Releases the segments before {@code endSequence} that are not in {@code liveSequences}. */
   void releaseSegments(long endSequence, Set<Long> liveSequences) {
-    int keptCount = Math.max(MIN_KEPT_COUNT, usedSegments.size() / 2);
+    int keptCount = isLowOnSpace() ? 0 : Math.max(MIN_KEPT_COUNT, usedSegments.size() / 2);
     for (long sequence : List.copyOf(usedSegments.headMap(endSequence).keySet())) {
       if (liveSequences.contains(sequence)) {
         continue;
@@ -102,8 +123,21 @@ final class SegmentPool {
   }
 
   private void deleteSegment(long sequence) {
+    submitJob(files -> files.deleteFile(SegmentFormat.getName(sequence)), () -> {});
+  }
+
+  private void submitJob(Consumer<FileOperations> job, Runnable callback) {
+    long[] measuredBytes = new long[1];
     disk.submit(
-        JobQueue.BACKGROUND, files -> files.deleteFile(SegmentFormat.getName(sequence)), () -> {});
+        JobQueue.BACKGROUND,
+        files -> {
+          job.accept(files);
+          measuredBytes[0] = files.getFreeBytes();
+        },
+        () -> {
+          freeBytes = measuredBytes[0];
+          callback.run();
+        });
   }
 
   private void writeZeros(FileOperations files, String name, int length) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteAheadLog implements LogStore {
   private static final int MIN_RETAINED_SEGMENT_COUNT = 8;
+  private static final int LOW_SPACE_RETAINED_SEGMENT_COUNT = 2;
 
   private final EventLoop loop;
   private final Disk disk;
@@ -32,7 +33,6 @@ public final class WriteAheadLog implements LogStore {
   private final DeposedHistories deposedHistories;
   private final Map<Integer, GroupIndex> groups = new Int2ObjectHashMap<>();
   private final WireWriter record = new WireWriter();
-  private long totalSnapshotBytes;
   private int unfinishedSnapshotCount;
 
   public WriteAheadLog(EventLoop loop, Disk disk) {
@@ -187,7 +187,7 @@ public final class WriteAheadLog implements LogStore {
   }
 
   /**
-   * The retained log is at least twice the size of the snapshots, which bounds their share of the
+   * Unless the disk is low on space, the retained log is at least twice the size of the snapshots, which bounds their share of the
    * writes. Only one snapshot is requested at a time, which bounds their memory.
    */
   @Override
@@ -204,8 +204,15 @@ public final class WriteAheadLog implements LogStore {
     return pool.getUsedCount() >= 2 * getRetainedSegmentCount();
   }
 
+  @Override
+  public boolean isLowOnSpace() {
+    return pool.isLowOnSpace();
+  }
+
   private long getRetainedSegmentCount() {
-    return Math.max(MIN_RETAINED_SEGMENT_COUNT, 2 * totalSnapshotBytes / disk.getSegmentBytes());
+    return pool.isLowOnSpace()
+        ? LOW_SPACE_RETAINED_SEGMENT_COUNT
+        : Math.max(MIN_RETAINED_SEGMENT_COUNT, 2 * pool.getTotalSnapshotBytes() / disk.getSegmentBytes());
   }
 
   @Override
@@ -238,7 +245,7 @@ public final class WriteAheadLog implements LogStore {
   }
 
   private void updateSnapshotBytes() {
-    totalSnapshotBytes = groups.values().stream().mapToLong(group -> group.snapshotBytes).sum();
+    pool.setTotalSnapshotBytes(groups.values().stream().mapToLong(group -> group.snapshotBytes).sum());
   }
 
   private void deleteObsoleteSnapshot(int groupId, GroupIndex group) {

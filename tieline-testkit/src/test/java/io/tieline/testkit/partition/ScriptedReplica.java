@@ -78,6 +78,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public boolean isReclaimingLog() {
+    return false;
+  }
+
+  @Override
   public boolean hasBacklog() {
     return getPendingBytes() >= ReplicationLimits.DEFAULT.backlogBytes();
   }
