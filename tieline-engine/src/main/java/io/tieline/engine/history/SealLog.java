@@ -21,8 +21,11 @@ final class SealLog {
 
   private static final int MAX_SEAL_COUNT = 512;
 
-  /** An arrival is dropped this many seals after the last step of its import. */
+  /** An arrival is kept for at least this many seals after the last step of its import. */
   private static final int ARRIVAL_SEAL_COUNT = 32;
+
+  /** This many of the newest arrivals are kept as long as their seals, for a standby's outage. */
+  private static final int RETAINED_ARRIVAL_COUNT = 1_024;
 
   /** Stands for the batch numbers that disk format 4 did not record. */
   static final long UNKNOWN_BATCH = 0;
@@ -57,10 +60,14 @@ final class SealLog {
     if (seals.size() > MAX_SEAL_COUNT) {
       seals.removeFirst();
     }
-    while (!arrivals.isEmpty()
-        && arrivals.firstEntry().getValue().sealNumber() < getNextNumber() - ARRIVAL_SEAL_COUNT) {
+    while (!arrivals.isEmpty() && isExpired(arrivals.firstEntry().getValue())) {
       minSealNumber = arrivals.pollFirstEntry().getValue().sealNumber();
     }
+  }
+
+  private boolean isExpired(Arrival arrival) {
+    int sealCount = arrivals.size() > RETAINED_ARRIVAL_COUNT ? ARRIVAL_SEAL_COUNT : MAX_SEAL_COUNT;
+    return arrival.sealNumber() < getNextNumber() - sealCount;
   }
 
   private long getNextNumber() {
@@ -100,6 +107,11 @@ final class SealLog {
       }
     }
     return seals.getFirst();
+  }
+
+  /** Returns whether a state with the readings up to {@code timeMs} may lack a dropped arrival. */
+  boolean hasDroppedArrivalAfter(long timeMs) {
+    return minSealNumber > 0 && findCoveringSeal(timeMs).minSavedMs() > timeMs;
   }
 
   /** Returns null if {@code seal} covers the arrival of {@code series} and its whole import. */

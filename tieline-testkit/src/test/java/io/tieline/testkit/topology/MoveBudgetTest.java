@@ -2,10 +2,12 @@ package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
@@ -150,6 +152,25 @@ final class MoveBudgetTest {
     assertThat(fixture.locateMeter("M0")).isNotEqualTo(originId);
     assertThat(logLines).filteredOn(line -> line.contains("its standby may lack")).hasSize(1);
     ledger.checkMeters(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aTakeoverAfterAMoveThatWarnedKeepsTheMovedReadings() {
+    corruptCopies(true);
+    sendBacklogs();
+    grid.limitImportSteps(0);
+    int originId = fixture.locateMeter("M0");
+    var _ = grid.startMove(grid.listMovingMeterIds(), 4);
+    fixture.runForSeconds(70);
+    assertThat(fixture.locateMeter("M0")).isNotEqualTo(originId);
+
+    cluster.listNodes("a").forEach(SimulatedNode::losePower);
+    corruptCopies(false);
+    fixture.runForSeconds(35);
+    fixture.takeOverSite("a");
+    grid.resumeImports();
+
+    KnownIssue.expectFailure("READING_NOT_STORED", () -> assertThatCode(() -> ledger.checkMeters(Long.MAX_VALUE)).doesNotThrowAnyException());
   }
 
   private CompletableFuture<?> startSplit() {
