@@ -79,7 +79,8 @@ final class StatusReporter {
                 new DeposedStatus(
                     history.id(), history.groupId(), history.unixMs(), history.reason()))
             .toList(),
-        directory.listConfirmationWaits());
+        directory.listConfirmationWaits(),
+        loop.getMaxHeapBytes());
   }
 
   String findReadinessProblem() {

@@ -231,6 +231,11 @@ public final class TopologyEditor {
   }
 
   private CompletableFuture<ChangeStatus> commitPlan(TopologyPlan plan, PartitionClient preparer) {
+    return PlanHeapCheck.checkPlan(probingAdmin, plan)
+        .thenCompose(ignored -> commitCheckedPlan(plan, preparer));
+  }
+
+  private CompletableFuture<ChangeStatus> commitCheckedPlan(TopologyPlan plan, PartitionClient preparer) {
     ChangeStatus change =
         new ChangeStatus(
             plan.version(),

@@ -32,7 +32,8 @@ public record NodeStatus(
     long busyNs,
     List<ReplicaStatus> replicas,
     List<DeposedStatus> deposedHistories,
-    List<ConfirmationWait> confirmationWaits) {
+    List<ConfirmationWait> confirmationWaits,
+    long maxHeapBytes) {
   public static NodeStatus read(WireReader input) {
     return new NodeStatus(
         MapCodec.readNode(input).withRack(input.readString()).withHost(input.readString()),
@@ -46,7 +47,8 @@ public record NodeStatus(
         input.readVarLong(),
         input.readList(ReplicaStatus::read),
         input.readList(DeposedStatus::read),
-        input.readList(ConfirmationWait::read));
+        input.readList(ConfirmationWait::read),
+        input.readVarLong());
   }
 
   public WireWriter write(WireWriter output) {
@@ -64,7 +66,8 @@ public record NodeStatus(
         .writeVarLong(busyNs)
         .writeList(replicas, (writer, replica) -> replica.write(writer))
         .writeList(deposedHistories, (writer, history) -> history.write(writer))
-        .writeList(confirmationWaits, (writer, wait) -> wait.write(writer));
+        .writeList(confirmationWaits, (writer, wait) -> wait.write(writer))
+        .writeVarLong(maxHeapBytes);
   }
 
   /** Returns whether the node is ready, or only waits for the confirmation of its site. */

@@ -2,6 +2,7 @@ package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.engine.partition.replica.PartitionState;
@@ -22,6 +23,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.runtime.wire.WireReader;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -185,6 +187,30 @@ final class BackupTest {
     ClusterMap map =
         restored.waitForResult(new ClusterRestorer(admin, backup, nodes).restoreCluster());
     assertThat(map.listSiteNames()).isEqualTo(GridDraft.SITES);
+  }
+
+  @Test
+  void nodesRestoreTheBackupOfNodesWithTheSameHeap() {
+    long heapBytes =
+        3L
+            * fixture.writeBackup(new HashMap<>()).copies().stream()
+                .flatMap(copy -> copy.checkpoints().stream())
+                .mapToInt(CheckpointInfo::length)
+                .max()
+                .orElseThrow();
+    fixture.world.setMaxHeapBytes(heapBytes);
+    Backup backup = fixture.writeBackup(new HashMap<>());
+    SimulatedCluster restored = createEmptyCluster();
+    restored.getWorld().setMaxHeapBytes(heapBytes);
+    ClusterRestorer restorer =
+        new ClusterRestorer(
+            restored.createAdminClient("a"),
+            backup,
+            restored.listNodes().stream().map(SimulatedNode::getInfo).toList());
+
+    KnownIssue.expectFailure(
+        "bytes of a checkpoint needs a heap",
+        () -> assertThatCode(() -> restored.waitForResult(restorer.restoreCluster())).doesNotThrowAnyException());
   }
 
   @Test

@@ -34,7 +34,7 @@ import java.util.zip.CRC32C;
  * Turns started nodes and a graph into a running cluster.
  *
  * <ol>
- *   <li>Every node must answer, as the node that the input describes.
+ *   <li>Every node must answer, as the node that the input describes, and pass {@link HeapCheck}.
  *   <li>If a node has a map, this run continues that cluster, and the input must be the same.
  *       Otherwise the cluster gets a random id. One node gets the map before the others, so that of
  *       two concurrent runs one is refused at once.
@@ -95,6 +95,7 @@ public final class ClusterInitializer {
     // A map from an interrupted run may still be in flight, and only a second round sees it.
     return AdminClient.runForEach(nodes, node -> checkNode(node, () -> {}))
         .thenCompose(ignored -> checkNodesTogether(MAX_CHECK_ROUND_COUNT))
+        .thenApply(this::checkHeaps)
         .thenCompose(statuses ->
             selectMap(statuses)
                 .thenCompose(map ->
@@ -143,6 +144,27 @@ public final class ClusterInitializer {
           status.checkIdentity(node, definition.settings().application());
           return status;
         });
+  }
+
+  /** Returns {@code statuses}. A loaded site may have changed since, and gets no sources. */
+  private List<NodeStatus> checkHeaps(List<NodeStatus> statuses) {
+    Map<String, Long> sourceCountsByNode = new HashMap<>();
+    for (SiteMap site : placement.sites()) {
+      for (PartitionInfo partition : site.partitions()) {
+        long sourceCount =
+            placement.viewsByPartition().getOrDefault(partition.id(), List.of()).stream()
+                .mapToLong(view -> view.sourceIds().size())
+                .sum();
+        partition.replicas().forEach(name -> sourceCountsByNode.merge(name, sourceCount, Long::sum));
+      }
+    }
+    for (NodeStatus status : statuses) {
+      if (!status.siteLoaded()) {
+        HeapCheck.checkSourceCount(
+            status, sourceCountsByNode.getOrDefault(status.node().name(), 0L), definition.settings());
+      }
+    }
+    return statuses;
   }
 
   /** Returns the first version of the map, with the id of the cluster that the nodes are in. */

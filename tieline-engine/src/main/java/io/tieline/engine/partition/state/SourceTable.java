@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.engine.history.KeyBounds;
 import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.identity.FormerEvents;
@@ -450,6 +451,18 @@ public final class SourceTable {
     snapshot.readClocks(input);
     ids.restoreSnapshot(input, formatVersion, ids);
     snapshot.readTracker(input, wallClockOffsetMs);
+  }
+
+  /** Returns a lower bound on each source's part of {@link #countMinHeapBytes}, without its id. */
+  public static long computeMinSourceBytes(List<ActorSchema> schemas) {
+    int fieldCount =
+        schemas.stream()
+            .filter(schema -> schema.events() != null)
+            .mapToInt(schema -> schema.fields().size())
+            .max()
+            .orElse(0);
+    return (long) Long.BYTES * (FIRST_FIELD + fieldCount + SourceIdentities.ROW_LENGTH)
+        + 3 * Integer.BYTES;
   }
 
   /** Returns the size of the largest arrays, which is a lower bound on this table's heap. */

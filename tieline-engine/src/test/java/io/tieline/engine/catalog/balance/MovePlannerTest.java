@@ -238,7 +238,8 @@ class MovePlannerTest {
               busyNs,
               replicas,
               List.of(),
-              List.of()));
+              List.of(),
+              1L << 30));
     }
     return statuses;
   }

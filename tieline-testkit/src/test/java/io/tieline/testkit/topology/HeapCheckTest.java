@@ -1,0 +1,94 @@
+package io.tieline.testkit.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.Graph;
+import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.planning.TopologyPlanner;
+import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
+import io.tieline.raft.ReplicationLimits;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class HeapCheckTest {
+  /** Fits 5,000 meters, and not 10,000. */
+  private static final long HEAP_BYTES = 2 << 20;
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
+
+  HeapCheckTest() {
+    world.setMaxHeapBytes(HEAP_BYTES);
+    cluster.addNodes("a", 1);
+  }
+
+  @Test
+  void initRefusesATopologyAboveTheHeapAndAcceptsItWithTheNamedHeap() {
+    assertThatThrownBy(() -> initializeCluster(10_000))
+        .hasMessageContaining("node a-1 would hold 10000 sources")
+        .hasMessageContaining("at least 3 MiB");
+    assertThat(cluster.getNode("a-1").getNode().getDirectory().getMap()).isNull();
+
+    world.setMaxHeapBytes(3 << 20);
+    initializeCluster(10_000);
+
+    PartitionHost host = cluster.getNode("a-1").getNode().getPartitionHost();
+    long tableBytes = host.listPartitionIds().stream().mapToLong(host::countTableBytes).sum();
+    assertThat(10_000 * SourceTable.computeMinSourceBytes(cluster.getNewestMap("a").getSettings().schemas()))
+        .isBetween(tableBytes * 3 / 4, tableBytes);
+  }
+
+  @Test
+  void applyRefusesOnlyAChangeThatGrowsANodeBeyondItsHeap() {
+    initializeCluster(2_000);
+    applyGraph(buildGraph(5_000, 0, 0));
+    long version = cluster.getNewestMap("a").sumTopologyVersions();
+
+    assertThatThrownBy(() -> applyGraph(buildGraph(10_000, 0, 0)))
+        .hasMessageContaining("node a-1 would hold 10000 sources");
+    assertThat(cluster.getNewestMap("a").sumTopologyVersions()).isEqualTo(version);
+
+    // Every meter changes its transformer, and then every meter is replaced.
+    applyGraph(buildGraph(5_000, 0, 1));
+    applyGraph(buildGraph(5_000, 5_000, 1));
+  }
+
+  private void initializeCluster(int meterCount) {
+    cluster.initialize(
+        buildGraph(meterCount, 0, 0), Map.of(), definition -> definition.withLimits(PlacementLimits.DEFAULT));
+  }
+
+  private void applyGraph(Graph graph) {
+    cluster.waitForResult(
+        new TopologyEditor(cluster.createAdminClient("a"), cluster.getNewestMap("a"), "a")
+            .applyChange(_ -> true, current -> TopologyPlanner.planChange(current, graph)));
+  }
+
+  private static Graph buildGraph(int meterCount, int firstMeter, int transformerOffset) {
+    int transformerCount = meterCount / 50;
+    List<Transformer> transformers =
+        IntStream.range(0, transformerCount)
+            .mapToObj(number ->
+                new Transformer(
+                    "T" + (number + transformerOffset) % transformerCount,
+                    "S0",
+                    "R0",
+                    "a",
+                    0,
+                    IntStream.range(0, 50).mapToObj(meter -> "M" + (firstMeter + 50 * number + meter)).toList()))
+            .toList();
+    return GridGraph.build(new Topology(transformers), List.of("a"), Map.of());
+  }
+}
