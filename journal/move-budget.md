@@ -29,6 +29,7 @@ which needs the end of the change. An unverified origin therefore never waits. A
 ## What remains
 
 A takeover can still lose moved readings, all within the interval that it prints, if the standby fails less than 30 s before a move that exceeds the budget, stays down for 60 s, and the origin's site is destroyed before the import ends.
+`MoveBudgetTest.aTakeoverAfterAMoveThatWarnedKeepsTheMovedReadings` shows it as an expected failure.
 
 ## Cost
 

@@ -41,7 +41,9 @@ public final class ReplicationHost {
 
   private static final long MAINTENANCE_INTERVAL_NS = 200_000_000;
 
-  /** A snapshot that takes longer is on a stalled disk, which must not block other nodes' writes. */
+  /**
+   * A snapshot that takes longer is on a stalled disk, which must not block other nodes' writes.
+   */
   private static final long RECLAIM_TIMEOUT_NS = 10_000_000_000L;
 
   private final HostContext context;

@@ -175,7 +175,7 @@ public final class HistoryService {
                         List.of(Segment.Kind.values()),
                         (output, kind) ->
                             output.writeSignedVarLong(quotas.getReplicaQuota().getCutoffMs(kind)))
-.writeBoolean(history.isReplicaReclaimingLog()));
+                    .writeBoolean(history.isReplicaReclaimingLog()));
           }
         });
   }

@@ -132,7 +132,8 @@ final class RecentReadingExport {
             .toArray();
     Selector preferred = new Selector(preferredAfterMs, readableAfterMs, unboundedSeries);
     Selector required = new Selector(requiredAfterMs, readableAfterMs, unboundedSeries);
-    // No selection can name the former partitions of a dropped arrival, so the standby must copy it.
+    // No selection can name the former partitions of a dropped arrival, so the standby must copy
+    // it.
     if (waitsForStandby && state.seals.hasDroppedArrivalAfter(required.afterMs)) {
       return CompletableFuture.failedFuture(
           new AdminException("the standby lacks readings that earlier moves have imported"));

@@ -97,8 +97,8 @@ final class VoterReports {
   }
 
   /**
-   * Returns whether a voter has reported {@link Replica#isReclaimingLog}. If so, the voters are asked
-   * again.
+   * Returns whether a voter has reported {@link Replica#isReclaimingLog}. If so, the voters are
+   * asked again.
    */
   boolean checkReclaimingVoters() {
     if (reclaimingVoters.isEmpty()) {

@@ -21,7 +21,9 @@ import java.util.stream.Stream;
 
 /** Applies {@link HeapCheck} to the nodes that gain sources in a topology change. */
 final class PlanHeapCheck {
-  /** A smaller gain is not checked, so that a routine change never waits for a node that is down. */
+  /**
+   * A smaller gain is not checked, so that a routine change never waits for a node that is down.
+   */
   private static final int MIN_GAINED_SOURCE_COUNT = 1_000;
 
   private PlanHeapCheck() {}
@@ -44,12 +46,16 @@ final class PlanHeapCheck {
   private static CompletableFuture<?> checkNodes(
       AdminClient admin, ClusterMap map, Map<String, Long> sourceCountsByNode) {
     List<NodeInfo> nodes =
-        map.listNodes().stream().filter(node -> sourceCountsByNode.containsKey(node.name())).toList();
+        map.listNodes().stream()
+            .filter(node -> sourceCountsByNode.containsKey(node.name()))
+            .toList();
     return AdminClient.collectResults(nodes, node -> admin.getStatus(node.endpoint()))
         .thenAccept(statuses -> {
           for (NodeStatus status : statuses) {
             HeapCheck.checkSourceCount(
-                status, sourceCountsByNode.getOrDefault(status.node().name(), 0L), map.getSettings());
+                status,
+                sourceCountsByNode.getOrDefault(status.node().name(), 0L),
+                map.getSettings());
           }
         });
   }
@@ -68,7 +74,9 @@ final class PlanHeapCheck {
             countsByNode.merge(name, part.topology().sourceCount() + gain, Long::sum);
           }
         });
-    countsByNode.keySet().removeIf(name -> gainsByNode.getOrDefault(name, 0L) < MIN_GAINED_SOURCE_COUNT);
+    countsByNode
+        .keySet()
+        .removeIf(name -> gainsByNode.getOrDefault(name, 0L) < MIN_GAINED_SOURCE_COUNT);
     return countsByNode;
   }
 
@@ -81,6 +89,7 @@ final class PlanHeapCheck {
 
   private static Stream<ActorAddress> streamSources(List<ViewEntry> views) {
     return views.stream()
-        .flatMap(view -> view.sourceIds().stream().map(id -> new ActorAddress(view.sourceType(), id)));
+        .flatMap(
+            view -> view.sourceIds().stream().map(id -> new ActorAddress(view.sourceType(), id)));
   }
 }

@@ -235,7 +235,8 @@ public final class TopologyEditor {
         .thenCompose(ignored -> commitCheckedPlan(plan, preparer));
   }
 
-  private CompletableFuture<ChangeStatus> commitCheckedPlan(TopologyPlan plan, PartitionClient preparer) {
+  private CompletableFuture<ChangeStatus> commitCheckedPlan(
+      TopologyPlan plan, PartitionClient preparer) {
     ChangeStatus change =
         new ChangeStatus(
             plan.version(),

@@ -64,7 +64,9 @@ public interface LogStore {
   /** Returns whether the log is so long that the snapshots that it needs must not be delayed. */
   boolean exceedsSizeLimit();
 
-  /** Returns whether the disk has so little free space that the log is kept as short as possible. */
+  /**
+   * Returns whether the disk has so little free space that the log is kept as short as possible.
+   */
   boolean isLowOnSpace();
 
   /** Returns whether the disk is so far behind that a follower must append nothing. */

@@ -18,7 +18,9 @@ final class SegmentPool {
   /** The limit on released segments is half of those in use, but at least this. */
   private static final int MIN_KEPT_COUNT = 8;
 
-  /** Room for the log that is written until the snapshots free some, or the owners refuse writes. */
+  /**
+   * Room for the log that is written until the snapshots free some, or the owners refuse writes.
+   */
   private static final int RESERVED_SEGMENT_COUNT = 16;
 
   private static final int ZERO_CHUNK_BYTES = 256 << 10;

@@ -187,8 +187,9 @@ public final class WriteAheadLog implements LogStore {
   }
 
   /**
-   * Unless the disk is low on space, the retained log is at least twice the size of the snapshots, which bounds their share of the
-   * writes. Only one snapshot is requested at a time, which bounds their memory.
+   * Unless the disk is low on space, the retained log is at least twice the size of the snapshots,
+   * which bounds their share of the writes. Only one snapshot is requested at a time, which bounds
+   * their memory.
    */
   @Override
   public boolean needsSnapshot(int groupId) {
@@ -212,7 +213,8 @@ public final class WriteAheadLog implements LogStore {
   private long getRetainedSegmentCount() {
     return pool.isLowOnSpace()
         ? LOW_SPACE_RETAINED_SEGMENT_COUNT
-        : Math.max(MIN_RETAINED_SEGMENT_COUNT, 2 * pool.getTotalSnapshotBytes() / disk.getSegmentBytes());
+        : Math.max(
+            MIN_RETAINED_SEGMENT_COUNT, 2 * pool.getTotalSnapshotBytes() / disk.getSegmentBytes());
   }
 
   @Override
@@ -245,7 +247,8 @@ public final class WriteAheadLog implements LogStore {
   }
 
   private void updateSnapshotBytes() {
-    pool.setTotalSnapshotBytes(groups.values().stream().mapToLong(group -> group.snapshotBytes).sum());
+    pool.setTotalSnapshotBytes(
+        groups.values().stream().mapToLong(group -> group.snapshotBytes).sum());
   }
 
   private void deleteObsoleteSnapshot(int groupId, GroupIndex group) {

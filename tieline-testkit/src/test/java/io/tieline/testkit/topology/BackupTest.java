@@ -210,7 +210,9 @@ final class BackupTest {
 
     KnownIssue.expectFailure(
         "bytes of a checkpoint needs a heap",
-        () -> assertThatCode(() -> restored.waitForResult(restorer.restoreCluster())).doesNotThrowAnyException());
+        () ->
+            assertThatCode(() -> restored.waitForResult(restorer.restoreCluster()))
+                .doesNotThrowAnyException());
   }
 
   @Test

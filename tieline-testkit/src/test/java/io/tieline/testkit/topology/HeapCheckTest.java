@@ -46,7 +46,10 @@ final class HeapCheckTest {
 
     PartitionHost host = cluster.getNode("a-1").getNode().getPartitionHost();
     long tableBytes = host.listPartitionIds().stream().mapToLong(host::countTableBytes).sum();
-    assertThat(10_000 * SourceTable.computeMinSourceBytes(cluster.getNewestMap("a").getSettings().schemas()))
+    assertThat(
+            10_000
+                * SourceTable.computeMinSourceBytes(
+                    cluster.getNewestMap("a").getSettings().schemas()))
         .isBetween(tableBytes * 3 / 4, tableBytes);
   }
 
@@ -67,7 +70,9 @@ final class HeapCheckTest {
 
   private void initializeCluster(int meterCount) {
     cluster.initialize(
-        buildGraph(meterCount, 0, 0), Map.of(), definition -> definition.withLimits(PlacementLimits.DEFAULT));
+        buildGraph(meterCount, 0, 0),
+        Map.of(),
+        definition -> definition.withLimits(PlacementLimits.DEFAULT));
   }
 
   private void applyGraph(Graph graph) {
@@ -87,7 +92,9 @@ final class HeapCheckTest {
                     "R0",
                     "a",
                     0,
-                    IntStream.range(0, 50).mapToObj(meter -> "M" + (firstMeter + 50 * number + meter)).toList()))
+                    IntStream.range(0, 50)
+                        .mapToObj(meter -> "M" + (firstMeter + 50 * number + meter))
+                        .toList()))
             .toList();
     return GridGraph.build(new Topology(transformers), List.of("a"), Map.of());
   }

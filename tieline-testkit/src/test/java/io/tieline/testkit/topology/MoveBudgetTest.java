@@ -170,7 +170,9 @@ final class MoveBudgetTest {
     fixture.takeOverSite("a");
     grid.resumeImports();
 
-    KnownIssue.expectFailure("READING_NOT_STORED", () -> assertThatCode(() -> ledger.checkMeters(Long.MAX_VALUE)).doesNotThrowAnyException());
+    KnownIssue.expectFailure(
+        "READING_NOT_STORED",
+        () -> assertThatCode(() -> ledger.checkMeters(Long.MAX_VALUE)).doesNotThrowAnyException());
   }
 
   private CompletableFuture<?> startSplit() {

@@ -155,13 +155,17 @@ public final class ClusterInitializer {
             placement.viewsByPartition().getOrDefault(partition.id(), List.of()).stream()
                 .mapToLong(view -> view.sourceIds().size())
                 .sum();
-        partition.replicas().forEach(name -> sourceCountsByNode.merge(name, sourceCount, Long::sum));
+        partition
+            .replicas()
+            .forEach(name -> sourceCountsByNode.merge(name, sourceCount, Long::sum));
       }
     }
     for (NodeStatus status : statuses) {
       if (!status.siteLoaded()) {
         HeapCheck.checkSourceCount(
-            status, sourceCountsByNode.getOrDefault(status.node().name(), 0L), definition.settings());
+            status,
+            sourceCountsByNode.getOrDefault(status.node().name(), 0L),
+            definition.settings());
       }
     }
     return statuses;

@@ -6,8 +6,8 @@ import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.runtime.HeapBudget;
 
 /**
- * Refuses more sources than a node's heap can hold. The estimate is a lower bound on the tables that
- * a restore measures against the same limit; see journal/bugs/topology-exhausts-heap.md.
+ * Refuses more sources than a node's heap can hold. The estimate is a lower bound on the tables
+ * that a restore measures against the same limit; see journal/bugs/topology-exhausts-heap.md.
  */
 public final class HeapCheck {
   /** Views, recent readings and checkpoints make a node with traffic need this multiple. */
@@ -18,7 +18,8 @@ public final class HeapCheck {
   private HeapCheck() {}
 
   /** Throws {@link IllegalArgumentException} if {@code sourceCount} sources do not fit the node. */
-  public static void checkSourceCount(NodeStatus status, long sourceCount, ClusterSettings settings) {
+  public static void checkSourceCount(
+      NodeStatus status, long sourceCount, ClusterSettings settings) {
     long requiredBytes =
         100
             * sourceCount
