@@ -7,6 +7,7 @@ import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.event.RecordedEvent;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -88,6 +89,23 @@ class MovedOutageTest {
 
     assertThat(fixture.grid.computeReport("").unknownSourceMs)
         .isCloseTo(fixture.grid.getNowMs() - lossMs, within(1_500L));
+  }
+
+  @Test
+  void theUnknownTimeOfAMovedMeterFollowsIt() {
+    OutageFixture fixture = createFixture(false);
+    fixture.otherGateway.paused = true;
+    fixture.grid.runForMs(5_000);
+    fixture.otherGateway.paused = false;
+    fixture.grid.runForMs(2_000);
+    fixture.grid.placeMeter("M10", "T3");
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(2_000);
+    long unknownMs = fixture.grid.computeReport("transformer/T3").unknownSourceMs;
+
+    KnownIssue.expectFailure(
+        "unknown time of T3",
+        () -> assertThat(unknownMs).as("unknown time of T3").isCloseTo(5_000L, within(1_000L)));
   }
 
   @Test
