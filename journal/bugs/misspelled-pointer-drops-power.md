@@ -11,3 +11,4 @@ A misspelled pointer of an optional field cannot be told from meters that lack i
 **Cost.** A complete file without a final line break needs one. A mixed topic needs `optional: true`.
 
 **Test.** `MappedValuesTest.rejectsRecordsWhileTheKeyOfARequiredFieldHasNeverOccurred`, `IngestFilesTest.withholdsALastValueThatMayBeTruncated`.
+The optional field is open: `IngestFilesTest.aMisspelledPointerOfAnOptionalFieldSavesNoReading` is an expected failure.

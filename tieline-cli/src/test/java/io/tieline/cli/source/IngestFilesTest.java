@@ -11,6 +11,7 @@ import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.testkit.issue.KnownIssue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -143,6 +144,17 @@ class IngestFilesTest {
   void namesAPointerThatMatchedNoKey() throws IOException {
     assertThat(ingestText(READING, "fields: {voltage_mv: {pointer: /volts}}").errors())
         .contains("no record has a key that the mapping gives for voltage_mv");
+  }
+
+  @Test
+  void aMisspelledPointerOfAnOptionalFieldSavesNoReading() throws IOException {
+    CommandResult result =
+        ingestText(
+            READING.replace("}", ",\"Volts\":230}"),
+            "fields: {voltage_mv: {pointer: /volts, unit: V}}");
+    int rejectedCount = result.parseLastLine().get("rejected_count").asInt();
+    KnownIssue.expectFailure(
+        "rejected readings", () -> assertThat(rejectedCount).as("rejected readings").isOne());
   }
 
   @ParameterizedTest
