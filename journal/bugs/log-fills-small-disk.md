@@ -16,4 +16,4 @@ lets one disk that other files have filled block its partitions for ever. Reclai
 
 **Limits.** A disk without room for the snapshots and a few segments still stops its node. An owner hears of another voter within about a second.
 
-**Test.** `SmallDiskTest`, whose case with three small disks fails without the fix.
+**Test.** `SmallDiskTest`, whose case with three small disks fails without the shorter log. Another fails without the refusal.
