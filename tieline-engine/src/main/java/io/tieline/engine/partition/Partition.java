@@ -488,9 +488,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
             new HistoryEntries(graph, target.getChange())
                 .applyForcedRecovery(index, discontinuity, 0);
             SourceEditor.holdSlowSources(graph, index, Long.MAX_VALUE);
-            target
-                .getRules()
-                .forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
+            target.getRules().forgetActions(index, graph, discontinuity.wallClockMs());
             target.getChange().requestVerification(Verification.RESTORED);
           });
     }

@@ -1,6 +1,7 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.Decision;
 import io.tieline.engine.rule.book.Delivery;
 import io.tieline.engine.rule.book.Rule;
@@ -318,6 +319,14 @@ final class CommandDispatcher {
                   loop.getNowNs() + RETRY_INTERVAL_NS,
                   attempts.lastStartNs + attempts.openCount * ANSWER_WAIT_NS);
           logFailure(command, attempts, failure);
+          if (delivery == Delivery.CONFIRMED
+              && command.action() == Action.RESTORE
+              && !attempts.resultProposed
+              && !closed) {
+            // It ends the earlier sheds even if a later one has superseded it.
+            attempts.resultProposed =
+                context.replica().propose(RuleEntries.encodeDelivery(command, delivery)) >= 0;
+          }
           enqueueReceiver(receiver);
           if (!closed) {
             // Under load, the timer would leave the connection idle for a turn of the loop.

@@ -3,6 +3,7 @@ package io.tieline.engine.rule;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.Decision;
 import io.tieline.engine.rule.book.Decision.Cause;
+import io.tieline.engine.rule.book.RestoreRequest;
 import io.tieline.engine.rule.book.RuleBook;
 import io.tieline.engine.rule.book.RuleState;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
@@ -23,6 +24,8 @@ record CommandGate(RuleContext context, RuleBook book) {
     TIMER,
     /** {@link RuleState#requestedRestore}. */
     STORED_REQUEST,
+    /** {@link RuleState#pendingRequest}. */
+    PENDING_REQUEST,
     /** An operator's present action on one view. */
     OPERATOR
   }
@@ -36,8 +39,10 @@ record CommandGate(RuleContext context, RuleBook book) {
 
   /** Returns whether a decided command may be sent now. */
   boolean permitsAttempt(RuleState state, Decision command) {
-    Origin origin =
-        command.justification().cause() == Cause.OPERATOR ? Origin.OPERATOR : Origin.RULE;
+    Origin origin = Origin.RULE;
+    if (command.justification().cause() == Cause.OPERATOR) {
+      origin = state.pendingRequest == null ? Origin.OPERATOR : Origin.PENDING_REQUEST;
+    }
     return findRefusal(state, Action.NONE, origin) == Reason.NONE;
   }
 
@@ -82,7 +87,11 @@ record CommandGate(RuleContext context, RuleBook book) {
     if (origin == Origin.OPERATOR) {
       return Reason.NONE;
     }
-    if (isAutomatic(origin) ? book.isInhibited(state) : state.isRequestBlocked(book.policy)) {
+    RestoreRequest request =
+        origin == Origin.PENDING_REQUEST ? state.pendingRequest : state.requestedRestore;
+    if (isAutomatic(origin)
+        ? book.isInhibited(state)
+        : state.isRequestBlocked(request, book.policy)) {
       return Reason.INHIBITED;
     }
     if (isAutomatic(origin)

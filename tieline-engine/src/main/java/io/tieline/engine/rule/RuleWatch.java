@@ -206,34 +206,6 @@ final class RuleWatch {
         && scanReason != Reason.DEPENDS_ON_SHED;
   }
 
-  /** Returns the versions that would select the same action, and be blocked for the same reason. */
-  private ChangeFilter.@Nullable Range findUnchangedRange() {
-    if (view.withheld || RowLayout.hasMixedTopology(view.row) || !carriedFields.isEmpty()) {
-      return null;
-    }
-    long value = shedCondition.getValue(view.row);
-    long low = ActorSchema.NULL + 1;
-    long high = Long.MAX_VALUE;
-    long triggerMask = (1L << RowLayout.FIRST_FIELD) - 1;
-    for (int index = 0; index < 4; index++) {
-      Condition condition = index < 2 ? shedCondition : restoreCondition;
-      long limit =
-          condition.threshold() + (index % 2 == 0 ? 0 : value - condition.getLiveValue(view.row));
-      low = limit <= value ? Math.max(low, limit + 1) : low;
-      high = limit >= value ? Math.min(high, limit - 1) : high;
-      if (condition.kind() == Condition.Kind.HELD_SUMS) {
-        triggerMask |= 1L << RowLayout.FIRST_FIELD + condition.heldField();
-      }
-    }
-    if (value == ActorSchema.NULL || low > high || low > value || high < value) {
-      // A value that is null or at a limit may only stay as it is.
-      low = value;
-      high = value;
-    }
-    return new ChangeFilter.Range(
-        triggerMask, RowLayout.FIRST_FIELD + shedCondition.field(), low, high);
-  }
-
   void close() {
     closed = true;
     finished = true;
@@ -254,7 +226,9 @@ final class RuleWatch {
     boolean hadHold = tracker.hold != null;
     tracker.readView(shedCondition, restoreCondition, nowMs);
     reportWindow.recordStaleness(view.isStale(), nowMs, context.getSettings().silentAfterMs());
-    scheduler.filter.setRange(this, findUnchangedRange());
+    scheduler.filter.setRange(
+        this,
+        carriedFields.isEmpty() ? view.findUnchangedRange(shedCondition, restoreCondition) : null);
     selectAction();
     // A row of mixed topology may count a source twice or not at all, so it ends no hold.
     if (tracker.hold != null
@@ -369,9 +343,7 @@ final class RuleWatch {
     long nowMs = updateStatus();
 
     if (state.requestedRestore != null) {
-      timerSpread.advanceTime(gate.getEarliestRestoreMs(state, Origin.STORED_REQUEST), nowMs);
-      proposeCommand(
-          Action.RESTORE, state.requestedRestore.justification(), view.freshness.ageMs(), null);
+      advanceRequest(state.requestedRestore.justification(), inspects, nowMs);
     } else if (mayDecide()) {
       advanceRule(inspects, nowMs);
     } else if (refusal == Reason.DISARMED && inspects) {
@@ -379,6 +351,22 @@ final class RuleWatch {
       logAwaitingRestore(false, nowMs);
     }
     scheduler.onWatchEvaluated(this);
+  }
+
+  /** A view that waits for a requested restore may not be shed, so its overload still counts. */
+  private void advanceRequest(Justification justification, boolean inspects, long nowMs) {
+    timerSpread.advanceTime(gate.getEarliestRestoreMs(state, Origin.STORED_REQUEST), nowMs);
+    boolean maySendShed = action == Action.SHED && mayDecide();
+    // The restore would restart the hold.
+    if (!maySendShed
+        || !state.isRequestEndedByShed()
+        || tracker.hold == null
+        || tracker.hold.isPaused()) {
+      proposeCommand(Action.RESTORE, justification, view.freshness.ageMs(), null);
+    }
+    if (maySendShed && !finished) {
+      advanceRule(inspects, nowMs);
+    }
   }
 
   /** Returns the owner time. */
@@ -488,7 +476,7 @@ final class RuleWatch {
   }
 
   private ScanRequest createRequest(Scope scope, Action scannedAction) {
-    ShedBaseline baseline = scannedAction == Action.RESTORE ? state.baseline : null;
+    ShedBaseline baseline = scannedAction == Action.RESTORE ? state.getCompleteBaseline() : null;
     long nowMs = context.owner().getTimeMs();
     long effectAgeMs = nowMs - deliveryEndMs - rule.shedEffectMs();
     // Most sources have reported after one silence timeout, so one entry settles them all.
@@ -509,7 +497,9 @@ final class RuleWatch {
       scanReason = scan.findBlockReason(action != Action.NONE);
     }
     evaluateRule(false);
-    if (scan.request().action() == Action.RESTORE && mayDecide()) {
+    if (scan.request().action() == Action.RESTORE
+        && mayDecide()
+        && state.requestedRestore == null) {
       updateAwaitingRestore(scan);
       settleBaseline(scan);
     }

@@ -1,5 +1,6 @@
 package io.tieline.engine.rule;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.engine.rule.book.Condition;
 import io.tieline.engine.rule.book.Decision.Evidence;
 import io.tieline.engine.rule.book.Rule;
@@ -40,6 +41,35 @@ final class WatchedView {
       proof = predecessor.proof;
       System.arraycopy(predecessor.row, 0, row, 0, row.length);
     }
+  }
+
+  /** Returns the versions that would select the same action, and be blocked for the same reason. */
+  ChangeFilter.@Nullable Range findUnchangedRange(
+      Condition shedCondition, Condition restoreCondition) {
+    if (withheld || RowLayout.hasMixedTopology(row)) {
+      return null;
+    }
+    long value = shedCondition.getValue(row);
+    long low = ActorSchema.NULL + 1;
+    long high = Long.MAX_VALUE;
+    long triggerMask = (1L << RowLayout.FIRST_FIELD) - 1;
+    for (int index = 0; index < 4; index++) {
+      Condition condition = index < 2 ? shedCondition : restoreCondition;
+      long limit =
+          condition.threshold() + (index % 2 == 0 ? 0 : value - condition.getLiveValue(row));
+      low = limit <= value ? Math.max(low, limit + 1) : low;
+      high = limit >= value ? Math.min(high, limit - 1) : high;
+      if (condition.kind() == Condition.Kind.HELD_SUMS) {
+        triggerMask |= 1L << RowLayout.FIRST_FIELD + condition.heldField();
+      }
+    }
+    if (value == ActorSchema.NULL || low > high || low > value || high < value) {
+      // A value that is null or at a limit may only stay as it is.
+      low = value;
+      high = value;
+    }
+    return new ChangeFilter.Range(
+        triggerMask, RowLayout.FIRST_FIELD + shedCondition.field(), low, high);
   }
 
   void close() {

@@ -8,6 +8,8 @@ import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.Restoration;
 import io.tieline.engine.rule.book.Rule;
+import io.tieline.engine.timeline.TimelineService;
+import io.tieline.protocol.event.EventQuery;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
@@ -163,6 +165,78 @@ final class CommandGateTest {
     releaseRules(name, "");
     fixture.runFor(45_000);
     assertThat(fixture.commands).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "failover", "move"})
+  void aLaterInhibitStopsTheAttemptsOfARestoreOfAllViews(String fault) {
+    fixture.expiryMs = 30_000;
+    shedAllViews(new Restoration(500, 0, 0, true));
+    gateway.powerW = 90;
+    inhibitRules("", "");
+    fixture.webhookFailure = "status 503";
+    restoreAllViews();
+    waitForCommands(8);
+    inhibitRules("rule", "transformer/T0");
+    clearCommands();
+    if (fault.equals("failover")) {
+      fixture.findOwner("transformer/T0").kill();
+    } else if (fault.equals("move")) {
+      fixture.sites[0] = "b";
+      cluster.waitForResult(fixture.startTopologyChange());
+    }
+    fixture.runFor(5_000);
+    fixture.webhookFailure = "";
+    fixture.runFor(5_000);
+    assertThat(fixture.listCommands()).contains("RESTORE T1").doesNotContain("RESTORE T0");
+  }
+
+  @Test
+  void aRestoreOfAllViewsReplacesTheCommandsThatAnInhibitHasStopped() {
+    shedAllViews(new Restoration(500, 0, 0, true));
+    gateway.powerW = 90;
+    fixture.webhookFailure = "status 503";
+    restoreAllViews();
+    waitForCommands(8);
+    inhibitRules("", "");
+    fixture.webhookFailure = "";
+    clearCommands();
+    restoreAllViews();
+    fixture.runFor(2_000);
+    assertThat(fixture.listCommands())
+        .containsExactly("RESTORE T0", "RESTORE T1", "RESTORE T2", "RESTORE T3");
+  }
+
+  @Test
+  void aRestoreOfAllViewsDelaysNoShedAfterARestart() {
+    gateway.powerW = 10;
+    fixture.restoration = new Restoration(500, 0, 60_000, false);
+    fixture.applyPowerRule(ALL_VIEWS, 500);
+    cluster.listNodes().forEach(SimulatedNode::kill);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    fixture.runFor(10_000);
+    restoreAllViews();
+    gateway.powerW = 200;
+    fixture.runFor(2_000);
+    assertThat(fixture.listCommands()).contains("SHED T0", "SHED T1", "SHED T2", "SHED T3");
+    clearCommands();
+    fixture.runFor(65_000);
+    assertThat(fixture.commands).isEmpty();
+  }
+
+  @Test
+  void aRestartLogsEachRequestedRestoreThatItCancels() {
+    shedAllViews(new Restoration(500, 0, 3_600_000, true));
+    gateway.powerW = 90;
+    restoreAllViews();
+    cluster.listNodes().forEach(SimulatedNode::kill);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    fixture.runFor(10_000);
+    TimelineService timeline = fixture.findOwner("transformer/T0").getNode().getTimelineService();
+    assertThat(cluster.waitForResult(timeline.readEvents(EventQuery.ALL.withLimit(1_000))).events())
+        .filteredOn(event -> "cancel_restore".equals(event.value().get("action")))
+        .hasSize(4)
+        .allMatch(event -> "alice".equals(event.value().get("token")));
   }
 
   @Test

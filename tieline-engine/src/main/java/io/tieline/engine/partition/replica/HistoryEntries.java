@@ -81,7 +81,7 @@ public final class HistoryEntries {
 
   public void applyDiscontinuity(long index, Discontinuity discontinuity, RuleBook rules) {
     graph.startHistory(index, discontinuity.historyId(), createJump(discontinuity, 0, 0));
-    rules.losses.applyRestart(index);
+    rules.losses.applyRestart(index, graph);
   }
 
   /** {@code format2TopologyVersion} is 0 unless the entry is of disk format 2. */
@@ -109,7 +109,7 @@ public final class HistoryEntries {
     boolean revealsLoss = graph.getHistory().revealsLoss(held);
     if (revealsLoss) {
       graph.getHistory().recordLoss(held, discontinuity.wallClockMs());
-      rules.forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
+      rules.forgetActions(index, graph, discontinuity.wallClockMs());
     }
     if (needsJump(held)) {
       graph.startHistory(

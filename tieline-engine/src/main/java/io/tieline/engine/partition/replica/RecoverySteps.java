@@ -65,7 +65,7 @@ final class RecoverySteps {
     EditRecovery recovery = edit.recovery();
     rules.completeMoves(index, graph, recovery == null ? edit.listDeletedActors() : Set.of());
     if (recovery != null && !recovery.rules().isEmpty()) {
-      rules.forgetActions(index, graph.getHistory().getId(), graph.getWallClockMs());
+      rules.forgetActions(index, graph, graph.getWallClockMs());
     }
   }
 }

@@ -128,6 +128,29 @@ public final class AuditLog {
       putDecision(command.withOutcome(outcome, delivery));
     }
     state.pendingSequence = 0;
+    state.pendingRequest = null;
+  }
+
+  /**
+   * Records that the receiver has confirmed the superseded restore with {@code sequence}. Returns
+   * whether the rule's own shed is the only command since.
+   */
+  boolean confirmSupersededRestore(RuleKey rule, long sequence) {
+    Decision restore = decisions.get(new Key(sequence, rule));
+    if (restore == null
+        || restore.action() != Action.RESTORE
+        || restore.outcome() != Outcome.SUPERSEDED) {
+      return false;
+    }
+    putDecision(restore.withOutcome(Outcome.SUPERSEDED, Delivery.CONFIRMED));
+    List<Decision> laterCommands =
+        Objects.requireNonNull(sequences.get(rule)).tailSet(sequence, false).stream()
+            .map(later -> Objects.requireNonNull(decisions.get(new Key(later, rule))))
+            .filter(decision -> decision.outcome() != Outcome.BLOCKED)
+            .toList();
+    return laterCommands.size() == 1
+        && laterCommands.getFirst().action() == Action.SHED
+        && laterCommands.getFirst().justification().cause() != Cause.OPERATOR;
   }
 
   boolean hasDecision(DecisionProposal proposal) {

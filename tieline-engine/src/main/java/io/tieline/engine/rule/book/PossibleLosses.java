@@ -51,16 +51,31 @@ public final class PossibleLosses {
    * Call this when a majority of the voters has restarted. Their disks may be old copies, which
    * lack the last commands, and nothing shows whether they are.
    */
-  public void applyRestart(long index) {
+  public void applyRestart(long index, ActorGraph graph) {
     book.markAllChanged();
     for (RuleState state : book.format5 ? book.getRules() : List.<RuleState>of()) {
       if (state.getCommandRule().armed()) {
         state.mayLackCommands = true;
-        if (state.requestedRestore != null) {
-          // It may have been sent, or cancelled by an inhibit.
-          state.cancelRequest(index);
-        }
+        cancelRequest(index, state, graph, "a restart");
       }
+    }
+  }
+
+  /**
+   * Cancels a requested restore, because lost entries may have had an inhibit, or that restore and
+   * a later shed. Its operator was told that it would be sent, so the event log gets {@code cause}.
+   */
+  void cancelRequest(long index, RuleState state, ActorGraph graph, String cause) {
+    RestoreRequest request = state.requestedRestore;
+    if (book.format5 && request != null) {
+      state.cancelRequest(index);
+      RuleEvents.logAction(
+          graph,
+          "cancel_restore",
+          state.rule.name(),
+          state.rule.view(),
+          request.justification().operator(),
+          cause + " has cancelled the restore of all views; check the view and repeat the request");
     }
   }
 

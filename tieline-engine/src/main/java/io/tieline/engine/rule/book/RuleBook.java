@@ -159,8 +159,10 @@ public final class RuleBook {
     markAllChanged();
     boolean moving = false;
     for (RuleState state : getRules()) {
+      // An inhibit may have stopped the attempts of a pending restore.
+      boolean mayBeStopped = format5 && state.pendingSequence != 0 && isInhibited(state);
       if (state.rule.name().equals(name)
-          && (state.lastAction != Action.RESTORE || state.mayLackCommands)
+          && (state.lastAction != Action.RESTORE || state.mayLackCommands || mayBeStopped)
           && state.requestedRestore == null
           && isPermitted.test(state)) {
         moving |= state.moving;
@@ -208,15 +210,13 @@ public final class RuleBook {
   private void applyCurrentEvent(long index, WireReader input, ActorGraph graph) {
     switch (input.readEnum(RuleEntries.Event.values())) {
       case DECISION ->
-          applyDecision(
+          applyOwnerDecision(
               index, DecisionProposal.read(input), ShedBaseline.readOptional(input), graph);
       case DELIVERY -> {
         RuleState state = rules.get(RuleKey.read(input));
-        if (state != null
-            && endDelivery(index, state, input.readVarLong(), input.readEnum(Delivery.values()))
-            && state.lastAction != Action.RESTORE
-            && state.unconfirmedAction != Action.RESTORE) {
-          state.shedTimeMs = graph.getTimeMs();
+        if (state != null) {
+          applyDelivery(
+              index, state, input.readVarLong(), input.readEnum(Delivery.values()), graph);
         }
       }
       case UPGRADE -> losses.startFormat5(graph, false);
@@ -238,6 +238,37 @@ public final class RuleBook {
           state.baseline = state.baseline.withSettlements(ShedBaseline.read(input));
         }
       }
+    }
+  }
+
+  /** An owner decides with the cause {@link Cause#OPERATOR} only for a stored request. */
+  private void applyOwnerDecision(
+      long index, DecisionProposal proposal, @Nullable ShedBaseline baseline, ActorGraph graph) {
+    RuleState state = rules.get(proposal.getKey());
+    RestoreRequest request = state == null ? null : state.requestedRestore;
+    if (applyDecision(index, proposal, baseline, graph)
+        && format5
+        && state != null
+        && state.pendingSequence != 0
+        && proposal.justification().cause() == Cause.OPERATOR) {
+      state.pendingRequest = request;
+    }
+  }
+
+  private void applyDelivery(
+      long index, RuleState state, long sequence, Delivery delivery, ActorGraph graph) {
+    if (endDelivery(index, state, sequence, delivery)) {
+      if (state.lastAction != Action.RESTORE && state.unconfirmedAction != Action.RESTORE) {
+        state.shedTimeMs = graph.getTimeMs();
+      }
+    } else if (format5
+        && delivery == Delivery.CONFIRMED
+        && !state.moving
+        && audit.confirmSupersededRestore(state.getKey(), sequence)) {
+      // The restore has ended all earlier sheds, so only the rule's own one stands.
+      markChanged(state);
+      state.shedByOperator = false;
+      state.baselineLost &= state.baseline == null;
     }
   }
 
@@ -311,17 +342,26 @@ public final class RuleBook {
     }
     if (proposal.outcome() != Outcome.BLOCKED && proposal.action() == Action.SHED) {
       state.shedTimeMs = graph.getTimeMs();
-      state.baselineLost |= byOperator;
+      // A shed of formats 1 to 3 has no baseline.
+      state.baselineLost |=
+          byOperator || (format5 && state.lastAction == Action.SHED && state.baseline == null);
+      if (format5 && state.isRequestEndedByShed()) {
+        state.requestedRestore = null;
+      }
     }
     if (byOperator) {
-      // The receiver may yet reject a restore, so only completeRestore ends a manual shed.
+      // The receiver may yet reject a restore, so only its confirmation ends a manual shed.
       state.shedByOperator = proposal.action() == Action.SHED || (format5 && state.shedByOperator);
       state.requestedRestore = null;
     } else {
       audit.removeRepetition(proposal);
     }
     if (baseline != null) {
-      state.baseline = state.baseline == null ? baseline : state.baseline.mergeWith(baseline);
+      ShedBaseline former = state.baseline;
+      state.baseline =
+          former == null
+              ? baseline
+              : (format5 ? former : former.withoutSettlements()).mergeWith(baseline);
       state.awaitingSinceMs = RuleState.NOT_AWAITING;
     }
     recordDecision(
@@ -423,12 +463,13 @@ public final class RuleBook {
 
   /**
    * Lets either action follow after committed entries were lost, since they may have had commands.
-   * A rule that has decided in the current history, {@code historyId}, keeps its state.
+   * A rule that has decided in the current history keeps its state.
    */
-  public void forgetActions(long index, long historyId, long wallClockMs) {
+  public void forgetActions(long index, ActorGraph graph, long wallClockMs) {
     markAllChanged();
     for (RuleState state : getRules()) {
-      if (state.historyId != historyId) {
+      if (state.historyId != graph.getHistory().getId()) {
+        losses.cancelRequest(index, state, graph, "a loss of history");
         state.forgetHistory(index, wallClockMs, format5);
       }
     }

@@ -194,7 +194,9 @@ public final class RuleEditor {
         continue;
       }
       // An inhibit that arrived while the state was moving is in the former policy.
-      if (book.format5 && (state.isRequestBlocked(former) || state.isRequestBlocked(book.policy))) {
+      if (book.format5
+          && (state.isRequestBlocked(state.requestedRestore, former)
+              || state.isRequestBlocked(state.requestedRestore, book.policy))) {
         state.cancelRequest(index);
       }
       if (unchangedStates.contains(state)) {

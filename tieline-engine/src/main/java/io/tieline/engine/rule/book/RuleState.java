@@ -99,7 +99,7 @@ public final class RuleState {
   /** That of the sheds since the last restore; null if there is none, or if it is unknown. */
   public @Nullable ShedBaseline baseline;
 
-  /** Whether an edit or a lost history has discarded the {@link #baseline} of a standing shed. */
+  /** Whether a shed may stand that {@link #baseline} lacks. A later shed does not change that. */
   boolean baselineLost;
 
   /** The owner time of the last shed, or of the end of its delivery; 0 if it is unknown. */
@@ -110,6 +110,9 @@ public final class RuleState {
 
   /** An operator's restore of all views of the rule, which this view has yet to send. */
   public @Nullable RestoreRequest requestedRestore;
+
+  /** The request for which the pending command was decided; null for any other command. */
+  public @Nullable RestoreRequest pendingRequest;
 
   /** The rules that this state continues on its view, oldest first. Their inhibits apply to it. */
   List<String> formerNames = List.of();
@@ -172,13 +175,10 @@ public final class RuleState {
     return policy.isInhibited(rule.name(), rule.view());
   }
 
-  /** Returns whether an inhibit applies that {@link #requestedRestore} does not override. */
-  public boolean isRequestBlocked(RulePolicy policy) {
-    return requestedRestore != null && isRequestBlocked(requestedRestore, policy);
-  }
-
-  boolean isRequestBlocked(RestoreRequest request, RulePolicy policy) {
-    return isInhibited(policy)
+  /** Returns whether an inhibit applies that {@code request} does not override. */
+  public boolean isRequestBlocked(@Nullable RestoreRequest request, RulePolicy policy) {
+    return request != null
+        && isInhibited(policy)
         && policy.listInhibits().stream()
             .anyMatch(inhibit ->
                 (inhibit.view() == null || inhibit.view().equals(rule.view()))
@@ -186,6 +186,19 @@ public final class RuleState {
                         || inhibit.rule().equals(rule.name())
                         || formerNames.contains(inhibit.rule()))
                     && request.isBlockedBy(inhibit));
+  }
+
+  /**
+   * Returns whether the rule's own shed ends {@link #requestedRestore}. It does unless the operator
+   * has asked to end a known shed.
+   */
+  public boolean isRequestEndedByShed() {
+    return lastAction != Action.SHED && !shedByOperator;
+  }
+
+  /** Returns null unless {@link #baseline} has every shed that may stand. */
+  public @Nullable ShedBaseline getCompleteBaseline() {
+    return baselineLost ? null : baseline;
   }
 
   /** Returns {@link #formerNames}, and then the present one. */
@@ -252,10 +265,6 @@ public final class RuleState {
     forgetShed();
     baselineLost = true;
     shedUnknown |= format5 && rule.armed() && !isUnrestored();
-    if (format5 && requestedRestore != null) {
-      // It may have been sent, or cancelled by an inhibit.
-      cancelRequest(index);
-    }
     if (lastAction != Action.NONE) {
       forgetAction(index, wallClockMs);
     }
@@ -299,7 +308,10 @@ public final class RuleState {
       hold.decodeHold().write(output, baseMs);
     }
     writeShed(output, baseMs);
-    output.writeList(formerNames, WireWriter::writeString);
+    output.writeList(formerNames, WireWriter::writeString).writeBoolean(pendingRequest != null);
+    if (pendingRequest != null) {
+      pendingRequest.write(output);
+    }
   }
 
   private void writeShed(WireWriter output, long baseMs) {
@@ -344,6 +356,7 @@ public final class RuleState {
       if ((flags & HAS_FORMER_NAMES) != 0) {
         state.requestedRestore = input.readBoolean() ? RestoreRequest.read(input) : null;
         state.formerNames = input.readList(WireReader::readString);
+        state.pendingRequest = input.readBoolean() ? RestoreRequest.read(input) : null;
       } else if ((flags & HAS_SHED) != 0 && input.readBoolean()) {
         state.requestedRestore = new RestoreRequest(Justification.read(input), List.of());
       }

@@ -271,7 +271,21 @@ public final class ShedBaseline {
     return index < 0 ? 0 : Math.max(0, weights[index]);
   }
 
-  /** Returns the baseline of this shed and the later {@code other}, without a restore between. */
+  /** Returns the reduction that the source at {@code index} has whatever its present weight. */
+  private long getMinReduction(int index) {
+    return isSettled(index) ? reductions[index] : UNSETTLED - reductions[index];
+  }
+
+  /** Returns this baseline as the entries of format 4 merge it. */
+  ShedBaseline withoutSettlements() {
+    return new ShedBaseline(hashes, weights, samplingWeight);
+  }
+
+  /**
+   * Returns the baseline of this shed and the later {@code other}, without a confirmed restore
+   * between. The later weights may lack this shed's reductions, so those are added to them, and
+   * stay as lower bounds.
+   */
   ShedBaseline mergeWith(ShedBaseline other) {
     Builder builder = new Builder();
     builder.samplingWeight = Math.max(samplingWeight, other.samplingWeight);
@@ -282,15 +296,27 @@ public final class ShedBaseline {
           int otherIndex = other.findIndex(hash);
           long weight = Math.max(findPositiveWeight(hash), other.findPositiveWeight(hash));
           if (index >= 0 && otherIndex >= 0) {
-            builder.addSource(hash, Math.max(weights[index], other.weights[otherIndex]));
+            long laterWeight =
+                Math.min(
+                    FrozenValues.MAX_WEIGHT, other.weights[otherIndex] + getMinReduction(index));
+            builder.addSource(hash, Math.max(weights[index], laterWeight));
           } else if (weight > 0) {
             builder.addSource(hash, weight);
           }
         });
     ShedBaseline merged = builder.build();
-    return other.isMeasured()
-        ? merged.withoutEffect()
-        : merged.withReductions(merged.reductions, other.stage);
+    long[] newReductions = new long[merged.hashes.length];
+    for (int position = 0; position < newReductions.length; position++) {
+      int index = findIndex(merged.hashes[position]);
+      long reduction = 0;
+      if (index >= 0) {
+        // A source that now stands for fewer others still carries their reductions.
+        double factor = Math.max(1, computeScale(index) / merged.computeScale(position));
+        reduction = FrozenValues.clampWeight((long) Math.ceil(getMinReduction(index) * factor));
+      }
+      newReductions[position] = other.isMeasured() ? reduction : UNSETTLED - reduction;
+    }
+    return merged.withReductions(newReductions, other.stage);
   }
 
   /**

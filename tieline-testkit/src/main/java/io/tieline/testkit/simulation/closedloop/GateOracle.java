@@ -95,13 +95,13 @@ final class GateOracle {
     long decidedNs = SimulatedWorld.convertToTrueTimeNs(command.decidedUnixMs());
     String reason = command.justification().reason();
     if (command.justification().cause() != Cause.OPERATOR) {
-      checkInhibits(command, world.getTimeNs(), -1);
+      checkInhibits(command, -1);
       if (command.action() == Action.RESTORE) {
         checkRestore(command, decidedNs);
       }
     } else if (reason.startsWith(REQUEST_PREFIX)) {
       int number = Integer.parseInt(reason.substring(REQUEST_PREFIX.length()));
-      checkInhibits(command, decidedNs, number);
+      checkInhibits(command, number);
       checkSpread(command, requestTimesNs.get(number), decidedNs, List.of());
     }
   }
@@ -120,14 +120,14 @@ final class GateOracle {
   }
 
   /** {@code requestNumber} is -1 for a rule's own command. */
-  private void checkInhibits(Decision command, long timeNs, int requestNumber) {
-    long toleranceNs = requestNumber < 0 ? 0 : TOLERANCE_NS;
+  private void checkInhibits(Decision command, int requestNumber) {
+    long timeNs = world.getTimeNs();
     for (Interruption interruption : interruptions) {
       OperatorRequest inhibit = interruption.inhibit;
       if (inhibit != null
           && interruption.coversCommand(command)
-          && timeNs >= interruption.startNs + toleranceNs
-          && timeNs < interruption.endNs - toleranceNs
+          && timeNs >= interruption.startNs
+          && timeNs < interruption.endNs
           && (requestNumber < interruption.requestCount || inhibit.view() != null)) {
         throw new Violation(
             "INHIBITED_COMMAND",
