@@ -17,6 +17,8 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dispatcher's actions on a wildcard rule that sheds above 1,000 W and restores below 800 W. */
 class DispatcherTest {
@@ -156,16 +158,21 @@ class DispatcherTest {
     assertThat(runAtPower(200)).isEmpty();
   }
 
-  @Test
-  void aRefusedApplyDoesNotRemoveLaterRulesWhenASiteReturns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRefusedApplyDoesNotRemoveLaterRulesWhenASiteReturns(boolean reachesStaging) {
     fixture.applyPowerRule("transformer/T0", 500);
     inhibitRules("a", "rule", "");
-    fixture.cluster.getNetwork().isolate("b");
+    if (reachesStaging) {
+      RuleFaults.isolateSiteAtFrame(fixture.cluster, "b", "renamed-rule");
+    } else {
+      fixture.cluster.getNetwork().isolate("b");
+    }
     AdminClient admin = fixture.cluster.createAdminClient("a");
     SimulatedLoop process = (SimulatedLoop) admin.getLoop();
     Rule renamed =
         new Rule(
-            "other",
+            "renamed-rule",
             ActorAddress.parse("transformer/T0"),
             "power_w",
             1_000,
@@ -178,7 +185,7 @@ class DispatcherTest {
         new RuleAdministration(admin, fixture.cluster.getNewestMap("a"))
             .replaceRules(List.of(renamed));
     assertThatThrownBy(() -> fixture.cluster.waitForResult(refusal))
-        .hasMessageContaining("no rule was changed");
+        .hasMessageContaining(reachesStaging ? "which is inhibited" : "no rule was changed");
     process.pause();
 
     fixture.cluster.getNetwork().heal();

@@ -33,6 +33,19 @@ final class RuleFaults {
                 .getBytes(StandardCharsets.ISO_8859_1));
   }
 
+  /** Isolates {@code site} when the first frame with {@code text} is sent. */
+  static void isolateSiteAtFrame(SimulatedCluster cluster, String site, String text) {
+    cluster
+        .getWorld()
+        .setFrameFilter((from, to, service, frame) -> {
+          if (new String(frame, StandardCharsets.ISO_8859_1).contains(text)) {
+            cluster.getWorld().setFrameFilter((_, _, _, later) -> later);
+            cluster.getNetwork().isolate(site);
+          }
+          return frame;
+        });
+  }
+
   /**
    * Restarts and isolates {@code site} once it has accepted the next rule file, and before it gets
    * the commit.

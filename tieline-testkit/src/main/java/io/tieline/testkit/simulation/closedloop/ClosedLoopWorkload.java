@@ -10,6 +10,7 @@ import io.tieline.engine.rule.book.CommandStatus;
 import io.tieline.engine.rule.book.Decision;
 import io.tieline.engine.rule.book.Delivery;
 import io.tieline.engine.rule.book.RuleStatus;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
@@ -66,7 +67,7 @@ public final class ClosedLoopWorkload {
   private long checkCount;
   private boolean settling;
 
-  /** Whether all disks were rolled back, so that only an operator can end a lost shed. */
+  /** Whether a rollback may have lost the standing shed, which only an operator then ends. */
   private boolean mayHaveUndetectedShed;
 
   /** {@code initializer} initializes {@code cluster} with a graph. */
@@ -244,10 +245,11 @@ public final class ClosedLoopWorkload {
     List<String> sites = cluster.listSites();
     faults.rollBackSite(sites.get(random.nextInt(sites.size())), durationNs, () -> {});
     // A lost shed may have been a manual one, so its restore is left to the dispatcher.
-    mayHaveUndetectedShed = sites.size() == 1 || losesShed;
+    mayHaveUndetectedShed = losesShed;
     grid.setHighDemand(losesShed);
     world.runFor(durationNs + silentAfterNs + MAX_DELAY_NS + random.nextLong(10_000) * NS_PER_MS);
     switchBreaker(false);
+    mayHaveUndetectedShed = false;
     switchBreaker(true);
     checkDeliveries();
   }
@@ -285,6 +287,10 @@ public final class ClosedLoopWorkload {
         .map(RuleStatus::command)
         .noneMatch(
             each -> each.state() == Action.NONE && each.unconfirmedAction() == Action.NONE)) {
+      return;
+    }
+    // All sites are reachable, so that wait must end without a confirmation.
+    if (list.rules().stream().anyMatch(status -> status.reason() == Reason.INHIBITS_UNCONFIRMED)) {
       return;
     }
     CompletableFuture<?> result = CompletableFuture.completedFuture(true);
