@@ -34,6 +34,11 @@ final class RebootTest {
     while (site.getCatalog().segments().size() < 26) {
       site.sendAndSeal(SECOND / 10);
     }
+    if (sequence > 1) {
+      // After the wrap, an earlier timestamp replaces no reading that is still live.
+      site.world.runFor(7 * SECOND);
+      assertThat(site.getCatalog().segments()).hasSizeGreaterThanOrEqualTo(26);
+    }
     long timestampMs = getWallClockMs() - 9 * DAY_MS;
 
     assertThat(sendReading(sequence, timestampMs, NULL, -8)).isEqualTo(EventResult.SAVED);
