@@ -29,11 +29,11 @@ class SimulationTest {
             });
     assertThat(failures).isEmpty();
     assertThat(summary.faultCount()).isGreaterThan(100);
-    // Two workloads check no reads, but rule states and commands, or the results of readings.
+    // These workloads check no reads, but commands, events, outages or the results of readings.
     assertThat(summary.checkedOperationCount())
         .isGreaterThan(
             switch (workload) {
-              case CLOSED_LOOP -> 4_000;
+              case CLOSED_LOOP, EVENTS -> 4_000;
               case RETENTION, OUTAGES -> 20_000;
               default -> 100_000;
             });

@@ -102,7 +102,7 @@ public final class SiteController {
     this.control = control;
     this.replication = replication;
     this.catalog = catalog;
-    collector = new StatusCollector(server, control, directory);
+    collector = new StatusCollector(loop, server, control, directory);
     successorAssigner = new SuccessorAssigner(directory, server, control, replication);
     server.register(RECONCILE_METHOD, Role.NODE, this::handleReconcile);
     timer = loop.createTimer(this::startRound);
@@ -127,6 +127,7 @@ public final class SiteController {
     collector.collectStatuses(
         site,
         map.getSettings().clusterId(),
+        termObserver::isDead,
         statuses -> {
           SiteMap current = catalog.findLeaderSite();
           if (current != null && observer == termObserver) {

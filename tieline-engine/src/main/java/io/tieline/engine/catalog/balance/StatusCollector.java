@@ -6,7 +6,9 @@ import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
@@ -19,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Gets the status of every node in this site. In a large site one node of each 16 collects for the
@@ -34,11 +38,18 @@ final class StatusCollector {
   private static final long STATUS_TIMEOUT_NS = 600_000_000;
   private static final long COLLECT_TIMEOUT_NS = 900_000_000;
 
+  /** How long a round waits for a dead node. A later answer counts in the next round. */
+  private static final long DEAD_NODE_WAIT_NS = 100_000_000;
+
+  private final EventLoop loop;
   private final ControlClient control;
   private final NodeDirectory directory;
   private final Map<Integer, String> collectorNames = new HashMap<>();
+  private final Map<String, NodeStatus> lateStatuses = new HashMap<>();
 
-  StatusCollector(ControlServer server, ControlClient control, NodeDirectory directory) {
+  StatusCollector(
+      EventLoop loop, ControlServer server, ControlClient control, NodeDirectory directory) {
+    this.loop = loop;
     this.control = control;
     this.directory = directory;
     server.register(
@@ -55,8 +66,13 @@ final class StatusCollector {
 
   /**
    * Calls back within a second with the statuses of the cluster's members that answered, by name.
+   * Waiting for a dead node would make the other statuses old, and so delay its replacement.
    */
-  void collectStatuses(SiteMap site, long clusterId, Consumer<Map<String, NodeStatus>> callback) {
+  void collectStatuses(
+      SiteMap site,
+      long clusterId,
+      Predicate<String> isDead,
+      Consumer<Map<String, NodeStatus>> callback) {
     int groupCount = Math.ceilDiv(site.nodes().size(), GROUP_SIZE);
     PartialResult result =
         new PartialResult(
@@ -75,11 +91,36 @@ final class StatusCollector {
           site.nodes()
               .subList(index * GROUP_SIZE, Math.min(site.nodes().size(), (index + 1) * GROUP_SIZE));
       if (groupCount == 1) {
-        askNodes(group.stream().map(NodeInfo::name).toList(), result::addPart);
+        List<String> names = group.stream().map(NodeInfo::name).toList();
+        List<String> deadNames = names.stream().filter(isDead).toList();
+        PartialResult parts = new PartialResult(1 + deadNames.size(), result::addPart);
+        askNodes(names.stream().filter(isDead.negate()).toList(), parts::addPart);
+        deadNames.forEach(name -> askDeadNode(name, parts));
       } else {
         askCollector(index, group, result);
       }
     }
+  }
+
+  private void askDeadNode(String nodeName, PartialResult result) {
+    List<NodeStatus> former = Stream.ofNullable(lateStatuses.remove(nodeName)).toList();
+    boolean[] waiting = {true};
+    Timer timer =
+        loop.createTimer(() -> {
+          waiting[0] = false;
+          result.addPart(former);
+        });
+    timer.scheduleBy(loop.getNowNs() + DEAD_NODE_WAIT_NS);
+    askNodes(
+        List.of(nodeName),
+        statuses -> {
+          if (waiting[0]) {
+            timer.cancel();
+            result.addPart(statuses);
+          } else {
+            statuses.forEach(status -> lateStatuses.put(nodeName, status));
+          }
+        });
   }
 
   private void askCollector(int groupIndex, List<NodeInfo> group, PartialResult result) {

@@ -4,7 +4,9 @@ import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.catalog.directory.ProofWaiter;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.identifier.ActorKey;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
@@ -143,10 +145,17 @@ final class ReplicaQueryServer {
     return site != null && directory.mayServe(site) && site.epoch().number() == replica.getEpoch();
   }
 
-  /** This node's map may not yet show a topology change that the partition's log does. */
+  /**
+   * This node's map may not yet show a topology change that the partition's log does. A partition
+   * that is not verified may have lost the arrival of the actor, whose former site denies it too.
+   */
   private boolean canConfirmAbsence(int partitionId) {
     ActorIndex index = partitions.findActorIndex(partitionId);
-    return index != null && !index.isChanging();
+    PartitionState state = partitions.findOwnedState(partitionId);
+    return index != null
+        && !index.isChanging()
+        && state != null
+        && state.getChange().getVerification() == Verification.VERIFIED;
   }
 
   private void sendReply(
