@@ -123,6 +123,15 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Scale runs](scale-runs.md) | 12, 120 and 1,000 machines, frame budgets, and the long run |
 | | [The cost of the fixes](correctness-cost.md) | Lag, memory, traffic and moves against a99bac65 |
 | | [Unconfirmed leads](open-leads.md) | What the testers suspect, and failures that nobody has traced |
+| Fixes after 0.3.0 | [Action deadlines](action-deadlines.md) | The deadline of a dispatcher's action |
+| | [Captured transitions](captured-transitions.md) | Capturing transitions, and following moved meters |
+| | [Command gate](command-gate.md) | One gate for commands |
+| | [Current readings never expire](current-readings-never-expire.md) | Deleted ranges and current readings |
+| | [Disk quotas](disk-quotas.md) | Quotas come from the catalogs, and no eviction deletes a last copy |
+| | [Move budget](move-budget.md) | A budget in bytes for the readings that move with states |
+| | [Sparse meters](sparse-meters.md) | Slow and energy-only meters, and order after a restart |
+| | [Storm time](storm-time.md) | Where the storm's time goes on 120 servers |
+| | [Undecidable commands](undecidable-commands.md) | Three limits of commands that no rule can decide |
 
 ## Bugs
 
@@ -391,3 +400,131 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [votes-4](bugs/votes-4-manifest-class-path.md): Libraries in a manifest's Class-Path were not archived (votes-4)
 - [lead](bugs/votes-lead-topology-after-rollback.md): After a rollback, `topology apply` ignored a refused setting's former value
 - [lead](bugs/waiting-readings-of-readded-meter.md): A re-added meter got the waiting readings of its former device
+- [abandoned-action-runs-later](bugs/abandoned-action-runs-later.md): An abandoned action ran when its node resumed
+- [action-reply-and-event](bugs/action-reply-and-event.md): The reply to an action did not state what was committed
+- [backlog-makes-slow-meters-dark](bugs/backlog-makes-slow-meters-dark.md): Slow meters whose readings came in a backlog were an outage
+- [backup-omits-lost-segments](bugs/backup-omits-lost-segments.md): A backup omitted corrupt segments, and claimed every event
+- [changes-file-drops-report-intervals](bugs/changes-file-drops-report-intervals.md): A file of changes deleted the report intervals of other transformers
+- [closed-loop-lists-with-initial-map](bugs/closed-loop-lists-with-initial-map.md): `closed-loop` listed the rules with the cluster's initial map
+- [compact-date-saved-as-unix-ms](bugs/compact-date-saved-as-unix-ms.md): Compact dates and Unix seconds were saved as times in the 1970s
+- [connection-dropped-at-bind](bugs/connection-dropped-at-bind.md): A connection that arrived as the HTTP port was bound was dropped
+- [console-hides-rejected-wildcard-command](bugs/console-hides-rejected-wildcard-command.md): The console showed a rejected command of a wildcard rule as a shed
+- [corrected-clock-stays-hidden](bugs/corrected-clock-stays-hidden.md): Correct readings stayed hidden behind a future timestamp
+- [crash-during-deferral](bugs/crash-during-deferral.md): A crash during a deferral can give a re-added meter a former reading (open)
+- [critical-on-one-row-refused](bugs/critical-on-one-row-refused.md): A transformer with one critical customer was refused
+- [current-readings-rejected-as-expired](bugs/current-readings-rejected-as-expired.md): A rebooted meter's current readings were rejected as `expired`
+- [cursor-passes-events-with-incomplete-scope](bugs/cursor-passes-events-with-incomplete-scope.md): A cursor with `view` passed events during a network partition
+- [damaged-manifest-hides-deposed-history](bugs/damaged-manifest-hides-deposed-history.md): A damaged manifest hid or deleted a deposed history
+- [drain-ends-during-paused-copy](bugs/drain-ends-during-paused-copy.md): A drain ended when the new voter paused during its copy
+- [emptied-recovery-without-loss-report](bugs/emptied-recovery-without-loss-report.md): Emptying a force-recovered node left no loss report
+- [empty-gzip-members-overflow-stack](bugs/empty-gzip-members-overflow-stack.md): Empty gzip members overflowed the stack
+- [energy-meter-joins-no-feed](bugs/energy-meter-joins-no-feed.md): A meter that sends only energy joined no feed
+- [energy-reading-ignores-measured-time](bugs/energy-reading-ignores-measured-time.md): `measured_ms` did not order energy-only readings
+- [envelope-lines-stop-at-error](bugs/envelope-lines-stop-at-error.md): One invalid line ended a file of envelopes
+- [equal-timestamps-drop-late-energy](bugs/equal-timestamps-drop-late-energy.md): Equal timestamps dropped a late energy value
+- [event-followers-stay-on-isolated-node](bugs/event-followers-stay-on-isolated-node.md): The event sink and the followers stayed on an isolated node
+- [expired-lost-segment-covers-the-present](bugs/expired-lost-segment-covers-the-present.md): An expired lost segment hid the later readings of other meters
+- [export-writes-formulas](bugs/export-writes-formulas.md): An export wrote ids as formulas
+- [false-duplicate-during-move](bugs/false-duplicate-during-move.md): A moving meter's reading was acknowledged as a duplicate, and never stored
+- [filtered-events-out-of-order](bugs/filtered-events-out-of-order.md): A filtered list had an end before its start
+- [first-event-page-hides-lost-segment](bugs/first-event-page-hides-lost-segment.md): The first page of events hid a lost segment
+- [full-stop-ends-overload](bugs/full-stop-ends-overload.md): A full stop logged the end of an overload that continued
+- [gateway-restart-ends-slow-outage](bugs/gateway-restart-ends-slow-outage.md): A gateway's restart ended the outage of slow meters
+- [grouped-outages-search-omits-transformer](bugs/grouped-outages-search-omits-transformer.md): A search of `grouped_outages` omitted dark transformers
+- [history-step-depends-on-range](bugs/history-step-depends-on-range.md): A history step was fresh although it was stale or unrecorded
+- [inhibit-misses-retries-of-restore-all](bugs/inhibit-misses-retries-of-restore-all.md): An inhibit did not stop the retries of a restore of all views
+- [interim-response-confirms-other-command](bugs/interim-response-confirms-other-command.md): A webhook's 102 let one command take another's 200
+- [iso-end-of-day-rejected](bugs/iso-end-of-day-rejected.md): Times with 24:00 or a decimal comma were rejected
+- [kafka-backlog-last-gasps](bugs/kafka-backlog-last-gasps.md): A restarted Kafka source mishandled the last gasps of its backlog
+- [kafka-corrupt-batch-skipped-for-good](bugs/kafka-corrupt-batch-skipped-for-good.md): The Kafka source skipped a corrupt batch for good
+- [kafka-leaderless-partition-blocks-start](bugs/kafka-leaderless-partition-blocks-start.md): One leaderless partition stopped a starting Kafka source
+- [kafka-oauthbearer-libraries](bugs/kafka-oauthbearer-libraries.md): SASL/OAUTHBEARER failed for lack of a library
+- [kafka-offsets-without-leader-epoch](bugs/kafka-offsets-without-leader-epoch.md): The Kafka source committed offsets without a leader epoch
+- [kafka-partition-sources-wait-for-unreachable-site](bugs/kafka-partition-sources-wait-for-unreachable-site.md): Kafka sources with new partitions waited for an unreachable site
+- [last-gasp-behind-lost-feed-is-not-logged](bugs/last-gasp-behind-lost-feed-is-not-logged.md): A last gasp behind a lagging or interrupted feed was not logged
+- [late-delivery-shortens-min-shed](bugs/late-delivery-shortens-min-shed.md): A late delivery shortened `min_shed_ms`
+- [late-last-gasp-lists-reporting-meter](bugs/late-last-gasp-lists-reporting-meter.md): A late last gasp listed a reporting meter as an outage
+- [late-reading-of-moved-meter-blocks-current-ones](bugs/late-reading-of-moved-meter-blocks-current-ones.md): One late reading of a moved meter was resent 100 times a second, and blocked its current ones
+- [log-fills-small-disk](bugs/log-fills-small-disk.md): The log filled a small disk
+- [lookups-of-unreachable-meters-block-writer](bugs/lookups-of-unreachable-meters-block-writer.md): Look-ups of unreachable meters blocked a starting source
+- [lost-change-reported-as-applied](bugs/lost-change-reported-as-applied.md): Commands exited with 0 without their effect
+- [low-count-after-backfill](bugs/low-count-after-backfill.md): Two leads on large backlogs
+- [mapping-saves-rounded-exponent](bugs/mapping-saves-rounded-exponent.md): A mapping saved times that a spreadsheet had rounded
+- [merged-rule-restores-inhibited-shed](bugs/merged-rule-restores-inhibited-shed.md): Merging rules restored an inhibited shed
+- [misspelled-pointer-drops-power](bugs/misspelled-pointer-drops-power.md): A misspelled pointer dropped power, and a truncated number was saved
+- [move-after-backlog-exhausts-heap](bugs/move-after-backlog-exhausts-heap.md): A move after a backlog exhausted the destination's heap
+- [move-back-drops-deleted-ranges](bugs/move-back-drops-deleted-ranges.md): A meter that returned to a partition lost its deleted ranges
+- [move-back-reported-as-loss](bugs/move-back-reported-as-loss.md): A move from a host was reported as a loss
+- [move-makes-lost-segment-permanent](bugs/move-makes-lost-segment-permanent.md): A move made the loss of a segment permanent
+- [moved-meter-counts-unknown-time-twice](bugs/moved-meter-counts-unknown-time-twice.md): A moved meter's unknown time counted twice
+- [moved-meter-fresh-behind-feed](bugs/moved-meter-fresh-behind-feed.md): A moved meter was fresh while its feed held its readings (open, not reproduced)
+- [no-data-code-causes-shed](bugs/no-data-code-causes-shed.md): A no-data code caused a shed
+- [no-data-code-never-matches](bugs/no-data-code-never-matches.md): A no-data code was accepted and never matched
+- [old-last-gasp-replaces-timely-reading](bugs/old-last-gasp-replaces-timely-reading.md): An old last gasp made a live meter fresh at 0 W
+- [one-fast-clock-expires-history](bugs/one-fast-clock-expires-history.md): One fast clock expired every stored reading of a three-node site
+- [opc-ua-start-during-outage](bugs/opc-ua-start-during-outage.md): An OPC UA sink that started during an outage reported views as removed
+- [other-feed-hides-outage](bugs/other-feed-hides-outage.md): Another meter's feed kept an outage out of the log
+- [outage-dated-by-arrival](bugs/outage-dated-by-arrival.md): A slow meter's outage of 10 minutes was logged as 3 s
+- [outage-lets-small-disks-expire-history](bugs/outage-lets-small-disks-expire-history.md): An outage let two small disks of five expire the history
+- [outage-start-precedes-previous-end](bugs/outage-start-precedes-previous-end.md): An outage started before the previous one had ended
+- [outages-lack-moved-dark-meters](bugs/outages-lack-moved-dark-meters.md): `outages` lacked dark meters after a move
+- [outdated-map-confirms-site](bugs/outdated-map-confirms-site.md): One outdated map confirmed a site that had been taken over
+- [output-errors-ignored](bugs/output-errors-ignored.md): Commands exited with 0 after a failed write
+- [oversized-tick-stops-nodes](bugs/oversized-tick-stops-nodes.md): Feed instances made a log entry that stopped every owner
+- [own-shed-counts-as-manual](bugs/own-shed-counts-as-manual.md): A rule's own shed counted as manual
+- [pauses-discard-whole-hold](bugs/pauses-discard-whole-hold.md): Pauses discarded a whole hold
+- [quoted-line-break-depends-on-column](bugs/quoted-line-break-depends-on-column.md): A quoted line break was rejected in some column orders
+- [reading-beside-missing-segment-not-applied](bugs/reading-beside-missing-segment-not-applied.md): A reading was acknowledged but not applied, although a backup had the missing segment
+- [refusals-name-another-cause](bugs/refusals-name-another-cause.md): Four refusals named another cause
+- [refused-rule-file-changes-rules](bugs/refused-rule-file-changes-rules.md): A refused rule file removed the rules of every site
+- [rejected-restore-ends-manual-shed](bugs/rejected-restore-ends-manual-shed.md): A rejected restore let the rule end a manual shed
+- [release-ends-other-inhibits](bugs/release-ends-other-inhibits.md): A release ended another dispatcher's inhibit
+- [removals-after-changes-on-both-sides](bugs/removals-after-changes-on-both-sides.md): A source saved no backlog after topology changes on both sides of a network partition
+- [remove-node-forgets-deposed-history](bugs/remove-node-forgets-deposed-history.md): `remove-node` forgot an unsalvaged history
+- [reordered-reading-counts-as-restart](bugs/reordered-reading-counts-as-restart.md): A reordered reading counted as a second restart
+- [replaced-transformer-erases-outages](bugs/replaced-transformer-erases-outages.md): Replacing a transformer erased its outages from the region's report
+- [replacement-waits-for-dead-node](bugs/replacement-waits-for-dead-node.md): The replacement of a dead node waited for that node
+- [resend-between-import-steps-counts-twice](bugs/resend-between-import-steps-counts-twice.md): A resend between two steps of an import was counted twice
+- [restart-cancels-restore-all-silently](bugs/restart-cancels-restore-all-silently.md): A restart silently cancelled a restore of all views
+- [restart-shortens-min-shed](bugs/restart-shortens-min-shed.md): A restart shortened `min_shed_ms`
+- [restarted-site-lacks-inhibit](bugs/restarted-site-lacks-inhibit.md): A rolled-back site shed despite an acknowledged inhibit
+- [restore-all-delays-shed](bugs/restore-all-delays-shed.md): After a restart, a restore of all views delayed sheds
+- [restore-timer-runs-while-disarmed](bugs/restore-timer-runs-while-disarmed.md): The restore timer ran while the rule was disarmed
+- [restores-at-once-after-release](bugs/restores-at-once-after-release.md): All views restored at once after an inhibit or a lost feed
+- [retired-feed-makes-slow-meters-dark](bugs/retired-feed-makes-slow-meters-dark.md): Retiring a feed made its slow meters dark
+- [returning-feed-restores-overloaded-view](bugs/returning-feed-restores-overloaded-view.md): A returning feed restored an overloaded view
+- [returning-segment-lists-readings-twice](bugs/returning-segment-lists-readings-twice.md): Readings were listed twice after a lost segment had returned
+- [rising-register-is-ignored](bugs/rising-register-is-ignored.md): A rising energy register did not order readings
+- [rollback-reports-shed-as-restored](bugs/rollback-reports-shed-as-restored.md): After a rollback, a shed rule was reported as restored
+- [salvage-of-truncated-log-is-complete](bugs/salvage-of-truncated-log-is-complete.md): The salvage of a truncated log was reported as complete
+- [salvage-skips-absent-segments](bugs/salvage-skips-absent-segments.md): A salvage counted segments that no node had as duplicates
+- [salvage-skips-readded-meter](bugs/salvage-skips-readded-meter.md): `salvage --include-readded` skipped a re-added meter's sealed readings
+- [second-inhibit-does-not-cancel-restores](bugs/second-inhibit-does-not-cancel-restores.md): A second inhibit did not stop a restore of all views
+- [second-move-with-clock-skew-drops-readings](bugs/second-move-with-clock-skew-drops-readings.md): A second move dropped readings if the first site's clock was ahead
+- [second-shed-erases-reduction](bugs/second-shed-erases-reduction.md): A second shed erased the first one's reduction
+- [shed-of-exporting-meters-restores-itself](bugs/shed-of-exporting-meters-restores-itself.md): A shed that took meters below 0 W restored itself
+- [shed-of-slow-meters-restores-itself](bugs/shed-of-slow-meters-restores-itself.md): A shed of slow meters restored itself
+- [short-mass-outage-is-not-logged](bugs/short-mass-outage-is-not-logged.md): A short outage of many meters was partly missing from the log
+- [site-header-garbles-names](bugs/site-header-garbles-names.md): A header garbled the names of sites
+- [slow-meter-fresh-after-missed-messages](bugs/slow-meter-fresh-after-missed-messages.md): A slow meter's old value stayed fresh after a source had missed messages
+- [slow-searches-starve-lookups-and-moves](bugs/slow-searches-starve-lookups-and-moves.md): Slow searches made listings and a move time out forever, and delayed current readings
+- [small-owner-deletes-event-log](bugs/small-owner-deletes-event-log.md): One small disk deleted the event log on every replica
+- [solar-generation-read-as-counter](bugs/solar-generation-read-as-counter.md): A column of solar power became the device's generation
+- [spike-before-failover-restarts-hold](bugs/spike-before-failover-restarts-hold.md): A frozen spike just before a change of owner restarts a hold
+- [stalled-backup-omits-merged-segments](bugs/stalled-backup-omits-merged-segments.md): A stalled backup omitted merged segments
+- [standby-delta-loses-its-base](bugs/standby-delta-loses-its-base.md): A standby's delta did not match its checksum
+- [standby-drops-segments-before-their-ranges](bugs/standby-drops-segments-before-their-ranges.md): A standby dropped expired segments before it had their deleted ranges
+- [standby-events-expire-own-readings](bugs/standby-events-expire-own-readings.md): A standby's copy of an event log expired its own site's readings
+- [standby-outage-drops-arrival](bugs/standby-outage-drops-arrival.md): A second move during a standby's outage lost the first site's readings
+- [state-added-after-loss-is-restored](bugs/state-added-after-loss-is-restored.md): After a takeover, a shed rule that the copy lacked was reported as restored
+- [status-passes-while-replica-copies](bugs/status-passes-while-replica-copies.md): `status --check` passed while an emptied replica had no segments
+- [takeover-after-raised-timeout-leaves-meters-live](bugs/takeover-after-raised-timeout-leaves-meters-live.md): A takeover after a raised silence timeout left meters live
+- [takeover-ends-moved-outage-again](bugs/takeover-ends-moved-outage-again.md): A takeover ended a moved meter's outage a second time
+- [takeover-leaves-slow-meter-live](bugs/takeover-leaves-slow-meter-live.md): A takeover left a slow meter live with a superseded value
+- [takeover-restores-views-never-shed](bugs/takeover-restores-views-never-shed.md): A takeover restored views that were never shed
+- [topology-exhausts-heap](bugs/topology-exhausts-heap.md): A topology that was too large exhausted the heap
+- [unknown-time-stays-with-former-parent](bugs/unknown-time-stays-with-former-parent.md): A moved meter's unknown time stays with its former transformer
+- [unverified-partition-denies-meter](bugs/unverified-partition-denies-meter.md): An unverified partition denied a meter whose arrival it had lost
+- [voters-evict-the-same-segment](bugs/voters-evict-the-same-segment.md): Voters whose disks filled together evicted the same segment
+- [websocket-option-does-not-compile](bugs/websocket-option-does-not-compile.md): The documented WebSocket option did not compile
+- [wildcard-restore-waits-for-rules-apply](bugs/wildcard-restore-waits-for-rules-apply.md): A restore of all views was sent by a later `rules apply`
