@@ -5,6 +5,7 @@ import io.tieline.admin.BackupDirectory;
 import io.tieline.engine.history.HistoryAudit;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
+import io.tieline.engine.standby.operation.QuotaForecast;
 import io.tieline.engine.topology.PartitionVerifier;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -60,7 +61,7 @@ final class RestoreCommand extends ClusterSubcommand {
         missingHistory.isEmpty()
             ? "restored every event that was acknowledged before %s%s; send the later ones again"
                 .formatted(completeTime, BackupCommand.describeLosses(backup))
-            : "the restore is incomplete. Send the events from %s on again. The backup lacks these earlier rows, or no node has room for them:%s"
+            : "the restore is incomplete. Send the events from %s on again. The backup lacks these earlier rows, or they exceed the nodes' max_history_bytes:%s"
                 .formatted(completeTime, MissingHistory.formatLines(missingHistory)));
     printProgress(
         "armed rules send no command until you run 'tieline rules apply' on this cluster");
@@ -69,7 +70,7 @@ final class RestoreCommand extends ClusterSubcommand {
 
   /**
    * Returns what {@code sites} lack after they have started from {@code backup}. A segment that the
-   * backup lacks counts even if the partition has expired it since.
+   * backup lacks, or that has no room, counts even if the partition has expired it since.
    */
   static List<Segment> findMissingSegments(
       AdminSession session, ClusterMap map, List<SiteMap> sites, Backup backup)
@@ -80,6 +81,9 @@ final class RestoreCommand extends ClusterSubcommand {
         .forEach(segment -> segmentsById.put(segment.id(), segment));
     session
         .runOperation(admin -> new HistoryAudit(admin, map).findMissingSegments(sites))
+        .forEach(segment -> segmentsById.put(segment.id(), segment));
+    session
+        .runOperation(admin -> QuotaForecast.findExcessSegments(admin, map, sites, backup))
         .forEach(segment -> segmentsById.put(segment.id(), segment));
     backup.acknowledgedLostIds().forEach(segmentsById::remove);
     return List.copyOf(segmentsById.values());

@@ -119,7 +119,9 @@ final class TakeOverSiteCommand extends SessionSubcommand {
             + " lost: send the events from before that time again, as backfill, and apply the rules again.");
     if (!result.missingHistory().isEmpty()) {
       lines.add(
-          "The copy also lacks these earlier rows. 'cluster salvage --data-directory' brings them from a former node:"
+          "The copy also lacks these earlier rows"
+ + (backupDirectory == null ? "" : ", or they exceed the nodes' max_history_bytes")
+ + ". 'cluster salvage --data-directory' brings them from a former node:"
               + MissingHistory.formatLines(result.missingHistory()));
     }
     if (!result.unreachableSites().isEmpty()) {

@@ -10,6 +10,7 @@ import io.tieline.store.SegmentQuota;
 import io.tieline.store.file.SegmentFiles;
 import io.tieline.store.file.SegmentInventory;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -81,24 +82,37 @@ public final class HistoryQuotas {
 
   /** Applies the present catalogs and limit, which otherwise takes until the next sweep. */
   public void updateQuotas() {
-    List<SegmentCatalog> replicated =
-        histories.values().stream().map(PartitionHistory::getCommittedCatalog).toList();
+    Collection<SegmentCatalog> replicated = getReplicaCatalogs().values();
+    Map<Integer, SegmentCatalog> copied = getStandbyCatalogs();
+    long offeredBytes =
+        inventory.countNeededBytes(id -> !histories.containsKey(id) && !copied.containsKey(id));
+    long[] sharesBytes =
+        divideLimit(
+            inventory.getLimitBytes(),
+              SegmentQuota.countBytes(replicated),
+              SegmentQuota.countBytes(copied.values()) + offeredBytes);
+    replicaQuota = new SegmentQuota(replicated, sharesBytes[0]);
+    standbyQuota = new SegmentQuota(copied.values(), sharesBytes[1] - offeredBytes);
+  }
+
+  Map<Integer, SegmentCatalog> getReplicaCatalogs() {
+    Map<Integer, SegmentCatalog> replicated = new TreeMap<>();
+    histories.forEach((id, history) -> replicated.put(id, history.getCommittedCatalog()));
+    return replicated;
+  }
+
+  Map<Integer, SegmentCatalog> getStandbyCatalogs() {
     Map<Integer, SegmentCatalog> copied = new TreeMap<>();
     standbyCatalogs.forEach(catalogs -> copied.putAll(catalogs.get()));
     // After a takeover, a replica has the files of the copy.
     copied.keySet().removeAll(histories.keySet());
-    long offeredBytes =
-        inventory.countNeededBytes(id -> !histories.containsKey(id) && !copied.containsKey(id));
-    long[] sharesBytes =
-        SegmentQuota.divideBudget(
-            inventory.getLimitBytes() / 100 * BUDGET_PERCENT,
-            new long[] {
-              SegmentQuota.countBytes(replicated),
-              SegmentQuota.countBytes(copied.values()) + offeredBytes
-            },
-            ROLE_WEIGHTS);
-    replicaQuota = new SegmentQuota(replicated, sharesBytes[0]);
-    standbyQuota = new SegmentQuota(copied.values(), sharesBytes[1] - offeredBytes);
+    return copied;
+  }
+
+  /** Returns the shares of the replicas and of the standby copies, in that order. */
+  static long[] divideLimit(long limitBytes, long replicaBytes, long standbyBytes) {
+    return SegmentQuota.divideBudget(
+        limitBytes / 100 * BUDGET_PERCENT, new long[] {replicaBytes, standbyBytes}, ROLE_WEIGHTS);
   }
 
   private void enforceQuotas() {

@@ -140,6 +140,7 @@ public final class HistoryService {
   public void registerControlMethods(ControlServer server) {
     SegmentServer.registerMethods(server, files, scrubber);
     HistoryAudit.registerMethods(server, this);
+    HistoryCapacity.registerMethods(server, this);
     server.register(HistoryQuotas.RETAIN_METHOD, Role.NODE, quotas::handleRetain);
     server.register(
         SegmentReceiver.UPLOAD_METHOD, Role.ADMIN, new SegmentReceiver(loop, files)::handleUpload);

@@ -6,6 +6,7 @@ import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -106,7 +107,8 @@ public final class SiteMove {
             countRequiredNodes());
     checkDestination();
     CompletableFuture<?> result =
-        notifyStandby()
+        checkHistoryCapacity(survey)
+            .thenCompose(ignored -> notifyStandby())
             .thenCompose(ignored ->
                 SiteConfirmation.confirmArrival(
                     admin, map, placeSite(getSite(), seeder.createSeedId()), usableNodes))
@@ -115,7 +117,17 @@ public final class SiteMove {
     for (int count = 0; count < WARM_UP_TRIAL_COUNT; count++) {
       result = result.thenCompose(ignored -> measureTrial());
     }
-    return result.thenCompose(ignored -> measureTrial());
+    // The history has grown during the preparation.
+    return result
+        .thenCompose(ignored -> checkHistoryCapacity(survey))
+        .thenCompose(ignored -> measureTrial());
+  }
+
+  private CompletableFuture<Void> checkHistoryCapacity(ClusterSurvey survey) {
+    SiteMap placed = placeSite(getSite(), getSite().epoch().seedId());
+    return QuotaForecast.collectForecast(
+            admin, map.withSite(placed), survey.statuses().stream().map(NodeStatus::node).toList())
+        .thenAccept(forecast -> forecast.checkArrival(placed));
   }
 
   /** The move also changes the standby of the sites whose copies the moving site keeps. */

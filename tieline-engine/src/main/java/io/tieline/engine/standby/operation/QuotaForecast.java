@@ -1,0 +1,216 @@
+package io.tieline.engine.standby.operation;
+
+import io.tieline.engine.history.HistoryCapacity;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.StandbyLayout;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.store.Segment;
+import io.tieline.store.SegmentCatalog;
+import io.tieline.store.SegmentQuota;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Computes the quotas that nodes have once they hold the replicas and standby copies of a map. The
+ * files cannot show that: a node keeps an arriving file for a while even if it has no room for it.
+ */
+public final class QuotaForecast {
+  private static final int LANE_COUNT = 16;
+
+  private final ClusterMap map;
+  private final Map<String, HistoryCapacity> capacitiesByNode = new TreeMap<>();
+  private final Map<Integer, Long> bytesByPartition = new HashMap<>();
+
+  private QuotaForecast(ClusterMap map, List<HistoryCapacity> capacities) {
+    this.map = map;
+    Map<Integer, Long> copiedBytes = new HashMap<>();
+    for (HistoryCapacity capacity : capacities) {
+      capacitiesByNode.put(capacity.node().name(), capacity);
+      for (HistoryCapacity.Usage usage : capacity.usages()) {
+        (usage.standby() ? copiedBytes : bytesByPartition)
+            .merge(usage.partitionId(), usage.byteCount(), Math::max);
+      }
+    }
+    copiedBytes.forEach(bytesByPartition::putIfAbsent);
+  }
+
+  /** Omits those of {@code nodes} that do not answer. */
+  static CompletableFuture<QuotaForecast> collectForecast(
+      AdminClient admin, ClusterMap map, List<NodeInfo> nodes) {
+    return AdminClient.collectResults(nodes, node -> HistoryCapacity.readCapacity(admin, node))
+        .thenApply(capacities -> new QuotaForecast(map, capacities));
+  }
+
+  /**
+   * Throws {@link IllegalStateException} if the arrival of {@code site} would expire a segment, of
+   * its own or of its host.
+   */
+  void checkArrival(SiteMap site) {
+    Set<String> receivingNodes = new TreeSet<>();
+    for (PartitionInfo partition : site.partitions()) {
+      if (!bytesByPartition.containsKey(partition.id())
+          || !capacitiesByNode.keySet().containsAll(partition.replicas())) {
+        throw new AdminException(
+            "a node has not reported the history size or limit for partition " + partition.id());
+      }
+      if (countBytes(Set.of(partition.id())) > 0) {
+        receivingNodes.addAll(partition.replicas());
+      }
+    }
+    Set<String> fullNodes =
+        capacitiesByNode.keySet().stream()
+            .filter(name -> countBytes(listReplicaIds(name)) > computeQuotaBytes(name))
+            .collect(Collectors.toSet());
+    receivingNodes.retainAll(fullNodes);
+    if (listPartitions(map.getSites()).stream()
+        .anyMatch(
+            partition ->
+                partition.replicas().stream().anyMatch(receivingNodes::contains)
+                    && isMajority(
+                        partition,
+                        partition.replicas().stream().filter(fullNodes::contains).count()))) {
+      throw new IllegalStateException(
+          "the nodes of site %s have no room for the history of site %s, so the move would expire the oldest of it; the site has not moved:%s\nRaise their max_history_bytes, free disk space, or add nodes. Or lower retention_ms, which deletes the oldest readings"
+              .formatted(
+                  site.getHostName(),
+                  site.name(),
+                  receivingNodes.stream().map(this::formatDeficit).collect(Collectors.joining())));
+    }
+  }
+
+  private String formatDeficit(String nodeName) {
+    return "\n  node %s: its replicas need %d bytes, and %d bytes of its limit of %d are available to them"
+        .formatted(
+            nodeName,
+            countBytes(listReplicaIds(nodeName)),
+            computeQuotaBytes(nodeName),
+            getCapacity(nodeName).limitBytes());
+  }
+
+  /**
+   * Returns the segments of {@code backup} that {@code sites} expire, or have expired, because a
+   * majority of a partition's replicas has no room for them.
+   */
+  public static CompletableFuture<List<Segment>> findExcessSegments(
+      AdminClient admin, ClusterMap map, List<SiteMap> sites, Backup backup) {
+    Set<Long> storedIds = backup.segments().stream().map(Segment::id).collect(Collectors.toSet());
+    Map<Integer, List<Segment>> segmentsByPartition =
+        backup.readListedSegments().stream()
+            .filter(segment -> storedIds.contains(segment.id()))
+            .collect(Collectors.groupingBy(Segment::groupId));
+    Map<Integer, SegmentCatalog> restored = new HashMap<>();
+    for (PartitionInfo partition : listPartitions(sites)) {
+      restored.put(
+          partition.id(),
+          new SegmentCatalog(segmentsByPartition.getOrDefault(partition.id(), List.of()), 0, 0, 0));
+    }
+    return admin.retryStep(
+        "compare the backup with the nodes' max_history_bytes",
+        attempt ->
+            collectForecast(admin, map, map.listNodes())
+                .thenCompose(forecast -> forecast.findExcessSegments(admin, sites, restored)));
+  }
+
+  private CompletableFuture<List<Segment>> findExcessSegments(
+      AdminClient admin, List<SiteMap> sites, Map<Integer, SegmentCatalog> restored) {
+    restored.forEach(
+        (id, catalog) -> bytesByPartition.put(id, SegmentQuota.countBytes(List.of(catalog))));
+    List<PartitionInfo> partitions = listPartitions(sites);
+    Set<String> fullNodes = new TreeSet<>();
+    for (PartitionInfo partition : partitions) {
+      List<String> answeringNodes =
+          partition.replicas().stream().filter(capacitiesByNode::containsKey).toList();
+      if (!isMajority(partition, answeringNodes.size())) {
+        throw new AdminException("no majority of partition " + partition.id() + " answers");
+      }
+      fullNodes.addAll(answeringNodes);
+    }
+    fullNodes.removeIf(name -> countBytes(listReplicaIds(name)) <= computeQuotaBytes(name));
+    Map<Integer, String> nodesByHostPartition = new TreeMap<>();
+    fullNodes.forEach(
+        name -> listReplicaIds(name).forEach(id -> nodesByHostPartition.put(id, name)));
+    nodesByHostPartition.keySet().removeAll(restored.keySet());
+    Map<Integer, SegmentCatalog> catalogs = new HashMap<>(restored);
+    return AdminClient.runInLanes(
+            nodesByHostPartition.entrySet().iterator(),
+            LANE_COUNT,
+            entry ->
+                getCapacity(entry.getValue())
+                    .readCatalog(admin, entry.getKey())
+                    .thenAccept(catalog -> catalogs.put(entry.getKey(), catalog)))
+        .thenApply(ignored -> listExcessSegments(partitions, fullNodes, catalogs));
+  }
+
+  private List<Segment> listExcessSegments(
+      List<PartitionInfo> partitions, Set<String> fullNodes, Map<Integer, SegmentCatalog> catalogs) {
+    Map<Segment, Integer> nodeCounts = new HashMap<>();
+    for (String name : fullNodes) {
+      new SegmentQuota(
+              listReplicaIds(name).stream().map(catalogs::get).toList(), computeQuotaBytes(name))
+          .listExcessSegments()
+          .forEach(segment -> nodeCounts.merge(segment, 1, Integer::sum));
+    }
+    List<Segment> excessSegments = new ArrayList<>();
+    for (PartitionInfo partition : partitions) {
+      catalogs.getOrDefault(partition.id(), SegmentCatalog.EMPTY).segments().stream()
+          .filter(segment -> isMajority(partition, nodeCounts.getOrDefault(segment, 0)))
+          .forEach(excessSegments::add);
+    }
+    return excessSegments;
+  }
+
+  /** A present standby copy counts too, since the node keeps it until its site has another. */
+  private long computeQuotaBytes(String nodeName) {
+    HistoryCapacity capacity = getCapacity(nodeName);
+    Set<Integer> copiedIds = new HashSet<>();
+    capacity.usages().stream()
+        .filter(HistoryCapacity.Usage::standby)
+        .forEach(usage -> copiedIds.add(usage.partitionId()));
+    for (SiteMap site : map.getSites()) {
+      if (StandbyLayout.listCandidates(map, site).stream()
+          .filter(node -> capacitiesByNode.containsKey(node.name()))
+          .limit(StandbyLayout.HOLDER_COUNT)
+          .anyMatch(node -> node.name().equals(nodeName))) {
+        site.partitions().forEach(partition -> copiedIds.add(partition.id()));
+      }
+    }
+    copiedIds.removeAll(listReplicaIds(nodeName));
+    return capacity.computeReplicaQuotaBytes(countBytes(copiedIds));
+  }
+
+  private HistoryCapacity getCapacity(String nodeName) {
+    return Objects.requireNonNull(capacitiesByNode.get(nodeName));
+  }
+
+  private Set<Integer> listReplicaIds(String nodeName) {
+    return listPartitions(map.getSites()).stream()
+        .filter(partition -> partition.replicas().contains(nodeName))
+        .map(PartitionInfo::id)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private long countBytes(Set<Integer> partitionIds) {
+    return partitionIds.stream().mapToLong(id -> bytesByPartition.getOrDefault(id, 0L)).sum();
+  }
+
+  private static List<PartitionInfo> listPartitions(List<SiteMap> sites) {
+    return sites.stream().flatMap(site -> site.partitions().stream()).toList();
+  }
+
+  private static boolean isMajority(PartitionInfo partition, long replicaCount) {
+    return 2 * replicaCount > partition.replicas().size();
+  }
+}
