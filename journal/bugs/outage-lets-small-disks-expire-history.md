@@ -9,6 +9,6 @@ would fill its disks. So the number of voters always suffices.
 
 **Limit.** A node that is force-recovered alone is therefore a majority, and expires by its own limit. Recover on a node with a normal disk.
 
-**Cost.** With three of five nodes down nothing expires.
+**Cost.** With three of five nodes down, expiry depends on their [last limits](two-of-five-replicas-never-expire.md).
 
 **Test.** `DiskLimitTest.twoOfFiveReplicasExpireNothingWhileTwoOthersHaveLostTheirVotes`.

@@ -86,8 +86,10 @@ final class Compactor {
     }
     timer.scheduleBy(service.loop.getNowNs() + INTERVAL_NS);
     SegmentCatalog catalog = stateSupplier.get().getCatalog();
-    if (!catalog.segments().isEmpty()) {
+    if (!catalog.segments().isEmpty() || !reports.haveVotersReceivedLimits()) {
       reports.pollVoters();
+    }
+    if (!catalog.segments().isEmpty()) {
       running =
           running
               || restoreFoundSegment(catalog)

@@ -11,6 +11,7 @@ import io.tieline.store.file.SegmentFiles;
 import io.tieline.store.file.SegmentInventory;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,8 @@ public final class HistoryQuotas {
   private final Map<Integer, PartitionHistory> histories;
   private final List<Supplier<Map<Integer, SegmentCatalog>>> standbyCatalogs = new ArrayList<>();
   private final Set<Request> pendingRequests = new HashSet<>();
+  private final Map<String, Long> limitsByNode = new HashMap<>();
+  private final Map<String, SegmentQuota> estimatedQuotas = new HashMap<>();
   private SegmentQuota replicaQuota = new SegmentQuota(List.of(), 0);
   private SegmentQuota standbyQuota = replicaQuota;
 
@@ -93,6 +96,29 @@ public final class HistoryQuotas {
               SegmentQuota.countBytes(copied.values()) + offeredBytes);
     replicaQuota = new SegmentQuota(replicated, sharesBytes[0]);
     standbyQuota = new SegmentQuota(copied.values(), sharesBytes[1] - offeredBytes);
+    estimatedQuotas.clear();
+  }
+
+  void recordLimit(String nodeName, long limitBytes) {
+    limitsByNode.put(nodeName, limitBytes);
+  }
+
+  /**
+   * Returns a lower bound on the cutoff that {@code nodeName} would report with its last recorded
+   * limit: it counts only the partitions that the two nodes share, and no standby copy.
+   */
+  long estimateCutoffMs(String nodeName, Segment.Kind kind) {
+    Long limitBytes = limitsByNode.get(nodeName);
+    if (limitBytes == null) {
+      return SegmentQuota.NO_CUTOFF;
+    }
+    return estimatedQuotas
+        .computeIfAbsent(nodeName, _ -> {
+          Map<Integer, SegmentCatalog> shared = getReplicaCatalogs();
+          shared.keySet().removeIf(id -> !service.listAssignedNodes(id).contains(nodeName));
+          return new SegmentQuota(shared.values(), divideLimit(limitBytes, limitBytes, 0)[0]);
+        })
+        .getCutoffMs(kind);
   }
 
   Map<Integer, SegmentCatalog> getReplicaCatalogs() {

@@ -46,7 +46,7 @@ public final class HistoryService {
    */
   static final String COPY_METHOD = "history.copy";
 
-  /** The request is a partition id. The reply is the missing bytes and a cutoff for each kind. */
+  /** The request is a partition id, and a list of voters' names and limits. The reply is the missing bytes, a cutoff for each kind, and the limit. */
   static final String STATUS_METHOD = "history.status";
 
   private static final int RECENT_PERIOD_MS = 15 * 60_000;
@@ -165,6 +165,9 @@ public final class HistoryService {
         Role.NODE,
         (request, reply) -> {
           int partitionId = request.readVarInt();
+          request
+              .readList(input -> Map.entry(input.readString(), input.readVarLong()))
+              .forEach(limit -> quotas.recordLimit(limit.getKey(), limit.getValue()));
           PartitionHistory history = histories.get(partitionId);
           if (history == null || !history.isCurrent()) {
             reply.onFailure("this node has no current replica of partition " + partitionId);
@@ -176,6 +179,7 @@ public final class HistoryService {
                         List.of(Segment.Kind.values()),
                         (output, kind) ->
                             output.writeSignedVarLong(quotas.getReplicaQuota().getCutoffMs(kind)))
+.writeVarLong(files.getInventory().getLimitBytes())
                     .writeBoolean(history.isReplicaReclaimingLog()));
           }
         });
@@ -272,7 +276,7 @@ public final class HistoryService {
             .toList();
   }
 
-  private List<String> listAssignedNodes(int partitionId) {
+  List<String> listAssignedNodes(int partitionId) {
     ClusterMap map = mapSupplier.get();
     PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
     return partition == null ? List.of() : partition.replicas();

@@ -21,7 +21,7 @@ final class VoterReports {
   /** A voter may lose its disk, so only a report this recent lets another voter go. */
   private static final long MAX_REMOVAL_REPORT_AGE_NS = 1_000_000_000;
 
-  private record Report(long arrivalNs, long missingBytes, List<Long> cutoffsMs) {}
+  private record Report(long arrivalNs, long missingBytes, List<Long> cutoffsMs, long limitBytes) {}
 
   private final HistoryService service;
   private final Replica replica;
@@ -32,6 +32,8 @@ final class VoterReports {
   private final Set<String> copyingVoters = new HashSet<>();
 
   private final Set<String> reclaimingVoters = new HashSet<>();
+  /** The voters that have received the limits of all voters. */
+  private final Set<String> informedVoters = new HashSet<>();
 
   private long nextPollNs;
 
@@ -40,7 +42,7 @@ final class VoterReports {
     this.replica = replica;
   }
 
-  /** Asks every voter, this node included, that has no unanswered request. */
+  /** Asks every voter, this node included, that has no unanswered request. The request passes on the reported limits, which a later owner needs if those voters are down by then. */
   void pollVoters() {
     if (service.loop.getNowNs() < nextPollNs) {
       return;
@@ -49,12 +51,15 @@ final class VoterReports {
     reports.keySet().retainAll(replica.getVoters());
     copyingVoters.retainAll(replica.getVoters());
     reclaimingVoters.retainAll(replica.getVoters());
+    informedVoters.retainAll(replica.getVoters());
+    boolean hasAllLimits = reports.size() == replica.getVoters().size();
     for (String voter : replica.getVoters()) {
       if (polledVoters.add(voter)) {
         service.callNode(
             voter,
             HistoryService.STATUS_METHOD,
-            new WireWriter().writeVarLong(replica.getGroupId()),
+            new WireWriter().writeVarLong(replica.getGroupId())
+  .writeList(List.copyOf(reports.entrySet()), (output, entry) -> output.writeString(entry.getKey()).writeVarLong(entry.getValue().limitBytes())),
             TIMEOUT_NS,
             ControlCallback.of(
                 reply -> {
@@ -63,7 +68,10 @@ final class VoterReports {
                       new Report(
                           service.loop.getNowNs(),
                           reply.readVarLong(),
-                          reply.readList(WireReader::readSignedVarLong));
+                          reply.readList(WireReader::readSignedVarLong), reply.readVarLong());
+                  if (hasAllLimits) {
+                    informedVoters.add(voter);
+                  }
                   reports.put(voter, report);
                   if (reply.readBoolean()) {
                     reclaimingVoters.add(voter);
@@ -85,15 +93,32 @@ final class VoterReports {
     }
   }
 
+  boolean haveVotersReceivedLimits() {
+    return informedVoters.containsAll(replica.getVoters());
+  }
+
   /**
    * Returns the latest saved time of {@code kind} for which a majority has no room. A member
-   * without a report, such as one that has lost its vote, counts as having room.
+   * without a report, such as one that has lost its vote, counts as having room, unless no running
+   * voter has room and its own last limit would leave it none either.
    */
   long getExpiryCutoffMs(Segment.Kind kind) {
-    return replica.findMajorityValue(member ->
-        reports.get(member) instanceof Report report
-            ? report.cutoffsMs().get(kind.ordinal())
-            : SegmentQuota.NO_CUTOFF);
+    // The time for which no running voter has room. Fewer reports than a quorum do not show it.
+    long commonCutoffMs =
+        2 * reports.size() > replica.getVoters().size()
+            ? reports.values().stream()
+                .mapToLong(report -> report.cutoffsMs().get(kind.ordinal()))
+                .min()
+                .orElseThrow()
+            : SegmentQuota.NO_CUTOFF;
+    return replica.findMajorityValue(member -> {
+      if (reports.get(member) instanceof Report report) {
+        return report.cutoffsMs().get(kind.ordinal());
+      }
+      return commonCutoffMs == SegmentQuota.NO_CUTOFF
+          ? SegmentQuota.NO_CUTOFF
+          : Math.min(commonCutoffMs, service.getQuotas().estimateCutoffMs(member, kind));
+    });
   }
 
   /**

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.store.Segment;
 import io.tieline.testkit.history.HistoryFixture.Reading;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -51,6 +52,62 @@ final class DiskLimitTest {
 
     assertThat(site.getCatalog().expiredBeforeMs()).isZero();
     site.checkEveryReadingIsStoredOnce();
+  }
+
+  @Test
+  void twoRunningVotersOfFiveEqualReplicasExpireByTheirLimit() {
+    HistoryFixture site = createSiteWithThreeNodesDown(4_000);
+
+    site.waitUntil("a segment has expired", () -> site.getCatalog().expiredBeforeMs() > 0);
+    site.waitUntil(
+        "the owner's files are within the limit",
+        () -> !getFiles(site.waitForOwner()).getInventory().exceedsLimit());
+  }
+
+  @Test
+  void twoRunningVotersExpireNothingThatThreeStoppedReplicasHaveRoomFor() {
+    HistoryFixture site = createSiteWithThreeNodesDown(0);
+
+    site.world.runFor(40 * SECOND);
+
+    assertThat(site.getCatalog().expiredBeforeMs()).isZero();
+    site.checkEveryReadingIsStoredOnce();
+  }
+
+  @Test
+  void twoRunningVotersStayWithinTheirLimitWhileThreeLargerReplicasAreStopped() {
+    HistoryFixture site = createSiteWithThreeNodesDown(0);
+
+    site.world.runFor(40 * SECOND);
+
+    long totalBytes = getFiles(site.waitForOwner()).getInventory().getTotalBytes();
+    KnownIssue.expectFailure(
+        "the owner's history bytes",
+        () -> assertThat(totalBytes).as("the owner's history bytes").isLessThanOrEqualTo(4_000));
+  }
+
+  /**
+   * Stops the first owner and two followers of five, two of which lose their votes. The other two
+   * have a limit of 4,000 bytes, and then seal more than that.
+   */
+  private static HistoryFixture createSiteWithThreeNodesDown(long stoppedLimitBytes) {
+    HistoryFixture site = new HistoryFixture(1, 5, 0);
+    List<SimulatedNode> followers = site.listFollowers();
+    List<SimulatedNode> stopped = List.of(site.waitForOwner(), followers.get(0), followers.get(1));
+    for (SimulatedNode node : site.listVoters()) {
+      getFiles(node).getInventory().setMaxBytes(stopped.contains(node) ? stoppedLimitBytes : 4_000);
+    }
+    ClusterMap map = site.cluster.getNewestMap(HistoryFixture.SITE);
+    site.cluster.waitForResult(
+        site.admin.changeSettings(
+            map, map.getSites().getFirst(), Map.of("replace_after_ms", "5000")));
+    site.sendAndSeal(SECOND / 10);
+    site.world.runFor(3 * SECOND);
+    stopped.subList(0, 2).forEach(SimulatedNode::kill);
+    site.waitUntil("three voters remain", () -> site.listVoters().size() == 3);
+    stopped.getLast().kill();
+    sealSegments(site, 7);
+    return site;
   }
 
   @Test
