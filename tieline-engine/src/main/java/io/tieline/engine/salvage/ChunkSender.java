@@ -28,6 +28,7 @@ final class ChunkSender {
   private List<SourceReadings> pendingSources;
   private long savedCount;
   private long duplicateCount;
+  private long blockedCount;
 
   /** {@code sources} must not be empty. */
   ChunkSender(
@@ -46,6 +47,11 @@ final class ChunkSender {
 
   SalvageReport getReport() {
     return new SalvageReport(savedCount, duplicateCount, Map.copyOf(rejectedCounts), List.of());
+  }
+
+  /** Returns how many readings were skipped, because their look-ups wait for a lost segment. */
+  long getBlockedCount() {
+    return blockedCount;
   }
 
   /** Fails with an {@link AdminException} if readings remain for another attempt. */
@@ -119,6 +125,7 @@ final class ChunkSender {
   }
 
   private boolean recordReply(List<SourceReadings> sources, WireReader reply) {
+    boolean hasUnacknowledgedLoss = reply.readBoolean();
     List<SourceReadings> submittedSources = new ArrayList<>();
     for (SourceReadings source : sources) {
       switch (reply.readEnum(SourceMatch.values())) {
@@ -127,11 +134,22 @@ final class ChunkSender {
         case ABSENT -> pendingSources.add(source);
       }
     }
-    submittedSources.forEach(source -> recordResults(source, reply));
+    List<SourceReadings> remainingSources = new ArrayList<>();
+    submittedSources.forEach(source -> recordResults(source, reply, remainingSources));
+    // Retrying until the timeout would end the pass before the readings that need no lost segment.
+    if (hasUnacknowledgedLoss && countRows(remainingSources) == countRows(submittedSources)) {
+      blockedCount += countRows(remainingSources);
+    } else {
+      pendingSources.addAll(remainingSources);
+    }
     return true;
   }
 
-  private void recordResults(SourceReadings source, WireReader reply) {
+  private static long countRows(List<SourceReadings> sources) {
+    return sources.stream().mapToLong(source -> source.rows().size()).sum();
+  }
+
+  private void recordResults(SourceReadings source, WireReader reply, List<SourceReadings> remainingSources) {
     EventResult[] results = EventResult.values();
     List<long[]> remainingRows = new ArrayList<>();
     for (long[] row : source.rows()) {
@@ -147,7 +165,7 @@ final class ChunkSender {
       }
     }
     if (!remainingRows.isEmpty()) {
-      pendingSources.add(
+      remainingSources.add(
           new SourceReadings(
               source.address(), source.additionStamp(), source.departed(), remainingRows));
     }

@@ -28,6 +28,7 @@ final class LogSalvage {
 
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private SalvageReport report = SalvageReport.EMPTY;
+  private long blockedCount;
 
   LogSalvage(SalvageTarget target, FileExecutor executor, SalvageOptions options) {
     this.target = target;
@@ -42,7 +43,7 @@ final class LogSalvage {
     return report;
   }
 
-  /** Call it once. The result is whether the pass reached the end; a failure is in the report. */
+  /** Call it once. The result is whether the pass got a final result for every reading; a failure is in the report. */
   CompletableFuture<Boolean> sendLog(
       int partitionId, BiFunction<FileOperations, EventLog, StoredLog> opener) {
     return executor
@@ -65,8 +66,11 @@ final class LogSalvage {
           if (failure != null) {
             report = report.add(SalvageReport.ofFailure(failure));
           }
+          if (blockedCount > 0) {
+            report = report.add(SalvageReport.ofProblem(blockedCount + " readings got retry while their partition has lost segments, whose files this history lacks or has merged. Salvage the other replicas. If the loss remains, run 'tieline cluster acknowledge-loss' and repeat this salvage, which then stores them"));
+          }
           report = report.add(damageLog.getReport());
-          return failure == null;
+          return failure == null && blockedCount == 0;
         });
   }
 
@@ -102,7 +106,10 @@ final class LogSalvage {
           return target
               .admin()
               .retryStep("send the stored readings", attempt -> sender.runAttempt())
-              .whenComplete((ignored, failure) -> report = report.add(sender.getReport()));
+              .whenComplete((ignored, failure) -> {
+                report = report.add(sender.getReport());
+                blockedCount += sender.getBlockedCount();
+              });
         });
   }
 }

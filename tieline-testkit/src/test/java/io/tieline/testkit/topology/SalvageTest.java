@@ -312,6 +312,37 @@ final class SalvageTest {
     new StoredReadings(topology).checkMeter(0, false);
   }
 
+  @Test
+  void aLostSegmentThatTheFormerNodesHaveMergedBlocksOnlyItsOwnReadings() {
+    world.runFor(20_000 * MS);
+    cluster.getNetwork().isolate("a");
+    world.runFor(90_000 * MS);
+    fixture.destroySite("a");
+    cluster.getNetwork().heal();
+    for (SimulatedNode holder : cluster.listNodes("b")) {
+      FileOperations files = holder.getDisk().getFiles();
+      files.listFiles().stream()
+          .filter(fileName ->
+              SegmentName.parse(fileName) instanceof SegmentName name
+                  && PartitionInfo.getSiteIndex(name.groupId()) == 0)
+          .forEach(files::deleteFile);
+    }
+    cluster.waitForResult(fixture.startTakeover("a"));
+    world.runFor(60_000 * MS);
+
+    SalvageReport first = salvageDirectories(SalvageOptions.DEFAULT);
+
+    assertThat(first.problems()).isNotEmpty().allMatch(text -> text.contains("acknowledge-loss"));
+    assertThat(first.savedCount()).isGreaterThan(1_000);
+    assertThat(fixture.countLostReadings(0)).isLessThanOrEqualTo(0);
+
+    cluster.waitForResult(
+        LossAcknowledgement.acknowledgeLosses(cluster.createAdminClient("c"), fixture.getMap()));
+    SalvageReport second = salvageDirectories(SalvageOptions.DEFAULT);
+    assertThat(second.isComplete()).as("%s", second).isTrue();
+    topology.checkConvergence();
+  }
+
   /** The leader overwrites a short lost log entry by entry, and a long one with a snapshot. */
   @ParameterizedTest
   @ValueSource(ints = {600, 20_000})

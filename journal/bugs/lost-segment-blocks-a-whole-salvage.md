@@ -1,0 +1,14 @@
+# A lost segment that the former node had merged blocked its whole salvage
+
+Found by a model that tested this release's fixes; 0.3.0 did not have it. A standby lacked old segments, and the disconnected site merged them before it was taken over.
+The salvage of its intact directory timed out with 0 saved, although 576,000 readings needed no lost segment.
+
+**Cause.** A salvage uploads only a file with the listed id, and the merge had replaced it. Its rows were sent as readings, which get `retry` during an unacknowledged loss. The first such chunk ended the pass.
+
+**Fix.** The owner's reply says whether it has an unacknowledged loss. A request that then makes no progress is skipped, and the pass continues. The report counts those readings and names the remedy,
+the command exits with 1, and the history is kept even with `--release-incomplete`.
+
+**Limit.** The lost range itself still takes `acknowledge-loss` and a second salvage. Rebuilding the file from the merge was rejected, since the rows do not say which input they came from.
+The salvage does not acknowledge by itself, since another replica or a backup may have the file.
+
+**Test.** `SalvageTest.aLostSegmentThatTheFormerNodesHaveMergedBlocksOnlyItsOwnReadings`.
