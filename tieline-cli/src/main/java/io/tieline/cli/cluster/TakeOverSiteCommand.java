@@ -120,8 +120,8 @@ final class TakeOverSiteCommand extends SessionSubcommand {
     if (!result.missingHistory().isEmpty()) {
       lines.add(
           "The copy also lacks these earlier rows"
- + (backupDirectory == null ? "" : ", or they exceed the nodes' max_history_bytes")
- + ". 'cluster salvage --data-directory' brings them from a former node:"
+              + (backupDirectory == null ? "" : ", or they exceed the nodes' max_history_bytes")
+              + ". 'cluster salvage --data-directory' brings them from a former node:"
               + MissingHistory.formatLines(result.missingHistory()));
     }
     if (!result.unreachableSites().isEmpty()) {

@@ -87,8 +87,7 @@ public record HistoryCapacity(NodeInfo node, long limitBytes, List<Usage> usages
 
   private static void addUsages(
       List<Usage> usages, Map<Integer, SegmentCatalog> catalogs, boolean standby) {
-    catalogs.forEach(
-        (id, catalog) ->
-            usages.add(new Usage(id, standby, SegmentQuota.countBytes(List.of(catalog)))));
+    catalogs.forEach((id, catalog) ->
+        usages.add(new Usage(id, standby, SegmentQuota.countBytes(List.of(catalog)))));
   }
 }

@@ -92,8 +92,8 @@ public final class HistoryQuotas {
     long[] sharesBytes =
         divideLimit(
             inventory.getLimitBytes(),
-              SegmentQuota.countBytes(replicated),
-              SegmentQuota.countBytes(copied.values()) + offeredBytes);
+            SegmentQuota.countBytes(replicated),
+            SegmentQuota.countBytes(copied.values()) + offeredBytes);
     replicaQuota = new SegmentQuota(replicated, sharesBytes[0]);
     standbyQuota = new SegmentQuota(copied.values(), sharesBytes[1] - offeredBytes);
     estimatedQuotas.clear();
@@ -113,11 +113,13 @@ public final class HistoryQuotas {
       return SegmentQuota.NO_CUTOFF;
     }
     return estimatedQuotas
-        .computeIfAbsent(nodeName, _ -> {
-          Map<Integer, SegmentCatalog> shared = getReplicaCatalogs();
-          shared.keySet().removeIf(id -> !service.listAssignedNodes(id).contains(nodeName));
-          return new SegmentQuota(shared.values(), divideLimit(limitBytes, limitBytes, 0)[0]);
-        })
+        .computeIfAbsent(
+            nodeName,
+            _ -> {
+              Map<Integer, SegmentCatalog> shared = getReplicaCatalogs();
+              shared.keySet().removeIf(id -> !service.listAssignedNodes(id).contains(nodeName));
+              return new SegmentQuota(shared.values(), divideLimit(limitBytes, limitBytes, 0)[0]);
+            })
         .getCutoffMs(kind);
   }
 

@@ -46,7 +46,10 @@ public final class HistoryService {
    */
   static final String COPY_METHOD = "history.copy";
 
-  /** The request is a partition id, and a list of voters' names and limits. The reply is the missing bytes, a cutoff for each kind, and the limit. */
+  /**
+   * The request is a partition id, and a list of voters' names and limits. The reply is the missing
+   * bytes, a cutoff for each kind, and the limit.
+   */
   static final String STATUS_METHOD = "history.status";
 
   private static final int RECENT_PERIOD_MS = 15 * 60_000;
@@ -179,7 +182,7 @@ public final class HistoryService {
                         List.of(Segment.Kind.values()),
                         (output, kind) ->
                             output.writeSignedVarLong(quotas.getReplicaQuota().getCutoffMs(kind)))
-.writeVarLong(files.getInventory().getLimitBytes())
+                    .writeVarLong(files.getInventory().getLimitBytes())
                     .writeBoolean(history.isReplicaReclaimingLog()));
           }
         });

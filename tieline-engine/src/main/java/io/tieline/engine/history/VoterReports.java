@@ -32,6 +32,7 @@ final class VoterReports {
   private final Set<String> copyingVoters = new HashSet<>();
 
   private final Set<String> reclaimingVoters = new HashSet<>();
+
   /** The voters that have received the limits of all voters. */
   private final Set<String> informedVoters = new HashSet<>();
 
@@ -42,7 +43,10 @@ final class VoterReports {
     this.replica = replica;
   }
 
-  /** Asks every voter, this node included, that has no unanswered request. The request passes on the reported limits, which a later owner needs if those voters are down by then. */
+  /**
+   * Asks every voter, this node included, that has no unanswered request. The request passes on the
+   * reported limits, which a later owner needs if those voters are down by then.
+   */
   void pollVoters() {
     if (service.loop.getNowNs() < nextPollNs) {
       return;
@@ -58,8 +62,14 @@ final class VoterReports {
         service.callNode(
             voter,
             HistoryService.STATUS_METHOD,
-            new WireWriter().writeVarLong(replica.getGroupId())
-  .writeList(List.copyOf(reports.entrySet()), (output, entry) -> output.writeString(entry.getKey()).writeVarLong(entry.getValue().limitBytes())),
+            new WireWriter()
+                .writeVarLong(replica.getGroupId())
+                .writeList(
+                    List.copyOf(reports.entrySet()),
+                    (output, entry) ->
+                        output
+                            .writeString(entry.getKey())
+                            .writeVarLong(entry.getValue().limitBytes())),
             TIMEOUT_NS,
             ControlCallback.of(
                 reply -> {
@@ -68,7 +78,8 @@ final class VoterReports {
                       new Report(
                           service.loop.getNowNs(),
                           reply.readVarLong(),
-                          reply.readList(WireReader::readSignedVarLong), reply.readVarLong());
+                          reply.readList(WireReader::readSignedVarLong),
+                          reply.readVarLong());
                   if (hasAllLimits) {
                     informedVoters.add(voter);
                   }

@@ -149,7 +149,8 @@ final class ChunkSender {
     return sources.stream().mapToLong(source -> source.rows().size()).sum();
   }
 
-  private void recordResults(SourceReadings source, WireReader reply, List<SourceReadings> remainingSources) {
+  private void recordResults(
+      SourceReadings source, WireReader reply, List<SourceReadings> remainingSources) {
     EventResult[] results = EventResult.values();
     List<long[]> remainingRows = new ArrayList<>();
     for (long[] row : source.rows()) {

@@ -43,7 +43,10 @@ final class LogSalvage {
     return report;
   }
 
-  /** Call it once. The result is whether the pass got a final result for every reading; a failure is in the report. */
+  /**
+   * Call it once. The result is whether the pass got a final result for every reading; a failure is
+   * in the report.
+   */
   CompletableFuture<Boolean> sendLog(
       int partitionId, BiFunction<FileOperations, EventLog, StoredLog> opener) {
     return executor
@@ -67,7 +70,11 @@ final class LogSalvage {
             report = report.add(SalvageReport.ofFailure(failure));
           }
           if (blockedCount > 0) {
-            report = report.add(SalvageReport.ofProblem(blockedCount + " readings got retry while their partition has lost segments, whose files this history lacks or has merged. Salvage the other replicas. If the loss remains, run 'tieline cluster acknowledge-loss' and repeat this salvage, which then stores them"));
+            report =
+                report.add(
+                    SalvageReport.ofProblem(
+                        blockedCount
+                            + " readings got retry while their partition has lost segments, whose files this history lacks or has merged. Salvage the other replicas. If the loss remains, run 'tieline cluster acknowledge-loss' and repeat this salvage, which then stores them"));
           }
           report = report.add(damageLog.getReport());
           return failure == null && blockedCount == 0;

@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadingReceiver {
   /**
-   * Request: the partition id, then {@link #encodeRequest}. Reply: whether the partition has an unacknowledged loss, a {@link SourceMatch} for each
-   * source, then an {@link EventResult} for each reading of the matching sources.
+   * Request: the partition id, then {@link #encodeRequest}. Reply: whether the partition has an
+   * unacknowledged loss, a {@link SourceMatch} for each source, then an {@link EventResult} for
+   * each reading of the matching sources.
    */
   static final String METHOD = "salvage.readings";
 
@@ -70,7 +71,10 @@ final class ReadingReceiver {
       reply.onFailure("not the owner");
       return;
     }
-    WireWriter answer = new WireWriter().writeBoolean(owner.getGraph().getSources().getHistory().countUnacknowledgedLosses() > 0);
+    WireWriter answer =
+        new WireWriter()
+            .writeBoolean(
+                owner.getGraph().getSources().getHistory().countUnacknowledgedLosses() > 0);
     EventColumns events = selectEvents(owner.getGraph(), request, answer);
     int eventCount = events.getCount();
     if (eventCount == 0) {

@@ -106,7 +106,7 @@ final class DiskLimitTest {
     stopped.subList(0, 2).forEach(SimulatedNode::kill);
     site.waitUntil("three voters remain", () -> site.listVoters().size() == 3);
     stopped.getLast().kill();
-    sealSegments(site, 7);
+    sealSegments(site, 12);
     return site;
   }
 

@@ -76,12 +76,11 @@ public final class QuotaForecast {
             .collect(Collectors.toSet());
     receivingNodes.retainAll(fullNodes);
     if (listPartitions(map.getSites()).stream()
-        .anyMatch(
-            partition ->
-                partition.replicas().stream().anyMatch(receivingNodes::contains)
-                    && isMajority(
-                        partition,
-                        partition.replicas().stream().filter(fullNodes::contains).count()))) {
+        .anyMatch(partition ->
+            partition.replicas().stream().anyMatch(receivingNodes::contains)
+                && isMajority(
+                    partition,
+                    partition.replicas().stream().filter(fullNodes::contains).count()))) {
       throw new IllegalStateException(
           "the nodes of site %s have no room for the history of site %s, so the move would expire the oldest of it; the site has not moved:%s\nRaise their max_history_bytes, free disk space, or add nodes. Or lower retention_ms, which deletes the oldest readings"
               .formatted(
@@ -155,7 +154,9 @@ public final class QuotaForecast {
   }
 
   private List<Segment> listExcessSegments(
-      List<PartitionInfo> partitions, Set<String> fullNodes, Map<Integer, SegmentCatalog> catalogs) {
+      List<PartitionInfo> partitions,
+      Set<String> fullNodes,
+      Map<Integer, SegmentCatalog> catalogs) {
     Map<Segment, Integer> nodeCounts = new HashMap<>();
     for (String name : fullNodes) {
       new SegmentQuota(
