@@ -20,9 +20,13 @@ final class ExportBudget {
   /** Keeps a source's state within a log entry. */
   private static final int MAX_SOURCE_BYTES = 512 << 10;
 
+  /** Limits the rows that are read in attempts to use the pool, and then omitted. */
+  private static final int MAX_DISCARDED_ROW_COUNT = 2_500_000;
+
   private final int shareBytes;
   private final Long2LongHashMap pooledBytesBySeries = new Long2LongHashMap(0);
   private long freeBytes;
+  private long discardableRowCount;
 
   ExportBudget(EventLoop loop, int originCount, int sourceCount) {
     freeBytes =
@@ -31,6 +35,16 @@ final class ExportBudget {
             / Math.max(1, originCount);
     shareBytes =
         (int) Math.min(MAX_SOURCE_BYTES, MIN_SOURCE_BYTES + freeBytes / Math.max(1, sourceCount));
+    discardableRowCount = loop.varyConstant(MAX_DISCARDED_ROW_COUNT, 1_000, 10_000);
+  }
+
+  /** If not, an export that omits what does not fit must limit each source to its share. */
+  boolean mayDiscardRows() {
+    return discardableRowCount > 0;
+  }
+
+  void addDiscardedRows(long rowCount) {
+    discardableRowCount -= rowCount;
   }
 
   int getShareBytes() {

@@ -50,6 +50,12 @@ final class RecentReadingExport {
 
   private static final int MAX_SOURCE_ROW_COUNT = 1 << 17;
 
+  /** A job ends after the source with which it has read this many rows, well within a call. */
+  private static final int MAX_JOB_ROW_COUNT = 750_000;
+
+  /** Finding a series in a segment counts as reading this many rows. */
+  private static final int SEEK_ROW_COUNT = 16;
+
   /** Limits the partitions from which a source that keeps moving imports the same readings. */
   private static final int MAX_REPEATED_PART_COUNT = 3;
 
@@ -71,6 +77,7 @@ final class RecentReadingExport {
   private final boolean waitsForStandby;
   private final long requiredAfterMs;
   private final long preferredAfterMs;
+  private final int maxJobRowCount;
 
   RecentReadingExport(
       HistoryService service,
@@ -81,6 +88,7 @@ final class RecentReadingExport {
     this.service = service;
     this.history = history;
     state = history.getState();
+    maxJobRowCount = service.loop.varyConstant(MAX_JOB_ROW_COUNT, 1_000, 10_000);
     segments = state.getCatalog().listPrimarySegments();
     long wallClockMs = service.loop.getWallClockMs();
     long freezeTimeMs = timing.frozen() ? state.freezeIds.getLastTimeMs() : wallClockMs;
@@ -281,6 +289,7 @@ final class RecentReadingExport {
     private final RowPacker rowPacker = new RowPacker();
     private final BatchIndex index;
     private final SegmentOpener opener;
+    private long readRowCount;
 
     Packer(BatchIndex index, SegmentOpener opener) {
       this.index = index;
@@ -291,7 +300,8 @@ final class RecentReadingExport {
     void packSources(List<Source> sources, List<HistoryReference> results) {
       int byteCount = 0;
       for (Source source : sources) {
-        HistoryReference result = byteCount < MAX_RESULT_BYTES ? packSource(source) : null;
+        boolean isFull = byteCount >= MAX_RESULT_BYTES || readRowCount >= maxJobRowCount;
+        HistoryReference result = isFull ? null : packSource(source);
         if (result == null) {
           return;
         }
@@ -304,11 +314,20 @@ final class RecentReadingExport {
       ExportBudget budget = departing.getBudget();
       long series = source.complete().parts.getLast().series();
       HistoryReference result = packRows(source, source.preferred(), budget.getShareBytes());
+      long startRowCount = readRowCount;
       if (result == null) {
-        result = packRows(source, source.required(), budget.getAvailableBytes(series));
+        int maxBytes =
+            waitsForStandby || budget.mayDiscardRows()
+                ? budget.getAvailableBytes(series)
+                : budget.getShareBytes();
+        result = packRows(source, source.required(), maxBytes);
       }
       if (result == null) {
-        return waitsForStandby ? null : source.complete();
+        if (waitsForStandby) {
+          return null;
+        }
+        budget.addDiscardedRows(readRowCount - startRowCount);
+        return source.complete();
       }
       budget.reserveBytes(series, result.readings.getByteCount());
       return result;
@@ -326,28 +345,70 @@ final class RecentReadingExport {
               .withReadings(selection.parts(), Math.max(0, selection.afterMs()), readings);
     }
 
-    /** Returns the distinct rows; null if there are more than {@code maxCount}. */
+    /**
+     * Returns the distinct rows; null if more than {@code maxCount} are stored. Reads one segment
+     * at a time, so that {@code maxCount} also limits how many it opens.
+     */
     private @Nullable Rows readRows(long series, Selection selection, int maxCount) {
-      Rows unsealed = new Rows();
-      index.readSeries(series, (_, _) -> true, unsealed);
-      List<RowSource> inputs = new ArrayList<>(List.of(new RowSorter(unsealed)));
-      for (Segment segment : selection.segments()) {
-        inputs.add(departing.openSeries(segment, series, selection.afterMs(), opener));
+      Rows stored = new Rows();
+      index.readSeries(series, (_, _) -> true, stored);
+      List<RowSource> inputs = new ArrayList<>();
+      Rows selected = new Rows();
+      if (!addInput(new RowSorter(stored), selection.afterMs(), maxCount, selected, inputs)) {
+        return null;
+      }
+      for (Segment segment : selection.segments().reversed()) {
+        readRowCount += SEEK_ROW_COUNT;
+        RowSource source = departing.openSeries(segment, series, selection.afterMs(), opener);
+        if (!addInput(source, selection.afterMs(), maxCount, selected, inputs)) {
+          return null;
+        }
       }
       RowSource merged = new RowMerger(inputs);
       Rows rows = new Rows();
       for (Rows chunk = new Rows(); merged.readRows(chunk.clear()); ) {
         for (int row = 0; row < chunk.getCount(); row++) {
-          if (chunk.get(row, Rows.SAVED) > selection.afterMs()
-              && (rows.getCount() == 0 || rows.compareRow(rows.getCount() - 1, chunk, row) != 0)) {
+          if (rows.getCount() == 0 || rows.compareRow(rows.getCount() - 1, chunk, row) != 0) {
             rows.addRows(chunk, row, row + 1);
           }
         }
-        if (rows.getCount() > maxCount) {
-          return null;
-        }
       }
       return rows;
+    }
+
+    /**
+     * Appends the rows of {@code source} that were saved after {@code afterMs} to {@code selected},
+     * and a source of them to {@code inputs}. Returns false once {@code selected} exceeds {@code
+     * maxCount}.
+     */
+    private boolean addInput(
+        RowSource source, long afterMs, int maxCount, Rows selected, List<RowSource> inputs) {
+      int start = selected.getCount();
+      for (Rows chunk = new Rows(); source.readRows(chunk.clear()); ) {
+        readRowCount += chunk.getCount();
+        for (int row = 0; row < chunk.getCount(); row++) {
+          if (chunk.get(row, Rows.SAVED) > afterMs) {
+            selected.addRows(chunk, row, row + 1);
+          }
+        }
+        if (selected.getCount() > maxCount) {
+          return false;
+        }
+      }
+      int end = selected.getCount();
+      inputs.add(
+          new RowSource() {
+            private int next = start;
+
+            @Override
+            public boolean readRows(Rows output) {
+              int first = next;
+              next = end;
+              output.addRows(selected, first, end);
+              return first < end;
+            }
+          });
+      return true;
     }
   }
 }

@@ -123,7 +123,10 @@ final class MoveBudgetTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 40})
   void aLargeMoveWithinASiteEndsWithoutTheStandby(int outageS) {
+    grid.moveMeters(List.of("M0", "M1", "M2", "M3"), 1);
     cluster.waitForResult(startSplit());
+    fixture.moveMeters(0);
+    assertThat(fixture.locateMeter("M0")).isNotEqualTo(fixture.locateMeter("F1"));
     List<String> nodeNames = cluster.listNodes("b").stream().map(SimulatedNode::getName).toList();
     cluster.getNetwork().block(SimulatedNetwork.selectBoundary(nodeNames));
     fixture.runForSeconds(outageS);

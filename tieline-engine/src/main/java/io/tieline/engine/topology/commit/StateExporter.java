@@ -50,7 +50,14 @@ public final class StateExporter {
 
   private static final int CHECKED_SOURCE_COUNT = 4_096;
 
-  private record Departures(ChangeStatus change, DepartingReadings readings) {}
+  /** A reply that takes longer may arrive after its caller's timeout. */
+  private static final long MAX_TIMELY_REPLY_NS = 500_000_000;
+
+  private record Departures(
+      ChangeStatus change, DepartingReadings readings, Map<Integer, Job> jobsByDestination) {}
+
+  /** Reads the recent readings of one chunk. */
+  private record Job(Request request, CompletableFuture<List<HistoryReference>> histories) {}
 
   private record Trial(ChangeStatus change, CompletableFuture<WireWriter> reply) {}
 
@@ -97,7 +104,8 @@ public final class StateExporter {
     ChangeStatus change = ChangeStatus.read(input);
     return (isExporting(state, change)
             ? getHistory(partitionId)
-                .prefetchReadings(getReadings(partitionId, state, change, input.readVarInt()))
+                .prefetchReadings(
+                    getDepartures(partitionId, state, change, input.readVarInt()).readings())
             : CompletableFuture.completedFuture(true))
         .thenApply(ignored -> new WireWriter(0));
   }
@@ -116,12 +124,38 @@ public final class StateExporter {
     List<HistoryReference> references = openExport(request).listReferences(request.position());
     return (references.isEmpty()
             ? CompletableFuture.completedFuture(references)
-            : includeRecentReadings(
-                partitionId,
-                references,
-                new ExportTiming(standbyLags.getMaxLagMs(partitionId), true, mayWait(request)),
-                getReadings(partitionId, state, request.change(), request.originCount())))
+            : joinJob(request, references, arrivalNs))
         .thenApply(histories -> writeReply(request, histories, arrivalNs));
+  }
+
+  /**
+   * A request that is repeated after its timeout gets the result of the same job, because a new one
+   * would time out too. A result is kept until one request has had it in time.
+   */
+  private CompletableFuture<List<HistoryReference>> joinJob(
+      Request request, List<HistoryReference> references, long arrivalNs) {
+    int partitionId = request.partitionId();
+    Departures departures =
+        getDepartures(partitionId, request.state(), request.change(), request.originCount());
+    Map<Integer, Job> jobs = departures.jobsByDestination();
+    Job previous = jobs.get(request.destinationId());
+    Job job =
+        previous != null && previous.request().equals(request)
+            ? previous
+            : new Job(
+                request,
+                includeRecentReadings(
+                    partitionId,
+                    references,
+                    new ExportTiming(standbyLags.getMaxLagMs(partitionId), true, mayWait(request)),
+                    departures.readings()));
+    jobs.put(request.destinationId(), job);
+    return job.histories()
+        .whenComplete((_, failure) -> {
+          if (failure != null || loop.getNowNs() - arrivalNs < MAX_TIMELY_REPLY_NS) {
+            jobs.remove(request.destinationId(), job);
+          }
+        });
   }
 
   /**
@@ -216,14 +250,14 @@ public final class StateExporter {
     return Objects.requireNonNull(host.findHistory(partitionId));
   }
 
-  private DepartingReadings getReadings(
+  private Departures getDepartures(
       int partitionId, PartitionState state, ChangeStatus change, int originCount) {
     releaseReadings();
-    return departuresByPartition
-        .computeIfAbsent(
-            partitionId,
-            _ -> new Departures(change, createReadings(partitionId, state, originCount)))
-        .readings();
+    return departuresByPartition.computeIfAbsent(
+        partitionId,
+        _ ->
+            new Departures(
+                change, createReadings(partitionId, state, originCount), new HashMap<>()));
   }
 
   private DepartingReadings createReadings(int partitionId, PartitionState state, int originCount) {
