@@ -4,7 +4,7 @@
 
 **Cause.** Before its first poll the source asked for all end offsets in one call, which fails as a whole, and repeated that call until it succeeded.
 
-**Fix.** `KafkaClients.readEndOffsets` has a result per partition. One whose end is unknown after 3 s is named in a warning, and read in order later.
+**Fix.** `KafkaClients.readEndOffsets` has a result per partition. One whose end is unknown 3 s after the first response is named in a warning, and read in order later.
 
 **Test.** `KafkaSourceTest.startsWhileOnePartitionHasNoLeader`.
 

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -28,6 +29,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.types.Password;
@@ -43,6 +45,11 @@ import org.slf4j.LoggerFactory;
 public final class KafkaClients {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaClients.class);
   private static final int START_TIMEOUT_MS = 15_000;
+
+  /** Covers a new client's sequential handshakes, for metadata and then with a leader. */
+  private static final Duration FIRST_RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RESPONSE_POLL_INTERVAL = Duration.ofMillis(5);
 
   private KafkaClients() {}
 
@@ -118,10 +125,14 @@ public final class KafkaClients {
 
   /**
    * Returns where the committed records of {@code partitions} end, with the leader's epoch. It
-   * omits each partition whose leader has not answered within {@code timeout}.
+   * omits each partition whose leader has not answered within {@code timeout} after the first
+   * response, so that connection set-up does not count against {@code timeout}.
    */
   static Map<TopicPartition, OffsetAndMetadata> readEndOffsets(
-      KafkaSource.Options options, Set<TopicPartition> partitions, Duration timeout)
+      KafkaSource.Options options,
+      Set<TopicPartition> partitions,
+      Duration timeout,
+      BooleanSupplier isStopped)
       throws InterruptedException {
     Admin admin = Admin.create(createCommonProperties(options));
     try {
@@ -129,6 +140,7 @@ public final class KafkaClients {
           admin.listOffsets(
               partitions.stream().collect(Collectors.toMap(key -> key, key -> OffsetSpec.latest())),
               new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+      waitForFirstResponse(partitions.stream().map(result::partitionResult).toList(), isStopped);
       long deadlineNs = System.nanoTime() + timeout.toNanos();
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       for (TopicPartition partition : partitions) {
@@ -145,6 +157,18 @@ public final class KafkaClients {
       return offsets;
     } finally {
       admin.close(Duration.ZERO);
+    }
+  }
+
+  private static void waitForFirstResponse(
+      List<KafkaFuture<ListOffsetsResultInfo>> responses, BooleanSupplier isStopped)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + FIRST_RESPONSE_TIMEOUT.toNanos();
+    while (responses.stream().noneMatch(KafkaFuture::isDone)) {
+      if (isStopped.getAsBoolean() || System.nanoTime() - deadlineNs >= 0) {
+        throw new TimeoutException("no leader has responded to the request for end offsets");
+      }
+      Thread.sleep(RESPONSE_POLL_INTERVAL);
     }
   }
 

@@ -519,7 +519,7 @@ public final class KafkaSource implements Source {
     // A missing offset throws here, before the slower request for the ends.
     consumer.assignment().forEach(partition -> KafkaClients.findPosition(consumer, partition));
     Map<TopicPartition, OffsetAndMetadata> endOffsets =
-        KafkaClients.readEndOffsets(options, consumer.assignment(), STOP_TIMEOUT);
+        KafkaClients.readEndOffsets(options, consumer.assignment(), STOP_TIMEOUT, () -> stopped);
     if (endOffsets.isEmpty()) {
       throw new TimeoutException("no leader has reported the end of its partition");
     }
