@@ -27,7 +27,7 @@ public final class EventErrors {
       case SAVED, SAVED_NOT_SHOWN, DUPLICATE -> "the event of " + subject + " is saved";
       case OWNER_UNREACHABLE, MOVED, DEPARTED ->
           "the owner of " + subject + " did not confirm the event in time";
-      case OVERLOADED -> "the queue to the owner of " + subject + " is full";
+      case OVERLOADED, IN_LOST_RANGE -> "the queue to the owner of " + subject + " is full";
       case UNKNOWN_SOURCE -> "the topology has no " + subject;
       case INVALID_FIELD -> "a field of the event of " + subject + " is out of range";
       case IMPLAUSIBLE_VALUE ->

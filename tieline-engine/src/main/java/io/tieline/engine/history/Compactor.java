@@ -125,13 +125,11 @@ final class Compactor {
   /** From the moment that the owner has the file, look-ups let no further resend be stored. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private boolean restoreFoundSegment(SegmentCatalog catalog) {
-    ReadingHistory state = stateSupplier.get();
     for (Segment segment : catalog.segments()) {
       if (!segment.lost() || !files.hasFile(segment)) {
         continue;
       }
-      if (segment.kind() != Segment.Kind.ROWS
-          || (!state.isLossFinal(segment) && !state.hasAnyResends())) {
+      if (segment.kind() != Segment.Kind.ROWS) {
         publisher.publishEdit(createRestoreEdit(segment, segment), this::finishJob);
         return true;
       }

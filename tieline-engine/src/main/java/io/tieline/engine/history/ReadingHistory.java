@@ -307,10 +307,6 @@ public final class ReadingHistory {
     return resentHandles.get(getHandle(series));
   }
 
-  boolean hasAnyResends() {
-    return !resentHandles.isEmpty();
-  }
-
   public long getUnappliedReadingCount() {
     return unappliedReadingCount;
   }

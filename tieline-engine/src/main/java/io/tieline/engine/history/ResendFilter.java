@@ -11,9 +11,9 @@ import java.util.function.Function;
 /**
  * Lists a returning or imported segment without the readings that the partition stores already.
  *
- * <p>A resend is stored again only while the loss of its original is final. The two copies can then
- * arrive in either order, after further losses and moves. Each is compared with all readable rows,
- * one segment at a time, so the second is dropped.
+ * <p>A resend is stored again only while its original is lost. The two copies can then arrive in
+ * either order, after further losses and moves. Each is compared with all readable rows, one
+ * segment at a time, so the second is dropped.
  */
 final class ResendFilter {
   private static final CatalogEdit EMPTY_EDIT = new CatalogEdit(List.of(), List.of(), 0);

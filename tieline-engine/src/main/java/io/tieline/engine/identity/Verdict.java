@@ -32,7 +32,10 @@ public enum Verdict {
   UNDECIDED(EventResult.OVERLOADED),
 
   /** Stored, but not applied: an equal event may have been applied, whose segment is lost. */
-  STORED_ONLY(EventResult.SAVED);
+  STORED_ONLY(EventResult.SAVED),
+
+  /** The verdict depends on a lost segment that may return. It is never logged. */
+  IN_LOST_RANGE(EventResult.IN_LOST_RANGE);
 
   static final Verdict[] VALUES = values();
 

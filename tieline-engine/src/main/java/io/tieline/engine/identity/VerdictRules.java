@@ -31,9 +31,12 @@ public record VerdictRules(
     if (former == Verdict.DUPLICATE) {
       return former;
     }
-    if (hasFact(event, Fact.UNAVAILABLE)
-        || (hasFact(event, Fact.RECOVERABLE) && !followsDeletedEvents(event))) {
+    if (hasFact(event, Fact.UNAVAILABLE)) {
       return Verdict.UNDECIDED;
+    }
+    if (hasFact(event, Fact.RECOVERABLE) && !followsDeletedEvents(event)) {
+      // If its feed passed a current event, the source would count as silent.
+      return mayFollowReboot(event) ? Verdict.UNDECIDED : Verdict.IN_LOST_RANGE;
     }
     if (event.getVerdictIfNew() != Verdict.NEW) {
       return event.getVerdictIfNew();
@@ -57,12 +60,16 @@ public record VerdictRules(
         : hasFact(event, Fact.SAME_KEY) || (former.isSaved() && former != Verdict.NEW);
   }
 
-  private boolean mayBeDeleted(Cursor event) {
-    if (allowsRestarts
+  /** Returns whether the event may be current, although its key and timestamp are old. */
+  private boolean mayFollowReboot(Cursor event) {
+    return allowsRestarts
         && !events.isBackfill()
         && Timestamps.mayCountFromBoot(event.getTimestampMs())
-        && !isMeasuredBeforeRetention(event)) {
-      // The source may have rebooted.
+        && !isMeasuredBeforeRetention(event);
+  }
+
+  private boolean mayBeDeleted(Cursor event) {
+    if (mayFollowReboot(event)) {
       return false;
     }
     return (hasFact(event, Fact.DELETED) && !followsDeletedEvents(event))

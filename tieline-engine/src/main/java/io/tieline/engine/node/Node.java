@@ -124,7 +124,7 @@ public final class Node {
     replicationHost.setReplicaAssignment(directory::listAssignedReplicas);
     replicationHost.registerControlMethods(controlServer);
     TopologyService topologyService =
-        new TopologyService(loop, directory, controlServer, controlClient, partitionHost);
+        new TopologyService(loop, disk, directory, controlServer, controlClient, partitionHost);
     catalogService =
         new CatalogService(
             loop,

@@ -36,6 +36,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -100,6 +101,7 @@ public final class TopologyService {
 
   public TopologyService(
       EventLoop loop,
+      Disk disk,
       NodeDirectory directory,
       ControlServer server,
       ControlClient control,
@@ -124,7 +126,7 @@ public final class TopologyService {
     host.addOwnershipListener(partitionId -> requestCheck.run());
     host.setChangeListener(requestCheck);
     phaseWaiter = new PhaseWaiter(loop, host);
-    standbyLags = new StandbyLagMonitor(directory, host, admin);
+    standbyLags = new StandbyLagMonitor(disk, directory, host, admin);
     exporter = new StateExporter(loop, host, standbyLags);
     registerWaitingMethod(
         server,

@@ -23,7 +23,12 @@ public enum EventResult {
    * Saved, not backfill, and not the newest event of its source. Only routers get this; they report
    * {@link ResultListener#onNotShown} and {@link #SAVED}.
    */
-  SAVED_NOT_SHOWN;
+  SAVED_NOT_SHOWN,
+  /**
+   * Retry: a lost segment, which may return, may have the event. Only routers get this; they report
+   * {@link #OVERLOADED}.
+   */
+  IN_LOST_RANGE;
 
   /** Returns whether the event was new, and is now saved. */
   public boolean isSaved() {
@@ -35,6 +40,10 @@ public enum EventResult {
   }
 
   public boolean isRetryable() {
-    return this == OWNER_UNREACHABLE || this == OVERLOADED || this == MOVED || this == DEPARTED;
+    return this == OWNER_UNREACHABLE
+        || this == OVERLOADED
+        || this == MOVED
+        || this == DEPARTED
+        || this == IN_LOST_RANGE;
   }
 }

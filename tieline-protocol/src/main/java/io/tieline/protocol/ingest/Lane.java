@@ -219,8 +219,11 @@ final class Lane {
           decoded = decodeBatch(batch);
         }
         long[] row = createRow(batch, decoded, index);
+        // Such an event can wait until an operator acts, so it holds back no confirmation.
+        long eventFeedNs = result == EventResult.IN_LOST_RANGE ? Long.MAX_VALUE : batch.feedNs();
+        result = result == EventResult.IN_LOST_RANGE ? EventResult.OVERLOADED : result;
         if (result == EventResult.OVERLOADED && hasCurrentRoute(batch.sources()[index])) {
-          delayEvent(batch, index, row);
+          delayEvent(batch, index, row, eventFeedNs);
         } else {
           stream.locator.relocateEvent(
               batch.sources()[index],
@@ -244,7 +247,7 @@ final class Lane {
         && !stream.verifier.getOutdatedRoutes().containsSource(source);
   }
 
-  private void delayEvent(Batch batch, int index, long[] row) {
+  private void delayEvent(Batch batch, int index, long[] row, long eventFeedNs) {
     if (!stream.isBackfill() && !stream.hasSpaceForRefusedEvents()) {
       refusalNs = stream.router.loop.getNowNs();
       reportResult(batch, index, EventResult.OVERLOADED);
@@ -254,7 +257,7 @@ final class Lane {
       refusedEvents = new RefusedEvents(stream);
     }
     int source = batch.sources()[index];
-    refusedEvents.addEvent(source, row, batch.oldestNs(), batch.feedNs());
+    refusedEvents.addEvent(source, row, batch.oldestNs(), eventFeedNs);
     stream.releaseDeferredEvents(source, batch.oldestNs(), batch.feedNs());
     stream.locator.reportDelay(row[EventBuffer.TAG]);
   }

@@ -9,7 +9,8 @@ import java.util.function.LongConsumer;
 /**
  * The events of a lane that the owner could not decide, as while it imports their source's history.
  * They are resent in order after a growing delay. Their sources keep their routes, so later events
- * pass them, but the feed confirms nothing beyond them to that partition.
+ * pass them, but the feed confirms nothing beyond them to that partition, unless they are {@link
+ * EventResult#IN_LOST_RANGE}.
  */
 final class RefusedEvents {
   private static final long MIN_DELAY_NS = 20_000_000L;

@@ -153,7 +153,7 @@ final class IngestHandler {
       RoutingContext request, Submission submission, ParsedEvents events, IngestReply reply) {
     IngestResponse response = new IngestResponse(request, submission.source(), events, reply);
     for (EventResult result : EventResult.values()) {
-      if (result != EventResult.SAVED_NOT_SHOWN) {
+      if (result != EventResult.SAVED_NOT_SHOWN && result != EventResult.IN_LOST_RANGE) {
         metrics.countEvents(submission.source(), result, response.getCount(result));
       }
     }

@@ -8,22 +8,30 @@ import static io.tieline.testkit.history.HistoryFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.history.HistoryStatistics;
+import io.tieline.engine.history.ReadingHistory;
+import io.tieline.engine.partition.feed.FeedTable.Feed;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.store.Segment;
 import io.tieline.testkit.history.HistoryFixture.Reading;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.agrona.collections.LongHashSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,6 +163,45 @@ final class DeletedHistoryTest {
     assertThat(getReadingCount(0)).isEqualTo(4);
   }
 
+  @Test
+  void aRebootedMeterDoesNotWaitForALostSegment() {
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      saveReading(createReading(0, sequence, 2_000 * sequence));
+    }
+    loseSegments();
+
+    EventResult result = sendReading(createReading(0, 2, 2_137), false);
+
+    KnownIssue.expectFailure(
+        "the result after a reboot",
+        () -> assertThat(result).as("the result after a reboot").isEqualTo(SAVED));
+  }
+
+  @Test
+  void aReadingThatWaitsForALostSegmentHoldsBackNoFeed() {
+    Reading resent = createReading(0, 1, getNowMs());
+    saveReading(resent);
+    loseSegments();
+    LongHashSet answeredTags = new LongHashSet();
+    IngestStream stream =
+        node.getNode()
+            .getIngestRouter()
+            .openStream(0, "gateway", false, (tag, result) -> answeredTags.add(tag));
+
+    assertThat(stream.offer(createEvents(resent, 0), 0)).isOne();
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      assertThat(stream.offer(createEvents(createReading(1, sequence, getNowMs()), sequence), 0))
+          .isOne();
+      site.world.runFor(SECOND);
+    }
+
+    assertThat(answeredTags).hasSize(20).doesNotContain(0L);
+    assertThat(getGraph().getFeeds().listFeeds())
+        .filteredOn(feed -> feed.getSourceCount() > 0)
+        .isNotEmpty()
+        .noneMatch(Feed::isLost);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aReturningSegmentListsNoReadingTwice(int resentCount) {
@@ -178,6 +225,29 @@ final class DeletedHistoryTest {
     assertThat(getStatistics().sealedReadingCount() + getStatistics().unsealedReadingCount())
         .isEqualTo(3);
     assertThat(getReadingCount(0)).isEqualTo(3);
+  }
+
+  /** A snapshot of format 4 has the stored resend, but no acknowledgement or record of it. */
+  @Test
+  void aReturningSegmentIsFilteredWithoutARecordOfResends() throws ReflectiveOperationException {
+    Reading reading = createReading(0, 1, getNowMs());
+    saveReading(reading);
+    Map<String, byte[]> files = loseSegments();
+    acknowledgeLosses();
+    assertThat(sendReading(reading, true)).isEqualTo(SAVED);
+    ((BitSet) getHistoryField("resentHandles")).clear();
+    ((Set<?>) getHistoryField("acknowledgedLostIds")).clear();
+    replaceLogByCheckpoint();
+
+    returnSegments(files);
+
+    assertThat(site.readReadings(reading.meterId())).containsExactly(reading);
+  }
+
+  private Object getHistoryField(String name) throws ReflectiveOperationException {
+    Field field = ReadingHistory.class.getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(getGraph().getSources().getHistory());
   }
 
   @Test
@@ -265,10 +335,15 @@ final class DeletedHistoryTest {
         .isEqualTo(expectedCount);
   }
 
-  private EventResult sendReading(Reading reading, boolean backfill) {
+  private static EventBuffer createEvents(Reading reading, long tag) {
     EventBuffer events = new EventBuffer(3);
     long[] fields = {reading.powerW(), NULL, NULL};
-    events.addEvent(reading.meterId(), 0, reading.sequence(), reading.timestampMs(), fields, 0);
+    events.addEvent(reading.meterId(), 0, reading.sequence(), reading.timestampMs(), fields, tag);
+    return events;
+  }
+
+  private EventResult sendReading(Reading reading, boolean backfill) {
+    EventBuffer events = createEvents(reading, 0);
     CompletableFuture<IngestReply> reply = new CompletableFuture<>();
     node.getNode()
         .getIngestRouter()
@@ -277,11 +352,18 @@ final class DeletedHistoryTest {
   }
 
   private long getReadingCount(int meter) {
-    ActorGraph graph =
-        Objects.requireNonNull(node.getNode().getPartitionHost().findOwner(site.partitionId))
-            .getGraph();
-    int field = graph.getSettings().schemas().getFirst().fields().indexOf("reading_count");
+    return getField(meter, "reading_count");
+  }
+
+  private long getField(int meter, String name) {
+    ActorGraph graph = getGraph();
+    int field = graph.getSettings().schemas().getFirst().fields().indexOf(name);
     return graph.readSource(graph.findHandle(0, site.meterIds.get(meter))).get(field);
+  }
+
+  private ActorGraph getGraph() {
+    return Objects.requireNonNull(node.getNode().getPartitionHost().findOwner(site.partitionId))
+        .getGraph();
   }
 
   private HistoryStatistics getStatistics() {

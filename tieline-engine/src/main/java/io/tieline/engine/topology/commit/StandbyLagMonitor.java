@@ -8,28 +8,46 @@ import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.raft.storage.AtomicFile;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Bounds the lag of the standbys of this node's partitions. It polls, so that an export waits for
- * no other site, and still has a bound while the standby is unreachable.
+ * no other site, and still has a bound while the standby is unreachable, also after a restart.
  */
 public final class StandbyLagMonitor {
   private static final long POLL_INTERVAL_NS = 8_000_000_000L;
   private static final long REQUEST_INTERVAL_NS = 500_000_000;
+  private static final String FILE_NAME = "standby-times";
+  private static final int FILE_VERSION = 1;
+
+  /**
+   * The standby has all readings of the site's {@code epoch} that were acknowledged before {@code
+   * completeUnixMs}.
+   */
+  private record StoredTime(int siteIndex, long epoch, long completeUnixMs) {}
 
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final PartitionHost host;
   private final AdminClient admin;
   private final Timer timer;
+  private final AtomicFile file;
+  private final long creationNs;
+
+  /** By site index: the content of {@link #file}. An older time is still a valid bound. */
+  private final Map<Integer, StoredTime> storedTimes = new TreeMap<>();
 
   /** By site index: each holder has all readings that were acknowledged before this time. */
   private final Map<Integer, Long> completeTimesNs = new HashMap<>();
@@ -37,12 +55,21 @@ public final class StandbyLagMonitor {
   /** The sites for which {@link #requestCopy} has acted within its interval. */
   private final Set<Integer> requestedSiteIndexes = new HashSet<>();
 
-  public StandbyLagMonitor(NodeDirectory directory, PartitionHost host, AdminClient admin) {
+  public StandbyLagMonitor(
+      Disk disk, NodeDirectory directory, PartitionHost host, AdminClient admin) {
     this.directory = directory;
     this.host = host;
     this.admin = admin;
     loop = admin.getLoop();
     timer = loop.createTimer(this::pollHolders);
+    creationNs = loop.getNowNs();
+    file = new AtomicFile(loop, disk, FILE_NAME, FILE_VERSION);
+    WireReader content = file.read();
+    if (content != null) {
+      content
+          .readList(input -> new StoredTime(input.readVarInt(), input.readLong(), input.readLong()))
+          .forEach(time -> storedTimes.put(time.siteIndex(), time));
+    }
   }
 
   /** Call this when the map has changed. */
@@ -61,7 +88,38 @@ public final class StandbyLagMonitor {
       return 0;
     }
     Long completeNs = completeTimesNs.get(site.getIndex());
-    return completeNs == null ? Long.MAX_VALUE : (loop.getNowNs() - completeNs) / 1_000_000;
+    return completeNs == null ? getStoredLagMs(site) : (loop.getNowNs() - completeNs) / 1_000_000;
+  }
+
+  /**
+   * An export subtracts the lag from the wall clock, so a step of that clock does not shift the
+   * saved times that it selects. The lag exceeds the uptime whatever that clock says, so it never
+   * shows that the standby has a freeze which this process has seen.
+   */
+  private long getStoredLagMs(SiteMap site) {
+    StoredTime time = storedTimes.get(site.getIndex());
+    if (time == null || time.epoch() != site.epoch().number()) {
+      return Long.MAX_VALUE;
+    }
+    long uptimeMs = (loop.getNowNs() - creationNs) / 1_000_000;
+    return Math.max(loop.getWallClockMs() - time.completeUnixMs(), uptimeMs + 1);
+  }
+
+  private void recordCompleteTime(SiteMap site, long completeNs) {
+    completeTimesNs.put(site.getIndex(), completeNs);
+    long completeUnixMs = loop.getWallClockMs() - (loop.getNowNs() - completeNs) / 1_000_000;
+    storedTimes.put(
+        site.getIndex(), new StoredTime(site.getIndex(), site.epoch().number(), completeUnixMs));
+    file.write(
+        new WireWriter()
+            .writeList(
+                List.copyOf(storedTimes.values()),
+                (output, time) ->
+                    output
+                        .writeVarLong(time.siteIndex())
+                        .writeLong(time.epoch())
+                        .writeLong(time.completeUnixMs())),
+        () -> {});
   }
 
   /** Asks the standby of the partition's site for a copy now, and polls its lag. */
@@ -104,7 +162,6 @@ public final class StandbyLagMonitor {
                 .sorted()
                 .limit(StandbyLayout.HOLDER_COUNT)
                 .max()
-                .ifPresent(
-                    lagMs -> completeTimesNs.put(site.getIndex(), startNs - lagMs * 1_000_000)));
+                .ifPresent(lagMs -> recordCompleteTime(site, startNs - lagMs * 1_000_000)));
   }
 }
