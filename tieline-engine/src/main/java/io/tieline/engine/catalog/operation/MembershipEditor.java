@@ -7,6 +7,7 @@ import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
+import io.tieline.protocol.admin.DeposedStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -117,7 +118,7 @@ public final class MembershipEditor {
                 "node %s is unreachable, so its directory may have readings that no other node has; keep it for 'cluster salvage --data-directory'"
                     .formatted(nodeName));
           } else if (!status.deposedHistories().isEmpty()) {
-            throw new UnsalvagedHistoryException(nodeName, status.deposedHistories().size());
+            throw new UnsalvagedHistoryException(nodeName, status.deposedHistories().stream().map(DeposedStatus::id).toList());
           }
           return true;
         });

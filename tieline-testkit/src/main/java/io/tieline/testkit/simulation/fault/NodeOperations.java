@@ -9,6 +9,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.RemovalRefusalChecker;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -58,10 +59,13 @@ final class NodeOperations {
           return ensureSpareNode(editors, node.getSite())
               .thenCompose(ignored -> editors.get().removeNode(node.getName()))
               .thenRun(node::markRemoved)
-              .exceptionallyCompose(failure ->
-                  AdminClient.unwrapFailure(failure) instanceof UnsalvagedHistoryException
-                      ? editors.get().addNode(node.getInfo()).thenRun(() -> {})
-                      : CompletableFuture.failedFuture(failure));
+              .exceptionallyCompose(failure -> {
+                if (!(AdminClient.unwrapFailure(failure) instanceof UnsalvagedHistoryException refusal)) {
+                  return CompletableFuture.failedFuture(failure);
+                }
+                RemovalRefusalChecker.checkRefusal(refusal, node.getDisk().getFiles());
+                return editors.get().addNode(node.getInfo()).thenRun(() -> {});
+              });
         });
   }
 

@@ -13,6 +13,9 @@ import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.server.disk.StoppedDirectory;
+import io.tieline.testkit.simulation.oracle.RemovalRefusalChecker;
+import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.verification.fault.FaultScope.Step;
 import io.tieline.testkit.verification.fault.FaultScope.Target;
 import io.tieline.testkit.verification.history.Fault;
@@ -189,10 +192,15 @@ record NodeFaults(
     try {
       editMembership(editor -> editor.removeNode(name));
     } catch (IOException exception) {
-      if (!(exception.getCause() instanceof UnsalvagedHistoryException)) {
+      if (!(exception.getCause() instanceof UnsalvagedHistoryException refusal)) {
         throw exception;
       }
       JavaProcess.killAll(List.of(cluster.getNode(name).toProcess()));
+      try (StoppedDirectory directory = new StoppedDirectory(findDataDirectory(name))) {
+        RemovalRefusalChecker.checkRefusal(refusal, directory.getFiles());
+      } catch (Violation violation) {
+        throw new IOException(violation.getMessage(), violation);
+      }
       editMembership(editor -> editor.removeNode(name));
     }
   }
