@@ -52,19 +52,10 @@ final class LogSalvage {
     return executor
         .computeResult(files -> opener.apply(files, damageLog))
         .thenCompose(log ->
-            new SegmentSalvage(target, partitions, executor, partitionId, log::resolveFileName)
-                .restoreSegments()
-                // A source that was added again no longer reads its rows in the live segments.
-                .thenApply(ids -> options.includesReaddedSources() ? Set.<Long>of() : ids)
-                .thenCompose(liveSegmentIds ->
-                    executor.computeResult(files ->
-                        new StoredReadings(
-                            files, log, target.application(), liveSegmentIds, damageLog))))
-        .thenCompose(readings -> {
-          report = new SalvageReport(0, readings.getSharedCount(), Map.of(), List.of());
-          sendRemainingChunks(readings);
-          return completion;
-        })
+            executor
+                .computeResult(
+                    files -> new StoredReadings(files, log, target.application(), damageLog))
+                .thenCompose(readings -> sendHistory(partitionId, log, readings)))
         .handle((ignored, failure) -> {
           if (failure != null) {
             report = report.add(SalvageReport.ofFailure(failure));
@@ -78,6 +69,21 @@ final class LogSalvage {
           }
           report = report.add(damageLog.getReport());
           return failure == null && blockedCount == 0;
+        });
+  }
+
+  private CompletableFuture<Boolean> sendHistory(
+      int partitionId, StoredLog log, StoredReadings readings) {
+    return new SegmentSalvage(
+            target, partitions, executor, partitionId, readings.listSegments(), log::resolveFileName)
+        .restoreSegments()
+        // A source that was added again no longer reads its rows in the live segments.
+        .thenApply(ids -> options.includesReaddedSources() ? Set.<Long>of() : ids)
+        .thenCompose(ids -> executor.computeResult(files -> readings.selectReadings(ids)))
+        .thenCompose(sharedCount -> {
+          report = new SalvageReport(0, sharedCount, Map.of(), List.of());
+          sendRemainingChunks(readings);
+          return completion;
         });
   }
 

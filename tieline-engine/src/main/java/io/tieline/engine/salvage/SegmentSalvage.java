@@ -6,9 +6,11 @@ import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
 import io.tieline.store.file.SegmentReceiver;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,25 +29,37 @@ final class SegmentSalvage {
 
   private record Inventory(Endpoint node, Set<Long> segmentIds) {}
 
+  /** Reads a part of a segment's file. It blocks. */
+  @FunctionalInterface
+  private interface ChunkReader {
+    byte[] readChunk(FileOperations files, int offset, int length);
+  }
+
   private final AdminClient admin;
   private final PartitionClient partitions;
   private final FileExecutor executor;
   private final int partitionId;
   private final UnaryOperator<String> nameResolver;
+  private final SegmentRebuilder rebuilder;
   private final List<Endpoint> replicas;
   private final Map<Long, Integer> copyCountsById = new HashMap<>();
 
-  /** {@code nameResolver} gives the present name of a salvaged file from its original one. */
+  /**
+   * @param storedSegments the catalog of the salvaged history
+   * @param nameResolver gives the present name of a salvaged file from its original one
+   */
   SegmentSalvage(
       SalvageTarget target,
       PartitionClient partitions,
       FileExecutor executor,
       int partitionId,
+      List<Segment> storedSegments,
       UnaryOperator<String> nameResolver) {
     this.partitions = partitions;
     this.executor = executor;
     this.partitionId = partitionId;
     this.nameResolver = nameResolver;
+    rebuilder = new SegmentRebuilder(storedSegments, nameResolver);
     admin = target.admin();
     replicas =
         HistoryService.listReplicaEndpoints(
@@ -97,28 +111,46 @@ final class SegmentSalvage {
             .map(Inventory::node)
             .toList();
     copyCountsById.put(segment.id(), inventories.size() - lackingNodes.size());
-    return AdminClient.collectResults(
-        isOnMajority(segment) ? List.of() : lackingNodes,
-        node ->
-            uploadChunks(node, admin.getLoop().getRandom().nextLong(), segment, 0)
-                .thenApply(ignored -> copyCountsById.merge(segment.id(), 1, Integer::sum)));
+    if (isOnMajority(segment)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return executor
+        .computeResult(files -> openFile(files, segment))
+        .thenCompose(reader ->
+            AdminClient.collectResults(
+                lackingNodes,
+                node ->
+                    uploadChunks(node, admin.getLoop().getRandom().nextLong(), segment, reader, 0)
+                        .thenApply(ignored -> copyCountsById.merge(segment.id(), 1, Integer::sum))));
+  }
+
+  private ChunkReader openFile(FileOperations directory, Segment segment) {
+    String name = nameResolver.apply(segment.getFileName());
+    byte[] rebuilt =
+        directory.getFileLength(name) == segment.byteCount()
+            ? null
+            : rebuilder.rebuildFile(directory, segment);
+    if (rebuilt != null) {
+      return (files, offset, length) -> Arrays.copyOfRange(rebuilt, offset, offset + length);
+    }
+    return (files, offset, length) -> {
+      byte[] chunk = new byte[length];
+      if (!files.readRange(name, offset, chunk, length)) {
+        throw new AdminException("file " + name + " is missing");
+      }
+      return chunk;
+    };
   }
 
   /** Fails if the salvaged files lack an intact copy. */
   private CompletableFuture<Boolean> uploadChunks(
-      Endpoint node, long uploadId, Segment segment, int offset) {
+      Endpoint node, long uploadId, Segment segment, ChunkReader reader, int offset) {
     if (offset == segment.byteCount()) {
       return CompletableFuture.completedFuture(true);
     }
-    String name = nameResolver.apply(segment.getFileName());
+    int length = Math.min(CHUNK_BYTES, segment.byteCount() - offset);
     return executor
-        .computeResult(files -> {
-          byte[] chunk = new byte[Math.min(CHUNK_BYTES, segment.byteCount() - offset)];
-          if (!files.readRange(name, offset, chunk, chunk.length)) {
-            throw new AdminException("file " + name + " is missing");
-          }
-          return chunk;
-        })
+        .computeResult(files -> reader.readChunk(files, offset, length))
         .thenCompose(chunk ->
             admin
                 .call(
@@ -129,7 +161,7 @@ final class SegmentSalvage {
                         .writeVarLong(offset)
                         .writeBytes(chunk))
                 .thenCompose(
-                    ignored -> uploadChunks(node, uploadId, segment, offset + chunk.length)));
+                    ignored -> uploadChunks(node, uploadId, segment, reader, offset + length)));
   }
 
   /** Until the owner has ended a loss, it would store the segment's readings a second time. */

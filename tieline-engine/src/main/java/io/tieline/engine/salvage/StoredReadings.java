@@ -38,20 +38,17 @@ final class StoredReadings {
   private final FileOperations files;
   private final StoredLog log;
   private final EventLog damageLog;
-  private final Set<Long> liveSegmentIds;
   private final ReplayedPartition partition;
   private final ArrayDeque<Supplier<RowSource>> unopenedSources = new ArrayDeque<>();
   private RowSource openSource = rows -> false;
+  private Set<Long> liveSegmentIds = Set.of();
   private long sharedCount;
 
-  /**
-   * Replays {@code log}. The segments {@code liveSegmentIds} are skipped, as the cluster has them.
-   */
+  /** Replays {@code log}. */
   StoredReadings(
       FileOperations files,
       StoredLog log,
       Application application,
-      Set<Long> liveSegmentIds,
       EventLog damageLog) {
     this.files = files;
     this.log = log;
@@ -59,6 +56,18 @@ final class StoredReadings {
     this.damageLog = damageLog;
     partition = new ReplayedPartition(application, this::hasFile, damageLog);
     StoredLogVisitor.replayLog(files, log, partition);
+  }
+
+  /** Returns the catalog at the end of the log. */
+  List<Segment> listSegments() {
+    return partition.getHistory().getCatalog().segments();
+  }
+
+  /**
+   * Call it once, before {@link #readChunk}. The segments {@code liveSegmentIds} are skipped, as the
+   * cluster has them. Returns the number of their readings.
+   */
+  long selectReadings(Set<Long> liveSegmentIds) {
     // The live partition no longer reads the rows of a discarded source in its segments.
     this.liveSegmentIds = partition.listDiscardedActors().isEmpty() ? liveSegmentIds : Set.of();
     partition.listParts().forEach(this::addPart);
@@ -66,6 +75,7 @@ final class StoredReadings {
     if (!log.isDeposed()) {
       listLaterSegments().forEach(this::addLaterSegment);
     }
+    return sharedCount;
   }
 
   /** Returns the partition's files of readings that were saved after the end of the log. */
@@ -118,11 +128,6 @@ final class StoredReadings {
 
   private void addBatch(RowBatch batch) {
     unopenedSources.add(() -> RowSorter.sortBatches(List.of(batch)));
-  }
-
-  /** Returns the number of readings in the skipped segments. */
-  long getSharedCount() {
-    return sharedCount;
   }
 
   /** Returns about {@code readingCount} further readings, or none at the end. */

@@ -4,6 +4,7 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.engine.catalog.operation.UnsalvagedHistoryException;
 import io.tieline.engine.salvage.SalvageOptions;
 import io.tieline.engine.salvage.SalvageReport;
 import io.tieline.engine.standby.operation.SiteTakeover;
@@ -23,6 +24,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.cluster.SimulatedSalvage;
+import io.tieline.testkit.simulation.oracle.RemovalRefusalChecker;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -282,8 +284,18 @@ final class SalvageTest {
     assertThatThrownBy(
             () -> cluster.waitForResult(fixture.createMembershipEditor().removeNode(name)))
         .hasMessageContaining("run 'tieline cluster salvage'");
+    CompletableFuture<Throwable> failure =
+        fixture
+            .createMembershipEditor()
+            .removeNode(name)
+            .handle((ignored, cause) -> AdminClient.unwrapFailure(cause));
+    UnsalvagedHistoryException refusal = (UnsalvagedHistoryException) cluster.waitForResult(failure);
+    FileOperations files = nodes.getLast().getDisk().getFiles();
+    RemovalRefusalChecker.checkRefusal(refusal, files);
 
     assertThat(salvage.salvageHistories(SalvageOptions.DEFAULT).isComplete()).isTrue();
+    assertThatThrownBy(() -> RemovalRefusalChecker.checkRefusal(refusal, files))
+        .hasMessageStartingWith("UNJUSTIFIED_REFUSAL");
     assertThat(cluster.waitForResult(fixture.createMembershipEditor().removeNode(name)).nodes())
         .noneMatch(node -> node.name().equals(name));
   }
@@ -294,14 +306,7 @@ final class SalvageTest {
   void aDirectoryBringsTheSegmentsThatTheStandbyLacked(int delayMs) {
     world.runFor(20_000 * MS);
     fixture.destroySite("a");
-    for (SimulatedNode holder : cluster.listNodes("b")) {
-      FileOperations files = holder.getDisk().getFiles();
-      files.listFiles().stream()
-          .filter(fileName ->
-              SegmentName.parse(fileName) instanceof SegmentName name
-                  && PartitionInfo.getSiteIndex(name.groupId()) == 0)
-          .forEach(files::deleteFile);
-    }
+    deleteSegmentsOfSiteA(cluster.listNodes("b"));
     cluster.waitForResult(fixture.startTakeover("a"));
     world.runFor(delayMs * MS);
 
@@ -313,22 +318,24 @@ final class SalvageTest {
   }
 
   @Test
-  void aLostSegmentThatTheFormerNodesHaveMergedBlocksOnlyItsOwnReadings() {
-    world.runFor(20_000 * MS);
-    cluster.getNetwork().isolate("a");
-    world.runFor(90_000 * MS);
-    fixture.destroySite("a");
-    cluster.getNetwork().heal();
-    for (SimulatedNode holder : cluster.listNodes("b")) {
-      FileOperations files = holder.getDisk().getFiles();
-      files.listFiles().stream()
-          .filter(fileName ->
-              SegmentName.parse(fileName) instanceof SegmentName name
-                  && PartitionInfo.getSiteIndex(name.groupId()) == 0)
-          .forEach(files::deleteFile);
-    }
-    cluster.waitForResult(fixture.startTakeover("a"));
-    world.runFor(60_000 * MS);
+  void aDirectoryRestoresTheLostSegmentsThatItHasMerged() {
+    takeOverAfterMerge();
+
+    SalvageReport report = salvageDirectories(SalvageOptions.DEFAULT);
+
+    assertThat(report.isComplete()).as("%s", report).isTrue();
+    assertThat(report.savedCount()).isGreaterThan(1_000);
+    topology.checkConvergence();
+    new StoredReadings(topology).checkMeter(0, false);
+  }
+
+  /** A moved meter's readings keep their saved times, so the inputs of the merge overlap. */
+  @Test
+  void aLostSegmentThatCannotBeRebuiltBlocksOnlyItsOwnReadings() {
+    world.runFor(10_000 * MS);
+    topology.draft.transformers[12] = 0;
+    topology.applyDraft();
+    takeOverAfterMerge();
 
     SalvageReport first = salvageDirectories(SalvageOptions.DEFAULT);
 
@@ -341,6 +348,41 @@ final class SalvageTest {
     SalvageReport second = salvageDirectories(SalvageOptions.DEFAULT);
     assertThat(second.isComplete()).as("%s", second).isTrue();
     topology.checkConvergence();
+  }
+
+  /** Takes over from a standby without segment files, which the former nodes have merged. */
+  private void takeOverAfterMerge() {
+    world.runFor(20_000 * MS);
+    cluster.getNetwork().isolate("a");
+    List<String> copiedNames = listReadingFiles(cluster.listNodes("b"));
+    world.runFor(90_000 * MS);
+    assertThat(copiedNames).isNotEmpty().doesNotContainAnyElementsOf(listReadingFiles(nodes));
+    fixture.destroySite("a");
+    cluster.getNetwork().heal();
+    deleteSegmentsOfSiteA(cluster.listNodes("b"));
+    cluster.waitForResult(fixture.startTakeover("a"));
+    world.runFor(60_000 * MS);
+  }
+
+  private static List<String> listReadingFiles(List<SimulatedNode> holders) {
+    return holders.stream()
+        .flatMap(holder -> holder.getDisk().getFiles().listFiles().stream())
+        .filter(fileName ->
+            SegmentName.parse(fileName) instanceof SegmentName name
+                && PartitionInfo.getSiteIndex(name.groupId()) == 0
+                && name.maxSavedMs() != SegmentName.NEVER_EXPIRES_MS)
+        .toList();
+  }
+
+  private static void deleteSegmentsOfSiteA(List<SimulatedNode> holders) {
+    for (SimulatedNode holder : holders) {
+      FileOperations files = holder.getDisk().getFiles();
+      files.listFiles().stream()
+          .filter(fileName ->
+              SegmentName.parse(fileName) instanceof SegmentName name
+                  && PartitionInfo.getSiteIndex(name.groupId()) == 0)
+          .forEach(files::deleteFile);
+    }
   }
 
   /** The leader overwrites a short lost log entry by entry, and a long one with a snapshot. */
