@@ -10,6 +10,7 @@ site's nodes after a restore, a takeover and a move. All four commands name the 
 
 An incomplete backup still gets its manifest, since it may be the only one. A loss that an operator has acknowledged is stored in the manifest (version 4) and only mentioned:
 otherwise every backup would fail until a lost segment of events expires, after 400 days.
+A manifest of 0.3.0 has no such list, so its restore at first exited with 1 for an acknowledged loss. The restored owners have the checkpoints' acknowledgements, and are now asked too.
 
 **Cost.** One request per replica at the end of each command.
 

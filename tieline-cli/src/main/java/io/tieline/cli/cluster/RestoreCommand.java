@@ -86,7 +86,9 @@ final class RestoreCommand extends ClusterSubcommand {
         .runOperation(admin -> QuotaForecast.findExcessSegments(admin, map, sites, backup))
         .forEach(segment -> segmentsById.put(segment.id(), segment));
     backup.acknowledgedLostIds().forEach(segmentsById::remove);
-    return List.copyOf(segmentsById.values());
+    List<Segment> segments = List.copyOf(segmentsById.values());
+    return session.runOperation(
+        admin -> new HistoryAudit(admin, map).omitAcknowledgedLosses(segments));
   }
 
   @Override

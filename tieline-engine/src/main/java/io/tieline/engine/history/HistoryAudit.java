@@ -61,6 +61,23 @@ public final class HistoryAudit {
         .thenApply(ignored -> missingSegments);
   }
 
+  /**
+   * Returns {@code segments} without those whose loss their owners list as acknowledged. A restored
+   * partition has its checkpoint's acknowledgements, which a manifest before version 4 omits.
+   */
+  public CompletableFuture<List<Segment>> omitAcknowledgedLosses(List<Segment> segments) {
+    List<Segment> remainingSegments = new ArrayList<>(segments);
+    return AdminClient.runInLanes(
+            segments.stream().filter(Segment::lost).map(Segment::groupId).distinct().iterator(),
+            LANE_COUNT,
+            partitionId ->
+                readOwnerReport(partitionId)
+                    .thenApply(report ->
+                        remainingSegments.removeIf(
+                            segment -> report.acknowledgedIds().contains(segment.id()))))
+        .thenApply(ignored -> remainingSegments);
+  }
+
   private CompletableFuture<List<Segment>> auditPartition(PartitionInfo partition) {
     return readOwnerReport(partition.id())
         .thenCompose(report -> omitFoundSegments(partition, report.listUnacknowledgedSegments()))

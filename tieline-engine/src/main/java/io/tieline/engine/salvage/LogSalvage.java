@@ -75,7 +75,12 @@ final class LogSalvage {
   private CompletableFuture<Boolean> sendHistory(
       int partitionId, StoredLog log, StoredReadings readings) {
     return new SegmentSalvage(
-            target, partitions, executor, partitionId, readings.listSegments(), log::resolveFileName)
+            target,
+            partitions,
+            executor,
+            partitionId,
+            readings.listSegments(),
+            log::resolveFileName)
         .restoreSegments()
         // A source that was added again no longer reads its rows in the live segments.
         .thenApply(ids -> options.includesReaddedSources() ? Set.<Long>of() : ids)

@@ -121,7 +121,8 @@ final class SegmentSalvage {
                 lackingNodes,
                 node ->
                     uploadChunks(node, admin.getLoop().getRandom().nextLong(), segment, reader, 0)
-                        .thenApply(ignored -> copyCountsById.merge(segment.id(), 1, Integer::sum))));
+                        .thenApply(
+                            ignored -> copyCountsById.merge(segment.id(), 1, Integer::sum))));
   }
 
   private ChunkReader openFile(FileOperations directory, Segment segment) {

@@ -45,11 +45,7 @@ final class StoredReadings {
   private long sharedCount;
 
   /** Replays {@code log}. */
-  StoredReadings(
-      FileOperations files,
-      StoredLog log,
-      Application application,
-      EventLog damageLog) {
+  StoredReadings(FileOperations files, StoredLog log, Application application, EventLog damageLog) {
     this.files = files;
     this.log = log;
 
@@ -64,8 +60,8 @@ final class StoredReadings {
   }
 
   /**
-   * Call it once, before {@link #readChunk}. The segments {@code liveSegmentIds} are skipped, as the
-   * cluster has them. Returns the number of their readings.
+   * Call it once, before {@link #readChunk}. The segments {@code liveSegmentIds} are skipped, as
+   * the cluster has them. Returns the number of their readings.
    */
   long selectReadings(Set<Long> liveSegmentIds) {
     // The live partition no longer reads the rows of a discarded source in its segments.

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 /** A backup or a restore has every segment that the catalog lists, or names those it lacks. */
@@ -76,6 +77,10 @@ final class BackupCompletenessTest {
     Backup backup = Backup.open(new MemoryStorage(files));
     assertThat(backup.findMissingSegments()).containsExactly(corrupt.withLost(true));
     assertThat(restoreAndAudit(backup)).containsExactly(corrupt.withLost(true));
+    assertThat(
+            restoreAndAudit(
+                backup, (audit, _) -> audit.omitAcknowledgedLosses(backup.findMissingSegments())))
+        .containsExactly(corrupt.withLost(true));
 
     site.cluster.waitForResult(
         LossAcknowledgement.acknowledgeLosses(site.admin, site.cluster.getNewestMap(SITE)));
@@ -84,6 +89,19 @@ final class BackupCompletenessTest {
     Backup acknowledged = Backup.open(new MemoryStorage(files));
     assertThat(acknowledged.findMissingSegments()).isEmpty();
     assertThat(acknowledged.acknowledgedLostIds()).containsExactly(corrupt.id());
+
+    // A manifest before version 4 lists no acknowledgement.
+    Backup legacy =
+        new Backup(
+            acknowledged.storage(),
+            acknowledged.map(),
+            acknowledged.copies(),
+            acknowledged.segments(),
+            List.of());
+    List<Segment> omitted = legacy.findMissingSegments();
+    assertThat(omitted).containsExactly(corrupt.withLost(true));
+    assertThat(restoreAndAudit(legacy, (audit, _) -> audit.omitAcknowledgedLosses(omitted)))
+        .isEmpty();
   }
 
   private CompletableFuture<Backup> startBackup(AdminClient admin) {
@@ -92,6 +110,11 @@ final class BackupCompletenessTest {
   }
 
   private static List<Segment> restoreAndAudit(Backup backup) {
+    return restoreAndAudit(backup, (audit, map) -> audit.findMissingSegments(map.getSites()));
+  }
+
+  private static List<Segment> restoreAndAudit(
+      Backup backup, BiFunction<HistoryAudit, ClusterMap, CompletableFuture<List<Segment>>> query) {
     SimulatedCluster restored =
         new SimulatedCluster(
             new SimulatedWorld(2), new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
@@ -100,6 +123,6 @@ final class BackupCompletenessTest {
     ClusterMap map =
         restored.waitForResult(
             new ClusterRestorer(admin, backup, List.of(node.getInfo())).restoreCluster());
-    return restored.waitForResult(new HistoryAudit(admin, map).findMissingSegments(map.getSites()));
+    return restored.waitForResult(query.apply(new HistoryAudit(admin, map), map));
   }
 }

@@ -289,7 +289,8 @@ final class SalvageTest {
             .createMembershipEditor()
             .removeNode(name)
             .handle((ignored, cause) -> AdminClient.unwrapFailure(cause));
-    UnsalvagedHistoryException refusal = (UnsalvagedHistoryException) cluster.waitForResult(failure);
+    UnsalvagedHistoryException refusal =
+        (UnsalvagedHistoryException) cluster.waitForResult(failure);
     FileOperations files = nodes.getLast().getDisk().getFiles();
     RemovalRefusalChecker.checkRefusal(refusal, files);
 

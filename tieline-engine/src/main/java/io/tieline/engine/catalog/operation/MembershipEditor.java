@@ -4,10 +4,10 @@ import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.admin.DeposedStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
-import io.tieline.protocol.admin.DeposedStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -118,7 +118,8 @@ public final class MembershipEditor {
                 "node %s is unreachable, so its directory may have readings that no other node has; keep it for 'cluster salvage --data-directory'"
                     .formatted(nodeName));
           } else if (!status.deposedHistories().isEmpty()) {
-            throw new UnsalvagedHistoryException(nodeName, status.deposedHistories().stream().map(DeposedStatus::id).toList());
+            throw new UnsalvagedHistoryException(
+                nodeName, status.deposedHistories().stream().map(DeposedStatus::id).toList());
           }
           return true;
         });

@@ -60,7 +60,8 @@ final class NodeOperations {
               .thenCompose(ignored -> editors.get().removeNode(node.getName()))
               .thenRun(node::markRemoved)
               .exceptionallyCompose(failure -> {
-                if (!(AdminClient.unwrapFailure(failure) instanceof UnsalvagedHistoryException refusal)) {
+                if (!(AdminClient.unwrapFailure(failure)
+                    instanceof UnsalvagedHistoryException refusal)) {
                   return CompletableFuture.failedFuture(failure);
                 }
                 RemovalRefusalChecker.checkRefusal(refusal, node.getDisk().getFiles());
