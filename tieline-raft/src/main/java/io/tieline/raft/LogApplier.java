@@ -343,8 +343,16 @@ final class LogApplier {
   /** Applies a bounded run of the entries up to {@code lastIndex}. */
   private void applyEntries(long lastIndex) {
     long remainingBytes = context.loop.varyConstant(getMaxStepBytes(), 100, 2000);
+    long startIndex = appliedIndex;
     while (appliedIndex < lastIndex && remainingBytes > 0) {
-      LogEntry entry = log.getEntry(++appliedIndex);
+      LogEntry entry = log.getEntry(appliedIndex + 1);
+      if (entry.kind() == GroupLog.COMMAND && getStateMachine().needsOwnTask(entry.openPayload())) {
+        if (appliedIndex > startIndex) {
+          return;
+        }
+        remainingBytes = 0;
+      }
+      appliedIndex++;
       if (entry.kind() == GroupLog.COMMAND) {
         remainingBytes -= log.getBytesBetween(appliedIndex - 1, appliedIndex);
         ownCommandNs = group.isLeader() ? context.loop.getNowNs() : Replica.NO_TIME;

@@ -28,6 +28,14 @@ public interface StateMachine {
   }
 
   /**
+   * Returns whether {@code command} can take a task's whole budget, so that no other entry is
+   * applied in its task. {@code command} is valid only during the call.
+   */
+  default boolean needsOwnTask(WireReader command) {
+    return false;
+  }
+
+  /**
    * Sees each command once, as soon as it is committed, and returns whether a follower may leave it
    * unapplied. The follower's state then lags until it replays the command or restores a later
    * checkpoint. {@code command} is valid only during the call.

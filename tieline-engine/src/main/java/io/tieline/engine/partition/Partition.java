@@ -305,6 +305,12 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     return graph == null ? 0 : graph.takeExtraWorkBytes();
   }
 
+  /** An activation exports the departing actors and can rebuild every view. */
+  @Override
+  public boolean needsOwnTask(WireReader command) {
+    return EntryType.read(command) == EntryType.CHANGE_ACTIVATION;
+  }
+
   @Override
   public boolean discardsData(WireReader command) {
     return HistoryEntries.discardsReadings(command);

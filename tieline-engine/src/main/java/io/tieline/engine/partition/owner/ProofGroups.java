@@ -204,8 +204,8 @@ final class ProofGroups {
   private void collectDependencies(int view) {
     scratch.clear();
     ViewNode node = graph.getViews().getNode(view);
-    for (int index = 0; index < node.sources().size(); index++) {
-      addFeed(graph.getSources().getFeedId(node.sources().getInt(index)));
+    for (int feedId : graph.getViews().getFeedIds(view, graph.getSources())) {
+      addFeed(feedId);
     }
     for (int index = 0; index < node.inputs().size(); index++) {
       scratch.or(groupsByView[node.inputs().getInt(index)].dependencies);

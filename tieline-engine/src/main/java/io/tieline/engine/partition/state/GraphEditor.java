@@ -101,6 +101,7 @@ public final class GraphEditor {
     ActorGraph edited = graph.createSuccessor(views, partials, index);
     long version = edited.getVersion(index);
     graph.getSources().renumberViews(viewIndexes);
+    views.feedCache.continueFrom(graph.getViews().feedCache, viewIndexes);
     BitSet changedViews = new InPlaceEditor(edited, edit).editSources(imports, version);
     edited.evaluator.onTopologyChanged();
     edited.getFeeds().rejoinAllFeeds();

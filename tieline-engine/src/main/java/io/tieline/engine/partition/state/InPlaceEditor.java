@@ -115,6 +115,7 @@ public final class InPlaceEditor {
     IntArrayList handles = views.getNode(view).sources();
     int[] candidates = handles.toIntArray();
     handles.clear();
+    views.feedCache.invalidateView(view);
     Arrays.sort(candidates);
     for (int index = 0; index < candidates.length; index++) {
       int handle = candidates[index];

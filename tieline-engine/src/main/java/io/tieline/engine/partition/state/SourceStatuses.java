@@ -103,6 +103,7 @@ final class SourceStatuses {
     int feedId = SourceTable.extractFeedId(metadata);
     graph.evaluator.hasFeedChanges |= ((metadata ^ oldMetadata) & (FEED_MASK | FEED_LOST)) != 0;
     if (feedId != oldFeedId) {
+      views.feedCache.onFeedChanged(view, oldFeedId, feedId);
       // The move can remove the old feed.
       graph.observer.onFeedChanged(view, oldFeedId, feedId);
       graph.getFeeds().moveSource(handle, oldFeedId, feedId);

@@ -73,6 +73,7 @@ public final class ViewTable {
   private final RowLoader loader = new RowLoader();
   final int extremeCapacity;
   private final List<ViewNode> nodes = new ArrayList<>();
+  final ViewFeedCache feedCache = new ViewFeedCache();
   private final Map<ActorAddress, Integer> indexes = new HashMap<>();
 
   final ViewParameters parameters = new ViewParameters();
@@ -186,6 +187,11 @@ public final class ViewTable {
   /** Makes {@code view} use the list of sources of {@code oldView}, which it will replace. */
   void shareSources(ViewTable oldViews, int oldView, int view) {
     nodes.set(view, nodes.get(view).withSources(oldViews.getNode(oldView).sources()));
+  }
+
+  /** Returns the distinct feed ids of the view's own sources. The array is read-only. */
+  public int[] getFeedIds(int view, SourceTable sources) {
+    return feedCache.getFeedIds(view, nodes.get(view).sources(), sources);
   }
 
   LinkIndex getLinks() {
