@@ -12,6 +12,9 @@ import java.util.Map;
 
 /** A state machine that hashes its commands, and checks the contract of {@link Replica}. */
 final class HashMachine implements StateMachine {
+  /** A command of this length needs its own task. Random commands are longer. */
+  static final int OWN_TASK_COMMAND_BYTES = 1;
+
   final Replica replica;
   int appliedCommandCount;
   int lossCount;
@@ -60,6 +63,11 @@ final class HashMachine implements StateMachine {
     commandIndex = index;
     appliedCommandCount++;
     node.applyListener.run();
+  }
+
+  @Override
+  public boolean needsOwnTask(WireReader command) {
+    return command.getRemaining() == OWN_TASK_COMMAND_BYTES;
   }
 
   @Override
