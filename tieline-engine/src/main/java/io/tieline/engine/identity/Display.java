@@ -318,15 +318,18 @@ public final class Display {
     if (shownPartial && isMeasuredLater(attestedMs)) {
       return false;
     }
+    // Unlike the keys, measured_ms orders the event across a restart since the complete one.
+    boolean measuredAfterComplete =
+        shownPartial
+            && attestedMs != NULL
+            && attestedMs - rows[offset + SHOWN_UNIX_MS] > MEASUREMENT_TOLERANCE_MS;
     if (shownPartial && isMeasuredEarlier(attestedMs)) {
-      return followsComplete
-          || attestedMs - rows[offset + SHOWN_UNIX_MS] > MEASUREMENT_TOLERANCE_MS;
+      return followsComplete || measuredAfterComplete;
     }
     return verdict != Verdict.CERTAIN_RESTART
-        && verdict != Verdict.REPEATED
         && timestampMs <= rows[offset + TIMESTAMP_MS]
         && precedesShown
-        && followsComplete;
+        && (measuredAfterComplete || (followsComplete && verdict != Verdict.REPEATED));
   }
 
   /** Judges the event against the last complete one, and leaves the shown key as it is. */

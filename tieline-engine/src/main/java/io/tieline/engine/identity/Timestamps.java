@@ -22,12 +22,12 @@ public final class Timestamps {
    * Returns whether {@code timestampMs} may count from 0 or from a default date after each boot. No
    * cluster has saved such a timestamp while it was current.
    */
-  static boolean mayCountFromBoot(long timestampMs) {
+  public static boolean mayCountFromBoot(long timestampMs) {
     return timestampMs < MAX_DEFAULT_CLOCK_MS;
   }
 
   /** Returns whether {@code measuredMs}, which may be absent, is too late to prove anything. */
-  static boolean isInFuture(long measuredMs, long wallClockMs) {
+  public static boolean isInFuture(long measuredMs, long wallClockMs) {
     return measuredMs > wallClockMs + MEASUREMENT_TOLERANCE_MS;
   }
 

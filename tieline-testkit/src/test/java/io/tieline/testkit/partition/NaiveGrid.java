@@ -80,7 +80,9 @@ final class NaiveGrid {
     if (shown && partial) {
       meter.sequence = reading.sequence();
       meter.rejectedAfterLastGasp |= meter.showsLastGasp();
-      meter.feed = meter.feed.isEmpty() || meter.powerSequence < 0 ? feed : meter.feed;
+      boolean joinsFeed =
+          meter.powerSequence < 0 || (meter.feed.isEmpty() && meter.rejectedAfterLastGasp);
+      meter.feed = joinsFeed ? feed : meter.feed;
     } else if (shown) {
       ViewDefinition transformer = Objects.requireNonNull(transformersByMeter.get(reading.id()));
       boolean wasOverloaded = isOverloaded(transformer);

@@ -161,6 +161,18 @@ class RestartOrderTest {
   }
 
   @Test
+  void powerThatEnergyOvertakesAfterARestartIsShown() {
+    meter.sendsMeasuredTimes = true;
+    meter.sendReading(measureReading(5_000, 500, NULL, 10));
+    Reading energy = measureEnergy(2, 12);
+    meter.sendReading(energy);
+    long measuredMs = energy.measuredMs() - 300;
+    meter.sendReading(new Reading("M1", 0, 1, measuredMs, measuredMs, List.of(9_000L, NULL, NULL)));
+    meter.assertLive(9_000, 3);
+    assertField("energy_wh", 12);
+  }
+
+  @Test
   void aLateEnergyReadingPassesNoProbationOfItsSuccessors() {
     for (long energyWh = 1; energyWh <= 20; energyWh++) {
       meter.sendReading(measureEnergy(NULL, energyWh));

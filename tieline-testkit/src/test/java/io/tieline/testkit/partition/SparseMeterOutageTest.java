@@ -50,6 +50,20 @@ class SparseMeterOutageTest {
             "M", 0, sequence, cluster.loop.getWallClockMs(), List.of(powerW, voltageMv, sequence)));
   }
 
+  private List<Reading> measureWithClockError(
+      long powerW, long voltageMv, long clockErrorMs, boolean hasMeasuredTime) {
+    Reading reading = measureReading(powerW, voltageMv).getFirst();
+    long nowMs = reading.timestampMs();
+    return List.of(
+        new Reading(
+            "M",
+            0,
+            sequence,
+            nowMs + clockErrorMs,
+            hasMeasuredTime ? nowMs : NULL,
+            reading.fields()));
+  }
+
   private void saveBackfill(List<Reading> readings) {
     cluster.commitBatch(0, cluster.submit(0, "", true, readings));
   }
@@ -106,6 +120,50 @@ class SparseMeterOutageTest {
     cluster.commitBatch(0, cluster.submit(0, FIRST_INSTANCE, true, backlog));
     assertCounts(1, 0);
     confirmForMs(FIRST_INSTANCE, 45_000);
+    assertCounts(1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 946_684_800_000L})
+  void aLastGaspAfterAClockResetIsDark(long resetTimestampMs) {
+    cluster.save(FIRST_INSTANCE, measureReading(500, 230_000));
+    confirmForMs(FIRST_INSTANCE, 3_000);
+    cluster.save(FIRST_INSTANCE, measureReading(0, 0));
+    confirmForMs(FIRST_INSTANCE, 3_000);
+    long clockErrorMs = resetTimestampMs + 1_000 - cluster.loop.getWallClockMs();
+    cluster.save(FIRST_INSTANCE, measureWithClockError(600, 230_000, clockErrorMs, false));
+    confirmForMs(FIRST_INSTANCE, 3_000);
+    assertCounts(0, 0);
+    cluster.save(FIRST_INSTANCE, measureWithClockError(0, 0, clockErrorMs, false));
+    confirmForMs(FIRST_INSTANCE, 7_000);
+    assertCounts(1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, -800_000_000_000L})
+  void aBackfilledLastGaspAfterAClockStepIsDarkByItsMeasuredTime(long clockErrorMs) {
+    cluster.save(FIRST_INSTANCE, measureWithClockError(500, 230_000, 0, true));
+    confirmForMs(FIRST_INSTANCE, 2_000);
+    cluster.save(FIRST_INSTANCE, measureWithClockError(501, 230_000, clockErrorMs, true));
+    confirmForMs(FIRST_INSTANCE, 2_000);
+    Reading lastPower = measureWithClockError(600, 230_000, clockErrorMs, true).getFirst();
+    confirmForMs(FIRST_INSTANCE, 2_000);
+    Reading lastGasp = measureWithClockError(0, 0, clockErrorMs, true).getFirst();
+    cluster.commitBatch(0, cluster.submit(0, FIRST_INSTANCE, true, List.of(lastPower, lastGasp)));
+    confirmForMs(FIRST_INSTANCE, 7_000);
+    assertCounts(1, 0);
+    assertThat(cluster.read("transformer/T").value()).containsEntry("held_meter_count", 0L);
+  }
+
+  @Test
+  void anEnergyReadingTakesNoMeterWhosePowerHasNoFeed() {
+    cluster.save("", measureReading(100, 230_000));
+    cluster.runForMs(1_000);
+    cluster.save("billing", measureReading(NULL, NULL));
+    confirmForMs("billing", 500);
+    cluster.runForMs(10_000);
+    assertCounts(0, 0);
+    cluster.runForMs(51_000);
     assertCounts(1, 0);
   }
 

@@ -523,7 +523,8 @@ final class SourceUpdater {
 
   /**
    * A partial event joins its feed like any other. It takes a source from a feed that has written a
-   * live value only as an adopter does, since it cannot confirm that value.
+   * live value only as an adopter does, since it cannot confirm that value, and takes no current
+   * value from a writer without a feed.
    */
   private long selectFeedOfPartialEvent(int handle, long oldStatus) {
     Feed writer = graph.getFeeds().findFeed(SourceTable.extractFeedId(status));
@@ -531,10 +532,11 @@ final class SourceUpdater {
     long joinedStatus =
         (oldStatus & ~(SourceTable.FEED_MASK | SourceTable.FEED_LOST))
             | graph.statuses.selectActiveStatus(handle, status);
-    if (feed == null || sources.getActivityMs(handle) == 0) {
+    if (sources.getActivityMs(handle) == 0 || (feed == null && sources.isNotCurrent(handle))) {
       return joinedStatus;
     }
     return writer != null
+            && feed != null
             && feed.isLost()
             && !feed.isTransitFeed()
             && writer.isOtherInstanceOf(feed)
@@ -547,7 +549,7 @@ final class SourceUpdater {
     if (!backfill || effect != Effect.LATE) {
       sources.recordAmbiguousEvent(handle, graph.getTimeMs());
     }
-    if (!effect.isShown() || event.getTimestampMs() < getNewestTimestampMs(handle)) {
+    if (!effect.isShown() || event.getTimestampMs() < getNewestTimestampMs(handle, event)) {
       return newStatus;
     }
     long confirmedStatus = confirmKnownZero(handle, newStatus);
@@ -566,14 +568,22 @@ final class SourceUpdater {
 
   /**
    * Returns the timestamp that a known zero must reach to be the newest event. A held event may
-   * itself have been late, so the highest timestamp counts then, unless that is in the future.
+   * itself have been late, so the highest timestamp counts then, unless that is in the future or
+   * precedes a step back of the clock, which a reset or {@code measured_ms} shows.
    */
-  private long getNewestTimestampMs(int handle) {
+  private long getNewestTimestampMs(int handle, StagedEvent event) {
     if (!hasFormat5Rules() || !sources.isNotCurrent(handle)) {
       return previousTimestampMs;
     }
     long highestMs = sources.getKeyBounds(handle).timestampMs();
-    return highestMs <= graph.getWallClockMs() + Timestamps.MAX_SKEW_MS
+    long measuredMs = event.values()[EventStage.MEASURED_TIMES + event.index()];
+    boolean followsClockStep =
+        Timestamps.mayCountFromBoot(event.getTimestampMs())
+            || highestMs - event.getTimestampMs() >= Timestamps.MAX_RESEND_AGE_MS
+            || (measuredMs != ActorSchema.NULL
+                && measuredMs >= highestMs
+                && !Timestamps.isInFuture(measuredMs, graph.getWallClockMs()));
+    return !followsClockStep && highestMs <= graph.getWallClockMs() + Timestamps.MAX_SKEW_MS
         ? Math.max(highestMs, previousTimestampMs)
         : previousTimestampMs;
   }
