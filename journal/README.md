@@ -132,6 +132,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Sparse meters](sparse-meters.md) | Slow and energy-only meters, and order after a restart |
 | | [Storm time](storm-time.md) | Where the storm's time goes on 120 servers |
 | | [Undecidable commands](undecidable-commands.md) | Three limits of commands that no rule can decide |
+| | [Fix cost](fix-cost.md) | What the fixes after 0.3.0 cost |
+| | [Testing the fixes](testing-the-fixes.md) | The first fixes after 0.3.0 caused new bugs |
 
 ## Bugs
 
@@ -528,3 +530,15 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [voters-evict-the-same-segment](bugs/voters-evict-the-same-segment.md): Voters whose disks filled together evicted the same segment
 - [websocket-option-does-not-compile](bugs/websocket-option-does-not-compile.md): The documented WebSocket option did not compile
 - [wildcard-restore-waits-for-rules-apply](bugs/wildcard-restore-waits-for-rules-apply.md): A restore of all views was sent by a later `rules apply`
+- [arriving-site-exceeds-the-quota](bugs/arriving-site-exceeds-the-quota.md): A move or a restore expired the history that the new nodes had no room for
+- [energy-feed-takes-meter-without-feed](bugs/energy-feed-takes-meter-without-feed.md): An energy reading put a plain HTTP meter behind its feed
+- [kafka-long-round-trip-blocks-start](bugs/kafka-long-round-trip-blocks-start.md): On a long round trip the Kafka source never read a record
+- [last-gasp-ignored-after-clock-reset](bugs/last-gasp-ignored-after-clock-reset.md): A held meter's last gasp was ignored after a reset of its clock
+- [long-activation-task](bugs/long-activation-task.md): The activation of a move exceeded the step limit
+- [lost-segment-blocks-a-whole-salvage](bugs/lost-segment-blocks-a-whole-salvage.md): A lost segment that the former node had merged blocked its whole salvage
+- [lost-segment-stalls-feed](bugs/lost-segment-stalls-feed.md): One reading that waited for a lost segment made its whole feed stale
+- [move-refused-after-restart](bugs/move-refused-after-restart.md): A restarted owner refused a small move while its standby was unreachable
+- [move-without-standby-stays-frozen](bugs/move-without-standby-stays-frozen.md): A move of long histories stayed frozen while the standby was down
+- [power-hidden-by-energy-after-restart](bugs/power-hidden-by-energy-after-restart.md): After a counter restart, an energy reading hid the power reading that it overtook
+- [two-of-five-replicas-never-expire](bugs/two-of-five-replicas-never-expire.md): Two running replicas of five ignored their limit
+- [upgraded-segment-lists-resends-twice](bugs/upgraded-segment-lists-resends-twice.md): A segment that returned after an upgrade listed resends twice
