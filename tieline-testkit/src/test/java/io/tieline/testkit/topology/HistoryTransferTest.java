@@ -301,7 +301,8 @@ final class HistoryTransferTest {
         .isNotEmpty()
         .allMatch(segment -> segment.groupId() == partitionId);
     runForSeconds(30);
-    // The replay overlaps the lost segments, so it would wait for them.
+    // The replay overlaps the lost segments, so it waits until their loss is acknowledged.
+    assertThat(topology.getGateway(0).sendBackfillRequest(0, 1)).matches(EventResult::isRetryable);
     cluster.waitForResult(
         LossAcknowledgement.acknowledgeLosses(cluster.createAdminClient("c"), fixture.getMap()));
     return result.completeUnixMs();

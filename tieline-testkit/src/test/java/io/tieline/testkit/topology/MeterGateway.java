@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
@@ -12,6 +14,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -150,6 +153,20 @@ final class MeterGateway {
     EventBuffer events = new EventBuffer(3);
     addReading(events, meter, sequence, 0);
     return sendBackfill(events).getFirst();
+  }
+
+  /** Unlike {@link #sendBackfill(int, int)}, it returns a retryable result after 3 s. */
+  EventResult sendBackfillRequest(int meter, int sequence) {
+    EventBuffer events = new EventBuffer(3);
+    addReading(events, meter, sequence, 0);
+    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+    cluster
+        .listNodes("c")
+        .getFirst()
+        .getNode()
+        .getIngestRouter()
+        .submit(new IngestRequest(0, events, "", true, null, 3_000 * MS), reply::complete);
+    return cluster.waitForResult(reply).getResult(0);
   }
 
   private List<EventResult> sendBackfill(EventBuffer events) {
