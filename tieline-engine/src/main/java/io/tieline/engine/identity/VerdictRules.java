@@ -31,12 +31,13 @@ public record VerdictRules(
     if (former == Verdict.DUPLICATE) {
       return former;
     }
-    if (hasFact(event, Fact.UNAVAILABLE)) {
+    boolean mayBeInLostSegment = hasFact(event, Fact.RECOVERABLE) && !followsDeletedEvents(event);
+    if (hasFact(event, Fact.UNAVAILABLE) || (mayBeInLostSegment && hasFact(event, Fact.FOUND))) {
       return Verdict.UNDECIDED;
     }
-    if (hasFact(event, Fact.RECOVERABLE) && !followsDeletedEvents(event)) {
-      // If its feed passed a current event, the source would count as silent.
-      return mayFollowReboot(event) ? Verdict.UNDECIDED : Verdict.IN_LOST_RANGE;
+    // A loss can last until an operator acts, so an event that may be current does not wait for it.
+    if (mayBeInLostSegment && !mayFollowReboot(event)) {
+      return Verdict.IN_LOST_RANGE;
     }
     if (event.getVerdictIfNew() != Verdict.NEW) {
       return event.getVerdictIfNew();
@@ -47,7 +48,7 @@ public record VerdictRules(
     if ((former == Verdict.EXPIRED && !isJustMeasured(event)) || mayBeDeleted(event)) {
       return hasFact(event, Fact.LOST) ? Verdict.STORED_ONLY : Verdict.EXPIRED;
     }
-    return classifyRestart(event, former);
+    return mayBeInLostSegment ? Verdict.UNCOUNTED : classifyRestart(event, former);
   }
 
   private boolean isConflict(Cursor event, Verdict former) {

@@ -38,6 +38,7 @@ final class SourceUpdater {
 
   private static final int NO_VIEW = -1;
   private static final byte NEW_CODE = Verdict.NEW.getCode();
+  private static final byte UNCOUNTED_CODE = Verdict.UNCOUNTED.getCode();
 
   private record RejectedEvent(int handle, long timestampMs, Verdict verdict) {}
 
@@ -293,7 +294,9 @@ final class SourceUpdater {
         return index;
       }
       Effect effect = updateDisplay(values, handle, index);
-      if (effect != Effect.CURRENT || display.isOvertaken()) {
+      if (effect != Effect.CURRENT
+          || display.isOvertaken()
+          || buffers.stageCodes[index] == UNCOUNTED_CODE) {
         pendingEffect = effect;
         return index;
       }
@@ -438,6 +441,7 @@ final class SourceUpdater {
     if ((newStatus & ~source.getMetadata() & NOT_CURRENT) != 0 && !source.isHeld()) {
       sources.notifyHeldListeners(handle, true);
     }
+    long[] formerFields = buffers.stageCodes[index] == UNCOUNTED_CODE ? source.copyFields() : null;
     if (overtaken) {
       getType().applyOvertakenEvent(event, source);
     }
@@ -448,6 +452,10 @@ final class SourceUpdater {
                 .getLoops(graph, typeIndex, views.getTypeIndex(sources.getView(handle)))
                 .applyEvent(
                     sources.rows, getType(), handle, event.values(), index, effect.isShown());
+    if (formerFields != null) {
+      source.restoreAccumulatedFields(event, formerFields);
+      sources.getHistory().recordUnappliedReading(handle);
+    }
     if (!effect.isShown() && !backfill) {
       buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
     }
