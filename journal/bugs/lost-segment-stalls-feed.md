@@ -7,15 +7,15 @@ Its readings got `retry`, and the other meters of its feed were stale until `clu
 
 **Fix.** The owner refuses such a reading with a result of its own, `IN_LOST_RANGE`. The router resends it, but lets the feed pass.
 
-A reading that may follow a reboot is saved and shown, but not counted. Two histories send the same bytes at the same times: the meter has rebooted, or a gateway resends the lost readings at their pace.
+**Open.** A reading that may follow a reboot still waits, and holds back its feed. Two histories send the same bytes at the same times: the meter has rebooted, or a gateway resends the lost readings at their pace.
 
 | Option | After a reboot | After a resend |
 |---|---|---|
-| Wait, and hold back the feed | The feed is stale | Exact |
+| Wait, and hold back the feed (present) | The feed is stale | Exact |
 | Wait, and let the feed pass | A reporting meter counts as silent | Exact |
 | Save and count it, as 0.3.0 did | Exact | It counts twice |
-| **Save and show it without counting it** | The count is too low, which the `retention` workload rejects in 5 of 20 seeds | Exact |
+| Save and show it without counting it | The count is too low, which the `retention` workload rejects in 5 of 20 seeds | Exact |
 
-**Tests.** `DeletedHistoryTest.aReadingThatWaitsForALostSegmentHoldsBackNoFeed`; `aRebootedMeterIsShownWhileASegmentIsLost`; `aResendThatMayFollowARebootIsCountedAndListedOnce`.
+**Tests.** `DeletedHistoryTest.aReadingThatWaitsForALostSegmentHoldsBackNoFeed`; `aRebootedMeterDoesNotWaitForALostSegment` is an expected failure.
 
 **Cost.** One more result in the ingest protocol. If a set clock steps back into a lost range, its meter counts as silent while its readings wait.

@@ -122,8 +122,6 @@ final class HistoryReader {
     private final int maxStepCost = service.loop.varyConstant(MAX_STEP_ROW_COUNT, 100, 1_000);
     private final List<Segment> lostSegments =
         state.getCatalog().segments().stream().filter(Segment::lost).toList();
-    private final Set<Long> foundIds =
-        lostSegments.stream().filter(files::hasFile).map(Segment::id).collect(Collectors.toSet());
     private final Set<Long> recoverableIds =
         lostSegments.stream()
             .filter(HistoryReader.this::isRecoverable)
@@ -137,7 +135,6 @@ final class HistoryReader {
       this.callback = callback;
       lookup.setFastClockCheck(state.fastClocks.shareSeries());
       lookup.setRecoverableIds(recoverableIds);
-      lookup.setFoundIds(foundIds);
       lookup.setTakeoverBounds(state.takeoverBounds);
       search =
           new SegmentSearch(
@@ -174,9 +171,7 @@ final class HistoryReader {
       return state.getRetainedFromMs() < retainedFromMs
           || lostSegments.stream()
               .anyMatch(
-                  segment ->
-                      (!recoverableIds.contains(segment.id()) && isRecoverable(segment))
-                          || (!foundIds.contains(segment.id()) && files.hasFile(segment)));
+                  segment -> !recoverableIds.contains(segment.id()) && isRecoverable(segment));
     }
 
     private void continueSearch(boolean succeeded) {

@@ -44,8 +44,6 @@ public final class ReadingLookup {
     LOST,
     /** With {@link #LOST}: a copy of that segment may still arrive. */
     RECOVERABLE,
-    /** With {@link #RECOVERABLE}: this node has the copy, and is about to list it. */
-    FOUND,
     /** An equal reading or a near copy may be in a segment that this node is fetching. */
     UNAVAILABLE
   }
@@ -89,7 +87,6 @@ public final class ReadingLookup {
   private LongPredicate fastClockCheck = series -> true;
   private TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
   private Set<Long> recoverableIds = Set.of();
-  private Set<Long> foundIds = Set.of();
   private boolean searchesAllKeys;
   private final LongHashSet fullySearchedSeries = new LongHashSet();
   private final LongHashSet gapSeries = new LongHashSet();
@@ -293,11 +290,6 @@ public final class ReadingLookup {
   /** Sets the ids of the lost segments that may return. */
   void setRecoverableIds(Set<Long> segmentIds) {
     recoverableIds = segmentIds;
-  }
-
-  /** Sets the ids of the lost segments whose files this node has. */
-  void setFoundIds(Set<Long> segmentIds) {
-    foundIds = segmentIds;
   }
 
   /** Returns whether {@code series} is in {@link FastClocks}. */
@@ -514,9 +506,6 @@ public final class ReadingLookup {
           addDeletion(probe, true);
           if (recoverableIds.contains(segment.id())) {
             addFact(probe, Fact.RECOVERABLE);
-          }
-          if (foundIds.contains(segment.id())) {
-            addFact(probe, Fact.FOUND);
           }
         } else {
           addFact(probe, Fact.UNAVAILABLE);

@@ -35,13 +35,7 @@ public enum Verdict {
   STORED_ONLY(EventResult.SAVED),
 
   /** The verdict depends on a lost segment that may return. It is never logged. */
-  IN_LOST_RANGE(EventResult.IN_LOST_RANGE),
-
-  /**
-   * Saved, and a possible restart. It may instead equal an event of a lost segment that can return,
-   * so it can be shown but changes no accumulated field.
-   */
-  UNCOUNTED(EventResult.SAVED);
+  IN_LOST_RANGE(EventResult.IN_LOST_RANGE);
 
   static final Verdict[] VALUES = values();
 

@@ -31,13 +31,12 @@ public record VerdictRules(
     if (former == Verdict.DUPLICATE) {
       return former;
     }
-    boolean mayBeInLostSegment = hasFact(event, Fact.RECOVERABLE) && !followsDeletedEvents(event);
-    if (hasFact(event, Fact.UNAVAILABLE) || (mayBeInLostSegment && hasFact(event, Fact.FOUND))) {
+    if (hasFact(event, Fact.UNAVAILABLE)) {
       return Verdict.UNDECIDED;
     }
-    // A loss can last until an operator acts, so an event that may be current does not wait for it.
-    if (mayBeInLostSegment && !mayFollowReboot(event)) {
-      return Verdict.IN_LOST_RANGE;
+    if (hasFact(event, Fact.RECOVERABLE) && !followsDeletedEvents(event)) {
+      // If its feed passed a current event, the source would count as silent.
+      return mayFollowReboot(event) ? Verdict.UNDECIDED : Verdict.IN_LOST_RANGE;
     }
     if (event.getVerdictIfNew() != Verdict.NEW) {
       return event.getVerdictIfNew();
@@ -48,7 +47,7 @@ public record VerdictRules(
     if ((former == Verdict.EXPIRED && !isJustMeasured(event)) || mayBeDeleted(event)) {
       return hasFact(event, Fact.LOST) ? Verdict.STORED_ONLY : Verdict.EXPIRED;
     }
-    return mayBeInLostSegment ? Verdict.UNCOUNTED : classifyRestart(event, former);
+    return classifyRestart(event, former);
   }
 
   private boolean isConflict(Cursor event, Verdict former) {

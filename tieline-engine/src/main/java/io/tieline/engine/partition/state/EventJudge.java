@@ -220,7 +220,6 @@ public final class EventJudge {
       if (verdicts[index].isSaved()) {
         event.addToLookup(nextPosition);
         if (verdicts[index] != Verdict.STORED_ONLY
-            && verdicts[index] != Verdict.UNCOUNTED
             && proposed.isOvertaken(event.getArrivalPosition())) {
           verdicts[index] = Verdict.OVERTAKEN;
         }

@@ -83,24 +83,6 @@ final class SourceCursor implements Input, MutableRow {
     }
   }
 
-  long[] copyFields() {
-    return Arrays.copyOfRange(sources.rows, getFieldOffset(0), offset + sources.stride);
-  }
-
-  /**
-   * Resets each field that accumulates {@code event}, which has just been applied, to its value in
-   * {@code formerFields}. Such a field changes again if the event is repeated.
-   */
-  void restoreAccumulatedFields(Event event, long[] formerFields) {
-    long[] appliedFields = copyFields();
-    getType().applyLateEvent(event, this);
-    for (int field = 0; field < fieldCapacity; field++) {
-      if (get(field) != appliedFields[field]) {
-        set(field, formerFields[field]);
-      }
-    }
-  }
-
   /** Copies the row in {@link RowLayout} and returns its length. */
   int readRow(long topologyVersion, long[] destination, FailureGuard guard) {
     int fieldCount = getSchema().fields().size();

@@ -38,7 +38,6 @@ final class SourceUpdater {
 
   private static final int NO_VIEW = -1;
   private static final byte NEW_CODE = Verdict.NEW.getCode();
-  private static final byte UNCOUNTED_CODE = Verdict.UNCOUNTED.getCode();
 
   private record RejectedEvent(int handle, long timestampMs, Verdict verdict) {}
 
@@ -294,9 +293,7 @@ final class SourceUpdater {
         return index;
       }
       Effect effect = updateDisplay(values, handle, index);
-      if (effect != Effect.CURRENT
-          || display.isOvertaken()
-          || buffers.stageCodes[index] == UNCOUNTED_CODE) {
+      if (effect != Effect.CURRENT || display.isOvertaken()) {
         pendingEffect = effect;
         return index;
       }
@@ -441,7 +438,6 @@ final class SourceUpdater {
     if ((newStatus & ~source.getMetadata() & NOT_CURRENT) != 0 && !source.isHeld()) {
       sources.notifyHeldListeners(handle, true);
     }
-    long[] formerFields = buffers.stageCodes[index] == UNCOUNTED_CODE ? source.copyFields() : null;
     if (overtaken) {
       getType().applyOvertakenEvent(event, source);
     }
@@ -452,10 +448,6 @@ final class SourceUpdater {
                 .getLoops(graph, typeIndex, views.getTypeIndex(sources.getView(handle)))
                 .applyEvent(
                     sources.rows, getType(), handle, event.values(), index, effect.isShown());
-    if (formerFields != null) {
-      source.restoreAccumulatedFields(event, formerFields);
-      sources.getHistory().recordUnappliedReading(handle);
-    }
     if (!effect.isShown() && !backfill) {
       buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
     }
