@@ -19,3 +19,5 @@ Its readings got `retry`, and the other meters of its feed were stale until `clu
 **Tests.** `DeletedHistoryTest.aReadingThatWaitsForALostSegmentHoldsBackNoFeed`; `aRebootedMeterDoesNotWaitForALostSegment` is an expected failure.
 
 **Cost.** One more result in the ingest protocol. If a set clock steps back into a lost range, its meter counts as silent while its readings wait.
+
+The option that shows the reading is the commit "Show a rebooted meter's readings while a segment is lost", which the next one reverts.
