@@ -6,3 +6,5 @@
 With only that choice changed, the seed passes on 0.3.0.
 
 **Fix.** The workload takes each site's newest version, as a node does (`SimulatedCluster.getMergedMap`).
+
+`AreaDispatcher` had the same line, and seed 4 showed it: every breaker was closed, and the list named a site as unreachable. It has the same fix.

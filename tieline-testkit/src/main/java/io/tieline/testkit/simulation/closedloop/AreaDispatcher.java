@@ -104,7 +104,7 @@ final class AreaDispatcher {
   }
 
   private ClusterMap getMap() {
-    return cluster.getNewestMap(cluster.listSites().getFirst());
+    return cluster.getMergedMap();
   }
 
   RuleOperations createOperations() {
