@@ -9,4 +9,16 @@
 | Lag p99, ms | 112.8, 109.3, 111.4 | 111.7, 108.8, 109.8 |
 | Server cores | 4.88, 4.51, 4.66 | 5.35, 4.50, 4.47 |
 
-The medians differ by less than the runs do. The fixes were measured together, not one by one, and the capacity and the storm were not run. Each bug's page has its cost in availability, mostly by reasoning.
+`bench crash --seconds 15` compared 0.3.0 with e450e5be in the same way.
+
+| | 0.3.0 | e450e5be |
+|---|---|---|
+| Every view exact | 3 of 3 | 3 of 3 |
+| Longest pause of writes, ms | 875, 359, 331 | 350, 347, 353 |
+| Stale reads | 2,212, 0, 0 | 0, 0, 0 |
+| Server cores | 8.09, 7.03, 6.52 | 7.52, 7.40, 7.04 |
+
+`bench site-loss --seconds 5` ran three times on e450e5be alone. Two runs were correct, in 145 and 151 s, with takeovers of 3.2 and 3.5 s. The first had not ended at its limit of 190 s, and left no output.
+Its processors waited 1,221 s for their host, against 5 and 94 s in the others.
+
+The steady load's medians differ by less than the runs do. The fixes were measured together, not one by one, and the capacity and the storm were not run. Each bug's page has its cost in availability, mostly by reasoning.

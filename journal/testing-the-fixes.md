@@ -20,4 +20,7 @@ Most new bugs were a safe wait that lasted too long or reached too far: a readin
 
 `RebootTest` expected an earlier timestamp to replace a live reading after a recorded restart, which is now the wrong outcome. It lets that reading expire first.
 
+`StalledChangeTest.thePreparedEditOfAWaitingCommandIsKept` assumed that site c had not prepared its edit when the command was disconnected from it. After a shift of timing one partition had, and rightly discarded it.
+The set-up now delays the path to that site. Nobody else has checked that change either.
+
 **Open.** Seed 266 of `ground-truth` failed on c2c65aa3. It looks like an error in the oracle's `DelayClassifier.mayNeedProbation`, which was not changed.

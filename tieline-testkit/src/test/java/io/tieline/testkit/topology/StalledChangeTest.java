@@ -21,6 +21,7 @@ import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
@@ -137,17 +138,18 @@ final class StalledChangeTest {
     AdminClient admin = cluster.createAdminClient("b");
     TopologyEditor editor = fixture.createEditor(admin);
     TopologyPlan plan = fixture.planDraft(editor);
+    var pathsToSiteC =
+        SimulatedNetwork.selectPaths(
+            List.of(((SimulatedLoop) admin.getLoop()).getHost()), List.of("c-1", "c-2", "c-3"));
+    // Site c must prepare last: it rightly discards a prepared edit that gets no heartbeats.
+    cluster.getNetwork().addRule(pathsToSiteC, _ -> PathConditions.withDelay(800 * MS));
     CompletableFuture<Boolean> result = editor.applyPlan(plan);
     fixture.waitForPhase(
         plan, cluster.locatePartition(ActorAddress.parse("transformer/T4")), Phase.PREPARED);
-    cluster
-        .getNetwork()
-        .block(
-            SimulatedNetwork.selectPaths(
-                List.of(((SimulatedLoop) admin.getLoop()).getHost()),
-                List.of("c-1", "c-2", "c-3")));
+    cluster.getNetwork().block(pathsToSiteC);
 
     fixture.world.runFor(15_000 * MS);
+    assertThat(result).isNotDone();
     cluster.getNetwork().heal();
 
     assertThat(cluster.waitForResult(result)).isTrue();
