@@ -1,8 +1,10 @@
 package io.tieline.testkit.bench.storm;
 
 import io.tieline.testkit.bench.storm.StormPlan.Role;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -90,11 +92,11 @@ final class CommandCheck {
   }
 
   /**
-   * Returns the longest time from the end of a hold that a restoration started to its command; 0
-   * without any. It omits an overload that only meters with unset clocks can show.
+   * Returns the time from the end of each hold that a restoration started to its command, in the
+   * order of the transformers. It omits an overload that only meters with unset clocks can show.
    */
-  synchronized long findMaxDelayMs() {
-    long maxDelayMs = 0;
+  synchronized List<Long> listDelaysMs() {
+    List<Long> delaysMs = new ArrayList<>();
     for (int index = 0; index < plan.getTransformerCount(); index++) {
       if (plan.getRole(index) == Role.DARK
           && isOverloaded(index, meter -> !model.restartsClock(meter), 2)) {
@@ -103,12 +105,10 @@ final class CommandCheck {
                 .mapToLong(meter -> model.getTimeMs(meter, model.getRestorationCycle(meter)))
                 .max()
                 .orElseThrow();
-        maxDelayMs =
-            Math.max(
-                maxDelayMs,
-                shedTimesMs.getOrDefault(index, model.clock.getNowMs()) - overloadMs - HOLD_MS);
+        delaysMs.add(
+            shedTimesMs.getOrDefault(index, model.clock.getNowMs()) - overloadMs - HOLD_MS);
       }
     }
-    return maxDelayMs;
+    return delaysMs;
   }
 }

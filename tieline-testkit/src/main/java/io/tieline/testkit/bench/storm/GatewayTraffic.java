@@ -15,6 +15,8 @@ import org.agrona.collections.LongArrayQueue;
  * behind. It belongs to the gateway's thread, unless a method says otherwise.
  */
 final class GatewayTraffic {
+  private static final int LATE_ACK_MS = 1_000;
+
   static final long NO_TAG = -1;
   private static final int CYCLE_BIAS = 1 << 20;
 
@@ -229,6 +231,9 @@ final class GatewayTraffic {
     if (currentResultCount > 0) {
       timeline.recordValue(
           gateway.usesHttp() ? Series.HTTP_ACK_MS : Series.ACK_MS, nowMs, nowMs - oldestResultMs);
+      if (nowMs - oldestResultMs > LATE_ACK_MS) {
+        timeline.recordValue(Series.NOT_CURRENT_MS, nowMs, nowMs - model.clock.getLoadStartMs());
+      }
     }
     currentResultCount = 0;
     backlogResultCount = 0;

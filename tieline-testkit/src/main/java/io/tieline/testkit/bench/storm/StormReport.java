@@ -2,7 +2,6 @@ package io.tieline.testkit.bench.storm;
 
 import io.tieline.devtools.load.ClusterAccess;
 import io.tieline.grid.topology.Transformer;
-import io.tieline.protocol.link.StaleReason;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.ShardResult;
 import io.tieline.testkit.bench.storm.StormPlan.Role;
@@ -33,6 +32,7 @@ public final class StormReport {
   private final List<Transformer> finalTransformers;
   private final Timeline timeline;
   private final LagHistograms lags = new LagHistograms();
+  private final StaleReads staleReads = new StaleReads();
   private final List<Long> killTimesMs = new ArrayList<>();
   private final int windowSeconds;
   private final Report report = new Report();
@@ -56,6 +56,7 @@ public final class StormReport {
     for (StormResult result : results) {
       timeline.importValues(result.timeline());
       lags.importHistograms(result.lags());
+      staleReads.importCounts(result.staleReads());
       report.addErrors(result.errors());
     }
     control.killSeconds().forEach(second -> killTimesMs.add(1_000L * second));
@@ -105,7 +106,7 @@ public final class StormReport {
             "others",
             "late",
             "task",
-            "node, slowest marker, stale reasons"));
+            "node, slowest marker, stale reads by cause"));
     IntStream.rangeClosed(-1, windowSeconds).mapToObj(this::formatSecond).forEach(progress);
     addLags();
     addStaleReads();
@@ -136,24 +137,30 @@ public final class StormReport {
         .putNumber(
             "skipped_topology_change_count",
             moves.getChangeCount() - control.changeDurationsMs().size())
-        .putNumber(
-            "topology_change_max_ms",
-            control.changeDurationsMs().stream()
-                .mapToDouble(Long::doubleValue)
-                .max()
-                .orElse(Double.NaN))
+        .putNumber("topology_change_p50_ms", findPercentile(control.changeDurationsMs(), 50))
+        .putNumber("topology_change_max_ms", findPercentile(control.changeDurationsMs(), 100))
         .putNumber("shed_count", control.shedCount())
-        .putNumber(
-            "command_delay_max_ms",
-            plan.options.includes(StormOptions.Part.RULES)
-                ? (double) control.maxCommandDelayMs()
-                : Double.NaN)
+        .putNumber("command_delay_p50_ms", findPercentile(control.commandDelaysMs(), 50))
+        .putNumber("command_delay_p90_ms", findPercentile(control.commandDelaysMs(), 90))
+        .putNumber("command_delay_p99_ms", findPercentile(control.commandDelaysMs(), 99))
+        .putNumber("command_delay_max_ms", findPercentile(control.commandDelaysMs(), 100))
+        .putNumber("cold_start_ms", timeline.getValue(Series.NOT_CURRENT_MS, -1))
         .putNumber("gateway_count", plan.gateways.size())
         .putNumber("checked_view_count", viewCount)
         .putNumber("checked_outage_count", control.checkedOutageCount())
         .putNumber("window_s", windowSeconds)
         .putValue("window_start_unix_ms", control.windowStartUnixMs())
         .addErrors(errors.listErrors());
+  }
+
+  /** Returns NaN if {@code values} is empty. */
+  private static double findPercentile(List<Long> values, int percentile) {
+    return values.stream()
+        .mapToDouble(Long::doubleValue)
+        .sorted()
+        .skip(Math.max(0, Math.ceilDiv(values.size() * percentile, 100) - 1))
+        .findFirst()
+        .orElse(Double.NaN);
   }
 
   private void addLags() {
@@ -206,6 +213,7 @@ public final class StormReport {
         .putNumber("stale_read_count", staleCount)
         .putNumber("stale_region_read_count", combineWindow(Series.STALE_REGION_READS))
         .putValue("stale_read_counts_by_phase", countsByPhase)
+        .putValue("stale_read_counts_by_cause", staleReads.countByCause(0, windowSeconds))
         .putNumber("false_stale_fraction", staleCount / combineWindow(Series.READS))
         .putNumber("stale_max_ms", combineWindow(Series.STALE_DURATION_MS));
   }
@@ -274,11 +282,9 @@ public final class StormReport {
               + site
               + (site.equals(finalSite) ? "" : ">" + finalSite));
     }
-    for (StaleReason reason : StaleReason.values()) {
-      if ((timeline.getValue(Series.STALE_REASONS, second) >> reason.ordinal() & 1) != 0) {
-        notes.add(reason.name().toLowerCase(Locale.ROOT));
-      }
-    }
+    staleReads
+        .countByCause(second, second + 1)
+        .forEach((cause, count) -> notes.add(cause + "=" + count));
     if (killTimesMs.stream().anyMatch(killMs -> killMs / 1_000 == second)) {
       notes.add("KILL");
     }

@@ -24,6 +24,7 @@ record StormResult(
     double generatorCores,
     Map<Series, List<Long>> timeline,
     Map<String, Map<Integer, byte[]>> lags,
+    Map<Integer, Map<String, Long>> staleReads,
     List<Long> readingCounts,
     List<String> errors,
     @Nullable Control control) {
@@ -38,5 +39,5 @@ record StormResult(
       List<Long> changeDurationsMs,
       int checkedOutageCount,
       int shedCount,
-      long maxCommandDelayMs) {}
+      List<Long> commandDelaysMs) {}
 }

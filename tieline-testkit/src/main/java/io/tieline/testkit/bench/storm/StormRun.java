@@ -138,6 +138,8 @@ final class StormRun {
         isChecked ? Harness.MARKER_TIMEOUT : Duration.ofSeconds(2));
     LagHistograms lags = new LagHistograms();
     subscribers.forEach(group -> lags.importHistograms(group.takeLags()));
+    StaleReads staleReads = new StaleReads();
+    subscribers.forEach(group -> staleReads.importCounts(group.exportStaleReads()));
     subscribers.forEach(StormSubscribers::close);
     Control controlResult = control == null ? null : waitForResult(control);
     shardClock.waitForShards(ShardClock.Barrier.LOAD_END);
@@ -160,6 +162,7 @@ final class StormRun {
             generatorCores,
             timeline.exportValues(),
             lags.exportHistograms(),
+            staleReads.exportCounts(),
             IntStream.range(0, sentCounts.size())
                 .mapToObj(index -> initialCounts.get(index) + sentCounts.get(index))
                 .toList(),
@@ -267,7 +270,7 @@ final class StormRun {
         moves.listDurationsMs(),
         waitForResult(outageCount),
         commands.countSheds(),
-        commands.findMaxDelayMs());
+        rule == null ? List.of() : commands.listDelaysMs());
   }
 
   private Report createReport(StormResult result) throws IOException, InterruptedException {

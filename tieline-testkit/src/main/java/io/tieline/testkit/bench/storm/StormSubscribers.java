@@ -56,6 +56,7 @@ final class StormSubscribers implements AutoCloseable {
   private final List<ViewSubscription> otherLinks = new ArrayList<>();
   private final Set<Integer> unseenRestoredMeters = new HashSet<>();
   private final LagHistograms lags = new LagHistograms();
+  private final StaleReads staleReads = new StaleReads();
   private final Timer readTimer;
   private int readRound;
   private long nextReadMs;
@@ -229,7 +230,7 @@ final class StormSubscribers implements AutoCloseable {
             "a region behind lost gateways was not stale",
             () -> link.region.label() + " at " + nowMs + " ms");
       }
-      if (recordStaleRead(Series.STALE_REGION_READS, reason, expectsLoss, nowMs)) {
+      if (recordStaleRead(GridTypes.REGION, reason, expectsLoss, nowMs)) {
         timeline.recordValue(
             Series.STALE_DURATION_MS, nowMs, nowMs - Math.max(0, link.lastUsableMs));
       } else {
@@ -241,7 +242,7 @@ final class StormSubscribers implements AutoCloseable {
         index += OTHER_READ_STRIDE) {
       readCount++;
       recordStaleRead(
-          Series.STALE_OTHER_READS,
+          otherLinks.get(index).getAddress().type(),
           readFreshness(otherLinks.get(index)).reason(),
           expectsLoss,
           nowMs);
@@ -255,12 +256,16 @@ final class StormSubscribers implements AutoCloseable {
 
   /** Returns whether a read with {@code reason} counts as stale. */
   private boolean recordStaleRead(
-      Series series, @Nullable StaleReason reason, boolean expectsLoss, long nowMs) {
+      String viewType, @Nullable StaleReason reason, boolean expectsLoss, long nowMs) {
     if (reason == null || (expectsLoss && reason == StaleReason.FEED_BEHIND)) {
       return false;
     }
-    timeline.recordValue(series, nowMs, 1);
-    timeline.recordValue(Series.STALE_REASONS, nowMs, 1L << reason.ordinal());
+    timeline.recordValue(
+        viewType.equals(GridTypes.REGION) ? Series.STALE_REGION_READS : Series.STALE_OTHER_READS,
+        nowMs,
+        1);
+    timeline.recordValue(Series.NOT_CURRENT_MS, nowMs, nowMs - model.clock.getLoadStartMs());
+    staleReads.recordRead(viewType, reason, nowMs);
     return true;
   }
 
@@ -269,6 +274,10 @@ final class StormSubscribers implements AutoCloseable {
     return view == null
         ? Freshness.NO_COPY
         : view.getFreshness(thread.getLoop().getNowNs(), System.currentTimeMillis());
+  }
+
+  Map<Integer, Map<String, Long>> exportStaleReads() {
+    return thread.callWithMap(staleReads::exportCounts);
   }
 
   boolean hasSeenMarkers() {

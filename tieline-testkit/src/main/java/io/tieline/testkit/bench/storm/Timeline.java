@@ -1,6 +1,5 @@
 package io.tieline.testkit.bench.storm;
 
-import io.tieline.protocol.link.StaleReason;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +22,8 @@ final class Timeline {
     READS,
     STALE_REGION_READS,
     STALE_OTHER_READS,
-    /** A bit for the ordinal of each {@link StaleReason} that a read had. */
-    STALE_REASONS,
+    /** The time since the load's start, at a stale read or a late acknowledgement. */
+    NOT_CURRENT_MS,
     STALE_DURATION_MS,
     UNFLAGGED_LAG_MS,
     ACK_MS,
@@ -46,7 +45,6 @@ final class Timeline {
             STALE_REGION_READS,
             STALE_OTHER_READS ->
             first + second;
-        case STALE_REASONS -> first | second;
         default -> Math.max(first, second);
       };
     }
