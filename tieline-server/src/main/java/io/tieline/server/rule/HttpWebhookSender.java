@@ -73,9 +73,6 @@ public final class HttpWebhookSender implements WebhookSender {
   /** {@link DateFormatter} throws on longer text. */
   private static final int MAX_DATE_LENGTH = 64;
 
-  /** From this many armed rule states on, a burst of commands must find compiled code. */
-  private static final int WARM_UP_RULE_COUNT = 500;
-
   private record Result(Delivery delivery, String failure, long retryAfterMs) {}
 
   private record Target(URI url, List<InetAddress> addresses) {}
@@ -97,7 +94,6 @@ public final class HttpWebhookSender implements WebhookSender {
   private final Map<String, InetAddress> firstAddresses = new ConcurrentHashMap<>();
 
   private @Nullable CompletableFuture<Vertx> vertx;
-  private long preparedCount;
 
   public HttpWebhookSender(Executor loop) {
     this.loop = loop;
@@ -105,16 +101,7 @@ public final class HttpWebhookSender implements WebhookSender {
 
   @Override
   public void prepareWebhook(Rule rule) {
-    CompletableFuture<Client> client = getClient(rule);
-    if (++preparedCount == WARM_UP_RULE_COUNT) {
-      client.thenAcceptAsync(this::warmUpClient, Thread::startVirtualThread);
-    }
-  }
-
-  private void warmUpClient(Client client) {
-    WebhookWarmUp.postSamples(
-        client.context.owner(),
-        (url, command) -> startPost(client, lookUpTarget(url), command, ""));
+    getClient(rule);
   }
 
   /** Creating a client takes too long for the loop. */
