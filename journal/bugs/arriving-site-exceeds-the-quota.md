@@ -11,6 +11,6 @@ segments beyond the quotas, and exits with 1. Reading the owners' cutoffs afterw
 
 **Cost.** Two more requests to each node in a move, before the site stops. A site whose history fills its limit cannot move to equal nodes that have history of their own, until `retention_ms` is lower.
 
-**Limit.** A takeover does not name the host's own segments that it displaces, nor those of a standby's copy beyond the quotas. A drain and a topology change compare no quotas.
+**Limit.** Takeovers, drains and topology changes got [their check later](gained-history-expires-silently.md).
 
 **Test.** `SiteMoveQuotaTest`.

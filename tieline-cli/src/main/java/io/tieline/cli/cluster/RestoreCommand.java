@@ -3,9 +3,9 @@ package io.tieline.cli.cluster;
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
 import io.tieline.engine.history.HistoryAudit;
+import io.tieline.engine.history.QuotaForecast;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
-import io.tieline.engine.standby.operation.QuotaForecast;
 import io.tieline.engine.topology.PartitionVerifier;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -82,8 +82,9 @@ final class RestoreCommand extends ClusterSubcommand {
     session
         .runOperation(admin -> new HistoryAudit(admin, map).findMissingSegments(sites))
         .forEach(segment -> segmentsById.put(segment.id(), segment));
+    List<Segment> restorable = backup.readRestorableSegments();
     session
-        .runOperation(admin -> QuotaForecast.findExcessSegments(admin, map, sites, backup))
+        .runOperation(admin -> QuotaForecast.findExcessSegments(admin, map, sites, restorable))
         .forEach(segment -> segmentsById.put(segment.id(), segment));
     backup.acknowledgedLostIds().forEach(segmentsById::remove);
     List<Segment> segments = List.copyOf(segmentsById.values());

@@ -49,6 +49,12 @@ final class TakeOverSiteCommand extends SessionSubcommand {
       description = "Start from this backup, if the standby's copy is lost too.")
   @Nullable Path backupDirectory;
 
+  @Option(
+      names = "--accept-expiry",
+      description =
+          "Go ahead although the host's max_history_bytes then expires the oldest history of both sites.")
+  boolean acceptsExpiry;
+
   @Override
   int runCommand(AdminSession session) throws IOException, InterruptedException {
     Backup backup = backupDirectory == null ? null : BackupDirectory.openBackup(backupDirectory);
@@ -56,6 +62,9 @@ final class TakeOverSiteCommand extends SessionSubcommand {
     SiteTakeover.Result outcome =
         session.runOperation(admin -> {
           SiteTakeover takeover = new SiteTakeover(admin, map, siteName, backup);
+          if (acceptsExpiry) {
+            takeover.acceptExpiry();
+          }
           return confirmed ? takeover.takeOverSite() : takeover.describeTakeover();
         });
     List<SiteMap> sites = List.of(Objects.requireNonNull(outcome.map().findSite(siteName)));

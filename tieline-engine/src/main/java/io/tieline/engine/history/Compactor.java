@@ -183,10 +183,8 @@ final class Compactor {
 
   /** Replaces the segments that are due, and all deleted ranges, by one new segment of ranges. */
   private boolean expireSegments(SegmentCatalog catalog) {
-    long cutoffMs =
-        Math.max(
-            replica.getMajorityWallClockMs() - service.getRetentionMs(),
-            reports.getExpiryCutoffMs(Segment.Kind.ROWS));
+    long retentionCutoffMs = replica.getMajorityWallClockMs() - service.getRetentionMs();
+    long cutoffMs = Math.max(retentionCutoffMs, reports.getExpiryCutoffMs(Segment.Kind.ROWS));
     List<Segment> expiring = new ArrayList<>();
     List<Segment> ranges = new ArrayList<>();
     for (Segment segment : catalog.listPrimarySegments()) {
@@ -206,6 +204,10 @@ final class Compactor {
     if (expiring.isEmpty() && ranges.size() < FAN_IN) {
       return false;
     }
+    expiring.stream()
+        .filter(segment -> segment.maxSavedMs() > retentionCutoffMs)
+        .reduce((_, later) -> later)
+        .ifPresent(reports::warnOfEarlyExpiry);
     expiring.forEach(segment -> files.getInventory().pinFile(segment.getName()));
     LongPredicate obsoleteSeries = stateSupplier.get().shareObsoleteSeries(hasSource);
     long deletedBeforeMs = Math.max(catalog.expiredBeforeMs(), computeExpiredBeforeMs(expiring));

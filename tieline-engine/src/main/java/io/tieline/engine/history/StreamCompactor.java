@@ -136,6 +136,9 @@ final class StreamCompactor {
               || segment.equals(segments.getLast()))) {
         break;
       }
+      if (segment.maxSavedMs() > cutoffMs) {
+        reports.warnOfEarlyExpiry(segment);
+      }
       ids.add(segment.id());
     }
     return ids;

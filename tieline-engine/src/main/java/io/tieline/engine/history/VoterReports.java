@@ -7,11 +7,14 @@ import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
 import io.tieline.store.SegmentQuota;
 import io.tieline.store.file.SegmentServer;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** What an owner knows of its voters' copies: how much each lacks, and what it has no room for. */
 final class VoterReports {
@@ -20,6 +23,8 @@ final class VoterReports {
 
   /** A voter may lose its disk, so only a report this recent lets another voter go. */
   private static final long MAX_REMOVAL_REPORT_AGE_NS = 1_000_000_000;
+
+  private static final long WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
 
   private record Report(long arrivalNs, long missingBytes, List<Long> cutoffsMs, long limitBytes) {}
 
@@ -36,6 +41,7 @@ final class VoterReports {
   /** The voters that have received the limits of all voters. */
   private final Set<String> informedVoters = new HashSet<>();
 
+  private final Map<Segment.Kind, Long> warningTimesNs = new EnumMap<>(Segment.Kind.class);
   private long nextPollNs;
 
   VoterReports(HistoryService service, Replica replica) {
@@ -130,6 +136,24 @@ final class VoterReports {
           ? SegmentQuota.NO_CUTOFF
           : Math.min(commonCutoffMs, service.getQuotas().estimateCutoffMs(member, kind));
     });
+  }
+
+  /** Logs that {@code segment} expires by {@link #getExpiryCutoffMs}, at a limited rate. */
+  void warnOfEarlyExpiry(Segment segment) {
+    long nowNs = service.loop.getNowNs();
+    Long lastNs = warningTimesNs.get(segment.kind());
+    if (lastNs == null || nowNs - lastNs >= WARNING_INTERVAL_NS) {
+      warningTimesNs.put(segment.kind(), nowNs);
+      service
+          .loop
+          .getLog()
+          .logWarning(
+              "partition %d: %s that were saved %d s ago expire before the end of their retention, because a majority of its replicas has reached max_history_bytes"
+                  .formatted(
+                      replica.getGroupId(),
+                      segment.kind().name().toLowerCase(Locale.ROOT),
+                      (replica.getMajorityWallClockMs() - segment.maxSavedMs()) / 1_000));
+    }
   }
 
   /**

@@ -107,7 +107,7 @@ public final class PartitionSplitter {
   private CompletableFuture<SiteMap> splitPartitions(
       SiteMap site, Function<ClusterTopology, Map<Integer, Integer>> partCounter) {
     int siteIndex = site.getIndex();
-    TopologyEditor editor = new TopologyEditor(admin, map, site.name());
+    TopologyEditor editor = new TopologyEditor(admin, map, site.name()).acceptExpiry();
     return editor
         .readTopology(id -> false)
         .thenCompose(before ->

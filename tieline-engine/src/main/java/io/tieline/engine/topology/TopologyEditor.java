@@ -57,6 +57,7 @@ public final class TopologyEditor {
   private final PartitionClient probedPartitions;
   private final String homeSite;
   private ClusterMap map;
+  private boolean checksQuotas = true;
 
   /** During a cut, edits the side of the first site that answers. */
   public TopologyEditor(AdminClient admin, ClusterMap map) {
@@ -71,6 +72,12 @@ public final class TopologyEditor {
     probingAdmin = admin.withRetryTimeout(PartitionClient.PROBE_TIMEOUT_NS);
     partitions = new PartitionClient(admin, () -> this.map);
     probedPartitions = partitions.withAdmin(probingAdmin);
+  }
+
+  /** Lets the changes go ahead although they expire history. Returns this object. */
+  TopologyEditor acceptExpiry() {
+    checksQuotas = false;
+    return this;
   }
 
   /** Reads every partition of the reachable sites. Waits for a change that is in progress. */
@@ -232,6 +239,10 @@ public final class TopologyEditor {
 
   private CompletableFuture<ChangeStatus> commitPlan(TopologyPlan plan, PartitionClient preparer) {
     return PlanHeapCheck.checkPlan(probingAdmin, plan)
+        .thenCompose(ignored ->
+            checksQuotas
+                ? PlanQuotaCheck.checkPlan(probingAdmin, plan)
+                : CompletableFuture.completedFuture(true))
         .thenCompose(ignored -> commitCheckedPlan(plan, preparer));
   }
 

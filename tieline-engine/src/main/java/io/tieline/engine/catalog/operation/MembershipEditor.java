@@ -71,10 +71,20 @@ public final class MembershipEditor {
             .filter(other -> other.epoch().hostSite().equals(site.name()))
             .toList();
     return admin
-        .updateSite(site, markDraining(nodeName))
+        .readSite(site)
+        .thenCompose(current -> checkQuotas(current, nodeName))
+        .thenCompose(ignored -> admin.updateSite(site, markDraining(nodeName)))
         .thenCompose(marked ->
             AdminClient.runForEach(hostedSites, waiter)
                 .thenCompose(ignored -> waiter.apply(marked)));
+  }
+
+  /** A repeated command does not check again, since the drain goes on without it. */
+  private CompletableFuture<?> checkQuotas(SiteMap site, String nodeName) {
+    return site.drainingNodes().contains(nodeName)
+        ? CompletableFuture.completedFuture(true)
+        : DrainQuotaCheck.checkDrain(
+            admin, map.withSite(site), markDraining(nodeName).apply(site), nodeName);
   }
 
   /**

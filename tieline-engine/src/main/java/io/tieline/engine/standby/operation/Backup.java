@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
@@ -114,6 +115,14 @@ public record Backup(
     segments.forEach(segment -> knownIds.add(segment.id()));
     return readListedSegments().stream()
         .filter(segment -> !knownIds.contains(segment.id()))
+        .toList();
+  }
+
+  /** Returns the segments that the checkpoints list and the backup has. */
+  public List<Segment> readRestorableSegments() {
+    Set<Long> storedIds = segments.stream().map(Segment::id).collect(Collectors.toSet());
+    return readListedSegments().stream()
+        .filter(segment -> storedIds.contains(segment.id()))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package io.tieline.engine.standby.operation;
 
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
+import io.tieline.engine.history.QuotaForecast;
 import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.protocol.admin.AdminClient;
@@ -127,7 +128,15 @@ public final class SiteMove {
     SiteMap placed = placeSite(getSite(), getSite().epoch().seedId());
     return QuotaForecast.collectForecast(
             admin, map.withSite(placed), survey.statuses().stream().map(NodeStatus::node).toList())
-        .thenAccept(forecast -> forecast.checkArrival(placed));
+        .thenAccept(forecast -> {
+          forecast.checkComplete(placed);
+          String deficits = forecast.describeArrivalDeficits(placed);
+          if (!deficits.isEmpty()) {
+            throw new IllegalStateException(
+                "the nodes of site %s have no room for the history of site %s, so the move would expire the oldest of it; the site has not moved:%s"
+                    .formatted(destinationName, siteName, deficits + QuotaForecast.REMEDY));
+          }
+        });
   }
 
   /** The move also changes the standby of the sites whose copies the moving site keeps. */

@@ -1,5 +1,6 @@
 package io.tieline.engine.standby.operation;
 
+import io.tieline.engine.history.QuotaForecast;
 import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.standby.StandbyService;
 import io.tieline.protocol.admin.AdminClient;
@@ -19,7 +20,9 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.Segment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +74,7 @@ public final class SiteTakeover {
   private final SiteMap knownSite;
   private final @Nullable Backup backup;
   private final SiteSeeder seeder;
+  private boolean checksQuotas = true;
 
   /** Uses {@code backup} in place of the standby's copy, unless it is null. */
   public SiteTakeover(AdminClient admin, ClusterMap map, String siteName, @Nullable Backup backup) {
@@ -82,6 +86,12 @@ public final class SiteTakeover {
     if (backup != null && backup.map().getSettings().clusterId() != map.getSettings().clusterId()) {
       throw new IllegalArgumentException("the backup is of another cluster");
     }
+  }
+
+  /** Lets the takeover go ahead although it expires history. Returns this object. */
+  public SiteTakeover acceptExpiry() {
+    checksQuotas = false;
+    return this;
   }
 
   /** Changes nothing. Fails with {@link IllegalStateException} if the takeover is refused. */
@@ -154,8 +164,35 @@ public final class SiteTakeover {
                 }
                 long requestUnixMs = admin.getLoop().getWallClockMs();
                 return StandbyReport.collectVerifiedReports(admin, reachableNodes, site)
-                    .thenApply(reports -> selectCopy(survey, site, reports, requestUnixMs));
+                    .thenApply(reports -> selectCopy(survey, site, reports, requestUnixMs))
+                    .thenCompose(plan -> checkQuotas(plan, reachableNodes));
               });
+        });
+  }
+
+  private CompletableFuture<Plan> checkQuotas(Plan plan, List<NodeInfo> reachableNodes) {
+    if (!checksQuotas) {
+      return CompletableFuture.completedFuture(plan);
+    }
+    SiteMap placed = plan.placed();
+    ClusterMap map = plan.result().map().withSite(placed);
+    Map<Integer, Long> restoredBytes = new HashMap<>();
+    if (backup != null) {
+      placed.partitions().forEach(partition -> restoredBytes.put(partition.id(), 0L));
+      for (Segment segment : backup.segments()) {
+        restoredBytes.computeIfPresent(segment.groupId(), (_, sum) -> sum + segment.byteCount());
+      }
+    }
+    return QuotaForecast.collectForecast(admin, map, reachableNodes)
+        .thenApply(forecast -> {
+          String deficits =
+              forecast.withChanges(map, restoredBytes).describeArrivalDeficits(placed);
+          if (!deficits.isEmpty()) {
+            throw new IllegalStateException(
+                "the nodes of site %s have no room for the history of site %s, so the takeover would expire the oldest history of both; nothing was changed:%s\nRaise their max_history_bytes, free disk space, or add nodes. Or pass --accept-expiry"
+                    .formatted(placed.getHostName(), placed.name(), deficits));
+          }
+          return plan;
         });
   }
 

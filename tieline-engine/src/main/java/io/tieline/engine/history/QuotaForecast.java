@@ -1,6 +1,5 @@
-package io.tieline.engine.standby.operation;
+package io.tieline.engine.history;
 
-import io.tieline.engine.history.HistoryCapacity;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.StandbyLayout;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -28,6 +28,16 @@ import java.util.stream.Collectors;
  * files cannot show that: a node keeps an arriving file for a while even if it has no room for it.
  */
 public final class QuotaForecast {
+  /**
+   * A node whose limit already ends its history is always nearly full. It may gain this share, or
+   * no node of such a cluster could be replaced and no meter could move.
+   */
+  public static final double TOLERATED_GROWTH = 1.0 / 16;
+
+  /** Ends the message of a refusal. */
+  public static final String REMEDY =
+      "\nRaise their max_history_bytes, free disk space, or add nodes. Or lower retention_ms, which deletes the oldest readings";
+
   private static final int LANE_COUNT = 16;
 
   private final ClusterMap map;
@@ -48,46 +58,110 @@ public final class QuotaForecast {
   }
 
   /** Omits those of {@code nodes} that do not answer. */
-  static CompletableFuture<QuotaForecast> collectForecast(
+  public static CompletableFuture<QuotaForecast> collectForecast(
       AdminClient admin, ClusterMap map, List<NodeInfo> nodes) {
     return AdminClient.collectResults(nodes, node -> HistoryCapacity.readCapacity(admin, node))
         .thenApply(capacities -> new QuotaForecast(map, capacities));
   }
 
-  /**
-   * Throws {@link IllegalStateException} if the arrival of {@code site} would expire a segment, of
-   * its own or of its host.
-   */
-  void checkArrival(SiteMap site) {
-    Set<String> receivingNodes = new TreeSet<>();
+  /** Throws {@link AdminException} unless the sizes and limits of {@code site} are all known. */
+  public void checkComplete(SiteMap site) {
     for (PartitionInfo partition : site.partitions()) {
       if (!bytesByPartition.containsKey(partition.id())
           || !capacitiesByNode.keySet().containsAll(partition.replicas())) {
         throw new AdminException(
             "a node has not reported the history size or limit for partition " + partition.id());
       }
-      if (countBytes(Set.of(partition.id())) > 0) {
-        receivingNodes.addAll(partition.replicas());
-      }
     }
-    Set<String> fullNodes =
-        capacitiesByNode.keySet().stream()
-            .filter(name -> countBytes(listReplicaIds(name)) > computeQuotaBytes(name))
+  }
+
+  /** Returns whether {@code nodeName} has answered. */
+  public boolean hasNode(String nodeName) {
+    return capacitiesByNode.containsKey(nodeName);
+  }
+
+  /** Returns the limit of a node; 0 unless it has answered. */
+  public long getLimitBytes(String nodeName) {
+    return hasNode(nodeName) ? getCapacity(nodeName).limitBytes() : 0;
+  }
+
+  /** Returns the size of a partition's history; 0 if no node has reported it. */
+  public long getPartitionBytes(int partitionId) {
+    return bytesByPartition.getOrDefault(partitionId, 0L);
+  }
+
+  /**
+   * Returns a forecast for {@code newMap}, in which the partitions of {@code newBytes} have those.
+   */
+  public QuotaForecast withChanges(ClusterMap newMap, Map<Integer, Long> newBytes) {
+    QuotaForecast changed = new QuotaForecast(newMap, List.copyOf(capacitiesByNode.values()));
+    changed.bytesByPartition.putAll(bytesByPartition);
+    changed.bytesByPartition.putAll(newBytes);
+    return changed;
+  }
+
+  /**
+   * Describes the nodes for whose quotas the step from {@code present} to this forecast expires
+   * history, a line each. The result is empty if it expires none, or no more than {@link
+   * #TOLERATED_GROWTH} allows.
+   */
+  public String describeGrowthDeficits(QuotaForecast present) {
+    Map<String, Double> presentUsages = present.computeUsages();
+    Map<String, Double> usages = computeUsages();
+    return describeDeficits(
+        usages,
+        partition ->
+            findMajorityUsage(usages, partition)
+                > (1 + TOLERATED_GROWTH)
+                    * findMajorityUsage(
+                        presentUsages,
+                        Objects.requireNonNull(present.map.findPartition(partition.id()))));
+  }
+
+  /** The same for the arrival of {@code site}, which tolerates no expiry on its nodes. */
+  public String describeArrivalDeficits(SiteMap site) {
+    Map<String, Double> usages = computeUsages();
+    Set<String> fullReceivers =
+        site.partitions().stream()
+            .filter(partition -> getPartitionBytes(partition.id()) > 0)
+            .flatMap(partition -> partition.replicas().stream())
+            .filter(name -> usages.getOrDefault(name, 0.0) > 1)
             .collect(Collectors.toSet());
-    receivingNodes.retainAll(fullNodes);
-    if (listPartitions(map.getSites()).stream()
-        .anyMatch(partition ->
-            partition.replicas().stream().anyMatch(receivingNodes::contains)
-                && isMajority(
-                    partition,
-                    partition.replicas().stream().filter(fullNodes::contains).count()))) {
-      throw new IllegalStateException(
-          "the nodes of site %s have no room for the history of site %s, so the move would expire the oldest of it; the site has not moved:%s\nRaise their max_history_bytes, free disk space, or add nodes. Or lower retention_ms, which deletes the oldest readings"
-              .formatted(
-                  site.getHostName(),
-                  site.name(),
-                  receivingNodes.stream().map(this::formatDeficit).collect(Collectors.joining())));
-    }
+    return describeDeficits(
+        usages, partition -> partition.replicas().stream().anyMatch(fullReceivers::contains));
+  }
+
+  private String describeDeficits(Map<String, Double> usages, Predicate<PartitionInfo> isAffected) {
+    return listPartitions(map.getSites()).stream()
+        .filter(partition -> findMajorityUsage(usages, partition) > 1)
+        .filter(isAffected)
+        .flatMap(partition -> partition.replicas().stream())
+        .filter(name -> usages.getOrDefault(name, 0.0) > 1)
+        .distinct()
+        .sorted()
+        .map(this::formatDeficit)
+        .collect(Collectors.joining());
+  }
+
+  /** Returns, by node, the size of its replicas divided by their quota. */
+  private Map<String, Double> computeUsages() {
+    return capacitiesByNode.keySet().stream()
+        .collect(
+            Collectors.toMap(
+                name -> name,
+                name ->
+                    (double) countBytes(listReplicaIds(name))
+                        / Math.max(1, computeQuotaBytes(name))));
+  }
+
+  /** Returns the usage that a majority of the replicas reaches. A silent node counts as empty. */
+  private static double findMajorityUsage(Map<String, Double> usages, PartitionInfo partition) {
+    return partition.replicas().stream()
+        .mapToDouble(name -> usages.getOrDefault(name, 0.0))
+        .sorted()
+        .skip(Math.max(0, partition.replicas().size() - 1) / 2)
+        .findFirst()
+        .orElse(0);
   }
 
   private String formatDeficit(String nodeName) {
@@ -100,16 +174,13 @@ public final class QuotaForecast {
   }
 
   /**
-   * Returns the segments of {@code backup} that {@code sites} expire, or have expired, because a
-   * majority of a partition's replicas has no room for them.
+   * Returns those of a backup's {@code segments} that {@code sites} expire, or have expired,
+   * because a majority of a partition's replicas has no room for them.
    */
   public static CompletableFuture<List<Segment>> findExcessSegments(
-      AdminClient admin, ClusterMap map, List<SiteMap> sites, Backup backup) {
-    Set<Long> storedIds = backup.segments().stream().map(Segment::id).collect(Collectors.toSet());
+      AdminClient admin, ClusterMap map, List<SiteMap> sites, List<Segment> segments) {
     Map<Integer, List<Segment>> segmentsByPartition =
-        backup.readListedSegments().stream()
-            .filter(segment -> storedIds.contains(segment.id()))
-            .collect(Collectors.groupingBy(Segment::groupId));
+        segments.stream().collect(Collectors.groupingBy(Segment::groupId));
     Map<Integer, SegmentCatalog> restored = new HashMap<>();
     for (PartitionInfo partition : listPartitions(sites)) {
       restored.put(
@@ -204,7 +275,7 @@ public final class QuotaForecast {
   }
 
   private long countBytes(Set<Integer> partitionIds) {
-    return partitionIds.stream().mapToLong(id -> bytesByPartition.getOrDefault(id, 0L)).sum();
+    return partitionIds.stream().mapToLong(this::getPartitionBytes).sum();
   }
 
   private static List<PartitionInfo> listPartitions(List<SiteMap> sites) {
