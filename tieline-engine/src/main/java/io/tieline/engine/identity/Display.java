@@ -220,6 +220,9 @@ public final class Display {
       rows[offset + FIRST_TIMESTAMP_MS] = timestampMs;
       setShownKey(generation, sequence);
     }
+    // No event of applyOrderedEvent follows a silence, so it can ignore the gap.
+    boolean followsSilence = hasFormat5Rules && timeMs > rows[offset + ACTIVITY_MS] + liveMs;
+    identities.updateGap(handle, generation, sequence, timestampMs, followsSilence, wallClockMs);
     flags = rows[offset + FLAGS];
     long attestedMs = Timestamps.isInFuture(measuredMs, wallClockMs) ? NULL : measuredMs;
     loadShownTime(handle, hasFlag(HAS_PARTIAL_TIME));
@@ -255,7 +258,7 @@ public final class Display {
     if (impliesMarks) {
       setShownKey(generation, sequence);
     } else if (newest || !isWithinImpliedMarks(generation, sequence)) {
-      identities.raiseMarks(handle, generation, sequence, timestampMs);
+      identities.extendMarks(handle, generation, sequence, timestampMs);
       if (newest) {
         setShownKey(generation, sequence);
       }

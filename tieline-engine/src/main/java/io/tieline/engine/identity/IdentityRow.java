@@ -58,7 +58,10 @@ final class IdentityRow {
   /** Above the clock lag: the shown event is partial, and the record has its time. */
   static final long HAS_PARTIAL_TIME = 1L << 55;
 
-  static final long FLAG_MASK = ((1L << LAG_SHIFT) - 1) | HAS_PARTIAL_TIME;
+  /** The record is a {@link KeyGap}. */
+  static final long HAS_GAP = 1L << 56;
+
+  static final long FLAG_MASK = ((1L << LAG_SHIFT) - 1) | HAS_PARTIAL_TIME | HAS_GAP;
   static final long RECORD_MASK = FLAG_MASK & -HAS_PROBATION;
 
   /** The clock lag of an event that proves nothing. */

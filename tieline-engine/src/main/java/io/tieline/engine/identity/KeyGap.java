@@ -10,8 +10,9 @@ import java.util.Arrays;
  * little more than current events.
  *
  * <p>A gap opens when an event skips keys above the marks, or when a look-up finds one. It includes
- * its start and ends at the key of a saved event. Dropping any part of it costs only time, so it is
- * not replicated.
+ * its start and ends at the key of a saved event. Dropping any part of it costs only time. The gap
+ * that ends a silence is replicated and moves with its source, so a backlog needs no look-up at a
+ * new owner, and waits for no import after a move.
  */
 final class KeyGap {
   static final int LENGTH = 4;
@@ -47,9 +48,49 @@ final class KeyGap {
     Arrays.fill(gap, offset, offset + LENGTH, 0);
   }
 
+  /**
+   * Returns how many keys an event skips above {@code marks}, which are of its generation; negative
+   * if it is not above them.
+   */
+  static long countSkippedKeys(long[] marks, long sequence, long timestampMs) {
+    return (sequence == NULL
+            ? timestampMs - marks[Marks.TIMESTAMP_MS]
+            : sequence - marks[Marks.SEQUENCE])
+        - 1;
+  }
+
+  /**
+   * Records a saved event in the gap at {@code offset} of {@code state}, which starts with the marks
+   * from before that event. The keys that it skips open a gap only if {@code mayOpen}.
+   */
+  static void addEvent(
+      long[] state,
+      int offset,
+      long generation,
+      long sequence,
+      long timestampMs,
+      boolean mayOpen,
+      long nowMs) {
+    if (generation > state[Marks.GENERATION]) {
+      clearGap(state, offset);
+    } else if (generation == state[Marks.GENERATION]) {
+      long key = encodeKey(sequence, timestampMs);
+      long skippedCount = countSkippedKeys(state, sequence, timestampMs);
+      if (skippedCount < 0) {
+        splitGap(state, offset, key, nowMs);
+      } else if (mayOpen
+          && skippedCount > (sequence == NULL ? MAX_USUAL_STEP_MS : MAX_USUAL_SEQUENCE_STEP)) {
+        openGap(state, offset, key - skippedCount, key, 0, nowMs);
+      }
+    }
+  }
+
+  static boolean isEmpty(long[] gap, int offset) {
+    return gap[offset + START] >= gap[offset + END];
+  }
+
   static boolean isWorthKeeping(long[] gap, int offset, long nowMs) {
-    return gap[offset + START] < gap[offset + END]
-        && nowMs - gap[offset + USE_MS] < IDLE_TIMEOUT_MS;
+    return !isEmpty(gap, offset) && nowMs - gap[offset + USE_MS] < IDLE_TIMEOUT_MS;
   }
 
   /** Returns the distance from an event's key to the end of the gap; 0 if it is outside. */
@@ -78,7 +119,7 @@ final class KeyGap {
   }
 
   /** Records a saved event below the marks. The longer part of the gap remains. */
-  static void splitGap(long[] gap, int offset, long key, long nowMs) {
+  private static void splitGap(long[] gap, int offset, long key, long nowMs) {
     if (containsKey(gap, offset, key)) {
       gap[offset + USE_MS] = nowMs;
       if (key - gap[offset + START] < gap[offset + END] - key) {

@@ -128,7 +128,7 @@ public final class ProposedEvents {
         && (rows[(int) source * ROW_LENGTH + HEADER] & STATUS_MASK) >>> TYPE_SHIFT == typeIndex + 1;
   }
 
-  /** Copies a source's applied marks. Returns false while those may lack a proposed event. */
+  /** Copies a source's applied marks and gap. Returns false while those may lack a proposed event. */
   public boolean loadSource(int source, int typeIndex, int sourceCount, long nowMs) {
     if (!hasHandle(source)) {
       int length = Math.multiplyExact(sourceCount, ROW_LENGTH);
@@ -140,6 +140,7 @@ public final class ProposedEvents {
     }
     Arrays.fill(state, 0);
     identities.copyMarks(source, state, 0);
+    identities.copyGap(source, state, GAP);
     rows[source * ROW_LENGTH + HEADER] = (typeIndex + 1L) << TYPE_SHIFT;
     storeSource(0, nowMs);
     return true;
@@ -308,21 +309,8 @@ public final class ProposedEvents {
       long position,
       long arrivalPosition,
       long nowMs) {
-    long key = KeyGap.encodeKey(sequence, timestampMs);
-    long skippedCount =
-        (sequence == NULL
-                ? timestampMs - state[Marks.TIMESTAMP_MS]
-                : sequence - state[Marks.SEQUENCE])
-            - 1;
-    if (generation > state[Marks.GENERATION]) {
-      KeyGap.clearGap(state, GAP);
-    } else if (generation == state[Marks.GENERATION] && skippedCount < 0) {
-      KeyGap.splitGap(state, GAP, key, nowMs);
-    } else if (generation == state[Marks.GENERATION]
-        && skippedCount
-            > (sequence == NULL ? KeyGap.MAX_USUAL_STEP_MS : KeyGap.MAX_USUAL_SEQUENCE_STEP)) {
-      KeyGap.openGap(state, GAP, key - skippedCount, key, 0, nowMs);
-    }
+    KeyGap.addEvent(state, GAP, generation, sequence, timestampMs, true, nowMs);
+    long skippedCount = KeyGap.countSkippedKeys(state, sequence, timestampMs);
     int step = EventChain.BELOW_MARKS;
     if (generation > state[Marks.GENERATION]
         || (generation == state[Marks.GENERATION] && skippedCount >= 0)) {

@@ -9,6 +9,7 @@ import static io.tieline.engine.identity.IdentityRow.HAS_AMBIGUOUS_EVENT;
 import static io.tieline.engine.identity.IdentityRow.HAS_COMPLETE_KEY;
 import static io.tieline.engine.identity.IdentityRow.HAS_EARLIER_RUN;
 import static io.tieline.engine.identity.IdentityRow.HAS_EVENT;
+import static io.tieline.engine.identity.IdentityRow.HAS_GAP;
 import static io.tieline.engine.identity.IdentityRow.HAS_LOST_RANGE;
 import static io.tieline.engine.identity.IdentityRow.HAS_MARKS;
 import static io.tieline.engine.identity.IdentityRow.HAS_OFFSET;
@@ -71,6 +72,7 @@ public final class SourceIdentities {
   private final RecordTable marks = new RecordTable(HAS_MARKS, Marks.LENGTH, Marks.LENGTH);
   private final RecordTable lostRanges = new RecordTable(HAS_LOST_RANGE, 4, 4);
   private final RecordTable earlierRuns = new RecordTable(HAS_EARLIER_RUN, 3, RUN_FIRST_ARRIVAL_MS);
+  private final RecordTable gaps = new RecordTable(HAS_GAP, KeyGap.LENGTH, KeyGap.LENGTH);
   private final List<RecordTable> tables =
       List.of(
           probations,
@@ -80,8 +82,12 @@ public final class SourceIdentities {
           lostRanges,
           earlierRuns,
           completeKeys,
-          partialTimes);
+          partialTimes,
+          gaps);
   private final ArrivalClock clock = new ArrivalClock();
+
+  /** The work area of {@link #updateGap}. */
+  private final long[] marksAndGap = new long[Marks.LENGTH + KeyGap.LENGTH];
 
   public ArrivalClock getClock() {
     return clock;
@@ -247,10 +253,51 @@ public final class SourceIdentities {
     }
   }
 
+  void copyGap(int handle, long[] target, int offset) {
+    if (hasFlag(handle, HAS_GAP)) {
+      System.arraycopy(gaps.getPage(handle), gaps.getOffset(handle), target, offset, KeyGap.LENGTH);
+    } else {
+      KeyGap.clearGap(target, offset);
+    }
+  }
+
+  /**
+   * Records a saved event in the source's {@link KeyGap}, before the marks cover it. An event above
+   * the marks of its generation may omit this.
+   */
+  void updateGap(
+      int handle,
+      long generation,
+      long sequence,
+      long timestampMs,
+      boolean mayOpen,
+      long wallClockMs) {
+    if (!mayOpen && !hasFlag(handle, HAS_GAP)) {
+      return;
+    }
+    copyMarks(handle, marksAndGap, 0);
+    copyGap(handle, marksAndGap, Marks.LENGTH);
+    KeyGap.addEvent(
+        marksAndGap, Marks.LENGTH, generation, sequence, timestampMs, mayOpen, wallClockMs);
+    if (KeyGap.isEmpty(marksAndGap, Marks.LENGTH)) {
+      rows[handle * ROW_LENGTH + FLAGS] &= ~HAS_GAP;
+    } else {
+      rows[handle * ROW_LENGTH + FLAGS] |= HAS_GAP;
+      System.arraycopy(
+          marksAndGap, Marks.LENGTH, gaps.getPage(handle), gaps.getOffset(handle), KeyGap.LENGTH);
+    }
+  }
+
+  /** Like {@link #extendMarks}, for an event that {@link #updateGap} has not seen. */
+  public void raiseMarks(int handle, long generation, long sequence, long timestampMs) {
+    rows[handle * ROW_LENGTH + FLAGS] &= ~HAS_GAP;
+    extendMarks(handle, generation, sequence, timestampMs);
+  }
+
   /**
    * Makes the marks cover an event, and independent of the shown one until {@link #compactMarks}.
    */
-  public void raiseMarks(int handle, long generation, long sequence, long timestampMs) {
+  void extendMarks(int handle, long generation, long sequence, long timestampMs) {
     long[] page = marks.getPage(handle);
     if (!hasFlag(handle, HAS_MARKS)) {
       copyMarks(handle, page, marks.getOffset(handle));

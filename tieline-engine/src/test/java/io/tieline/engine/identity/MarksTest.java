@@ -48,6 +48,39 @@ final class MarksTest {
     assertThat(List.of(markCount, cycleCount)).allMatch(count -> count > 1_000);
   }
 
+  @Test
+  void anEventInTheAppliedGapHasNoSavedOriginal() {
+    int gapCount = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      SourceIdentities identities = new SourceIdentities();
+      identities.setCapacity(1);
+      Display display = new Display(identities, 6_000, () -> 0);
+      List<Key> keys = createKeys(random);
+      List<Key> savedKeys = new ArrayList<>();
+      long[] marks = new long[Marks.LENGTH];
+      long[] gap = new long[KeyGap.LENGTH];
+      for (int step = 0; step < 300; step++) {
+        Key key = keys.get(Math.clamp(step + random.nextInt(-20, 20), 0, keys.size() - 1));
+        identities.copyMarks(0, marks, 0);
+        identities.copyGap(0, gap, 0);
+        if (key.generation == marks[Marks.GENERATION]
+            && KeyGap.findDistanceToEnd(gap, 0, key.sequence, key.timestampMs) > 0) {
+          gapCount++;
+          assertThat(savedKeys).as("seed %d, %s", seed, key).noneMatch(key::equalsKey);
+        }
+        savedKeys.add(key);
+        if (random.nextInt(20) == 0) {
+          identities.raiseMarks(0, key.generation, key.sequence, key.timestampMs);
+        } else {
+          display.startBatch(7_000L * step + 1, 7_000L * step, random.nextBoolean(), true, true);
+          display.applyEvent(0, key.generation, key.sequence, key.timestampMs, NULL, Verdict.NEW);
+        }
+      }
+    }
+    assertThat(gapCount).isGreaterThan(500);
+  }
+
   /**
    * The keys have restarts, steps of the clock, new generations, absent sequences and repetitions.
    */
