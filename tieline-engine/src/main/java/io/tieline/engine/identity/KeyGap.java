@@ -60,8 +60,8 @@ final class KeyGap {
   }
 
   /**
-   * Records a saved event in the gap at {@code offset} of {@code state}, which starts with the marks
-   * from before that event. The keys that it skips open a gap only if {@code mayOpen}.
+   * Records a saved event in the gap at {@code offset} of {@code state}, which starts with the
+   * marks from before that event. The keys that it skips open a gap only if {@code mayOpen}.
    */
   static void addEvent(
       long[] state,

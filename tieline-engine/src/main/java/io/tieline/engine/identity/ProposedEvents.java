@@ -128,7 +128,9 @@ public final class ProposedEvents {
         && (rows[(int) source * ROW_LENGTH + HEADER] & STATUS_MASK) >>> TYPE_SHIFT == typeIndex + 1;
   }
 
-  /** Copies a source's applied marks and gap. Returns false while those may lack a proposed event. */
+  /**
+   * Copies a source's applied marks and gap. Returns false while those may lack a proposed event.
+   */
   public boolean loadSource(int source, int typeIndex, int sourceCount, long nowMs) {
     if (!hasHandle(source)) {
       int length = Math.multiplyExact(sourceCount, ROW_LENGTH);

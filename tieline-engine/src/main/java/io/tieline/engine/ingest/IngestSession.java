@@ -122,7 +122,9 @@ final class IngestSession implements ConnectionListener {
         case RELAY_QUERY -> relayQuery(new RelayedQuery(partitionId, readFeed(frame)));
         case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
-        case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
+        case CONFIRM_AFTER_BATCH ->
+            getLastBatch(partitionId, frame.readVarLong()).feedToken = frame.readLong();
+        case QUERY_AFTER_BATCH -> getLastBatch(partitionId, frame.readVarLong()).addQuery(target);
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
       }
     }
@@ -241,11 +243,11 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private void attachToken(int partitionId, long number, long token) {
+  private BatchReply getLastBatch(int partitionId, long number) {
     if (lastBatch == null || lastBatch.partitionId != partitionId || lastBatch.number != number) {
-      throw new MalformedDataException("a confirmation does not follow its batch " + number);
+      throw new MalformedDataException("a feed's message does not follow its batch " + number);
     }
-    lastBatch.feedToken = token;
+    return lastBatch;
   }
 
   private WireWriter startReply(IngestMessage type, int partitionId) {
@@ -293,6 +295,7 @@ final class IngestSession implements ConnectionListener {
     private @Nullable IngestTarget target;
 
     private long feedToken = FeedToken.NO_TOKEN;
+    private boolean hasQuery;
 
     BatchReply(
         int partitionId,
@@ -307,15 +310,26 @@ final class IngestSession implements ConnectionListener {
       this.number = number;
     }
 
+    /** The answer waits for the batch's reply, unless that has been given. */
+    void addQuery(@Nullable IngestTarget presentTarget) {
+      hasQuery = true;
+      if (target == null && presentTarget != null) {
+        answerQuery(partitionId, presentTarget, feed);
+      }
+    }
+
     @Override
     public void onApplied(byte @Nullable [] results, int eventCount) {
       pendingCount--;
-      if (target != null
-          && !feed.isEmpty()
-          && feedToken != FeedToken.NO_TOKEN
-          && !hasRetryableResult(results, eventCount)) {
-        target.confirmFeedAfterBatch(feed, feedToken);
-        answerQuery(partitionId, target, feed);
+      if (target != null && !feed.isEmpty()) {
+        boolean confirms =
+            feedToken != FeedToken.NO_TOKEN && !hasRetryableResult(results, eventCount);
+        if (confirms) {
+          target.confirmFeedAfterBatch(feed, feedToken);
+        }
+        if (confirms || hasQuery) {
+          answerQuery(partitionId, target, feed);
+        }
       }
       target = null;
       WireWriter output = startReply(IngestMessage.APPLIED, partitionId).writeVarLong(number);

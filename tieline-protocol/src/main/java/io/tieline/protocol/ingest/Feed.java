@@ -21,11 +21,20 @@ import org.jspecify.annotations.Nullable;
  * from before the barrier gets its result. A gateway that is cut off or behind cannot finish these
  * steps.
  *
+ * <p>A frame costs an owner more than its content. While batches go to a partition at that interval
+ * or faster, the confirmation and the query therefore share their frames, and the token shares that
+ * of the reply.
+ *
  * <p>The feed drops a partition that has none of its sources, until it writes there or its {@link
  * FeedDiscovery} finds some.
  */
 final class Feed implements PartitionQueue.TokenListener {
   private static final long TOKEN_INTERVAL_NS = 100_000_000L;
+
+  /** A message is sent this much earlier or later if it can then share the frame of a batch. */
+  private static final long BATCH_TOLERANCE_NS = 30_000_000L;
+
+  private static final long MAX_BATCH_INTERVAL_NS = TOKEN_INTERVAL_NS + BATCH_TOLERANCE_NS;
   private static final long RECENT_WRITE_NS = 2_000_000_000L;
   private static final int MAX_TOKEN_COUNT = 32;
 
@@ -40,6 +49,16 @@ final class Feed implements PartitionQueue.TokenListener {
     }
   }
 
+  /** The unconfirmed tokens of one partition, and the times of the messages to it. */
+  private static final class PartitionTokens {
+    final ArrayDeque<Token> pending = new ArrayDeque<>();
+    long lastBatchNs = Long.MIN_VALUE;
+    long lastConfirmationNs = Long.MIN_VALUE;
+
+    /** When the next query is due; {@link Long#MIN_VALUE} unless the last one followed a batch. */
+    long nextQueryNs = Long.MIN_VALUE;
+  }
+
   final List<IngestStream> streams = new ArrayList<>();
   final String name;
 
@@ -51,7 +70,7 @@ final class Feed implements PartitionQueue.TokenListener {
 
   private final IngestRouter router;
   private final boolean unnamed;
-  private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
+  private final Map<PartitionQueue, PartitionTokens> tokens = new LinkedHashMap<>();
   private @Nullable ClusterMap checkedMap;
   private final FeedDiscovery discovery;
   private long nextRequestNs;
@@ -94,23 +113,56 @@ final class Feed implements PartitionQueue.TokenListener {
   void advanceTokens() {
     restartIfEventsWereDropped();
     long nowNs = router.loop.getNowNs();
-    if (nowNs >= nextRequestNs) {
+    boolean startsInterval = nowNs >= nextRequestNs;
+    if (startsInterval) {
       nextRequestNs = nowNs + TOKEN_INTERVAL_NS - nowNs % TOKEN_INTERVAL_NS;
       updatePartitions(nowNs);
-      tokens.keySet().forEach(queue -> queue.requestToken(key, this));
     }
     long watermarkNs = Long.MAX_VALUE;
     for (IngestStream stream : streams) {
       watermarkNs = Math.min(watermarkNs, stream.getWatermarkNs());
     }
-    for (Map.Entry<PartitionQueue, ArrayDeque<Token>> entry : tokens.entrySet()) {
-      for (Token token : entry.getValue()) {
+    for (Map.Entry<PartitionQueue, PartitionTokens> entry : tokens.entrySet()) {
+      PartitionQueue queue = entry.getKey();
+      PartitionTokens partition = entry.getValue();
+      boolean expectsBatch =
+          nowNs < partition.nextQueryNs + BATCH_TOLERANCE_NS && !queue.route.isSearching();
+      if (!expectsBatch && (startsInterval || partition.nextQueryNs != Long.MIN_VALUE)) {
+        partition.nextQueryNs = Long.MIN_VALUE;
+        queue.requestToken(key, this);
+      }
+      for (Token token : partition.pending) {
         if (token.barrierNs == Long.MAX_VALUE && watermarkNs > token.receivedNs) {
           token.barrierNs = nowNs;
         }
       }
-      confirmTokens(entry.getKey(), entry.getValue());
+      if (!expectsBatch || nowNs >= partition.lastConfirmationNs + MAX_BATCH_INTERVAL_NS) {
+        confirmTokens(queue, partition);
+      }
     }
+  }
+
+  /**
+   * Confirms what can follow the current batch that {@code queue} has just sent, and returns
+   * whether to ask for a token with that batch.
+   */
+  boolean onBatchSent(PartitionQueue queue) {
+    PartitionTokens partition = tokens.get(queue);
+    if (partition == null || hasDroppedEvents) {
+      return false;
+    }
+    long nowNs = router.loop.getNowNs();
+    boolean frequent = nowNs < partition.lastBatchNs + MAX_BATCH_INTERVAL_NS;
+    partition.lastBatchNs = nowNs;
+    confirmTokens(queue, partition);
+    if (!frequent
+        || queue.route.isSearching()
+        || nowNs + BATCH_TOLERANCE_NS < partition.nextQueryNs) {
+      return false;
+    }
+    partition.nextQueryNs = Math.max(partition.nextQueryNs, nowNs) + TOKEN_INTERVAL_NS;
+    queue.addTokenListener(key, this);
+    return true;
   }
 
   /** Requests a token ahead of the first batch, so that its acknowledgement can be confirmed. */
@@ -120,7 +172,7 @@ final class Feed implements PartitionQueue.TokenListener {
   }
 
   private void addPartition(PartitionQueue queue) {
-    tokens.computeIfAbsent(queue, unused -> new ArrayDeque<>());
+    tokens.computeIfAbsent(queue, unused -> new PartitionTokens());
   }
 
   private void updatePartitions(long nowNs) {
@@ -149,7 +201,8 @@ final class Feed implements PartitionQueue.TokenListener {
     }
   }
 
-  private void confirmTokens(PartitionQueue queue, ArrayDeque<Token> pending) {
+  private void confirmTokens(PartitionQueue queue, PartitionTokens partition) {
+    ArrayDeque<Token> pending = partition.pending;
     while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {
       Token token = pending.element();
       boolean acknowledged = true;
@@ -164,6 +217,7 @@ final class Feed implements PartitionQueue.TokenListener {
       }
       pending.remove();
       if (!refused) {
+        partition.lastConfirmationNs = router.loop.getNowNs();
         queue.confirmFeed(key, token.value);
       }
     }
@@ -171,14 +225,14 @@ final class Feed implements PartitionQueue.TokenListener {
 
   @Override
   public void onToken(PartitionQueue queue, FeedPresence presence, long value) {
-    ArrayDeque<Token> pending = tokens.get(queue);
+    PartitionTokens partition = tokens.get(queue);
     if (presence == FeedPresence.ABSENT && !hasPendingEvents(queue)) {
       tokens.remove(queue);
-    } else if (pending != null) {
-      if (pending.size() == MAX_TOKEN_COUNT) {
-        pending.removeLast();
+    } else if (partition != null) {
+      if (partition.pending.size() == MAX_TOKEN_COUNT) {
+        partition.pending.removeLast();
       }
-      pending.add(new Token(value, router.loop.getNowNs()));
+      partition.pending.add(new Token(value, router.loop.getNowNs()));
     }
   }
 
@@ -190,7 +244,7 @@ final class Feed implements PartitionQueue.TokenListener {
 
   /** Forgets the tokens, because events that preceded them were dropped. */
   void discardTokens() {
-    tokens.values().forEach(ArrayDeque::clear);
+    tokens.values().forEach(partition -> partition.pending.clear());
   }
 
   /** Ends the confirmations after {@code lastStream} has closed, and retires an unnamed feed. */

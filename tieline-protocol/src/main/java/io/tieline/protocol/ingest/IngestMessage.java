@@ -53,7 +53,12 @@ public enum IngestMessage {
   /** To a node: a feed about which to ask the partition's owner. It may get no reply. */
   RELAY_QUERY,
   /** To a client: the feed of a {@link #RELAY_QUERY}, and its {@link FeedPresence}. */
-  RELAYED_PRESENCE;
+  RELAYED_PRESENCE,
+  /**
+   * To a node, directly after a {@link #BATCH}: its number. An {@link #OWNER} for its feed then
+   * precedes the {@link #APPLIED}, in the same frame.
+   */
+  QUERY_AFTER_BATCH;
 
   private static final IngestMessage[] VALUES = values();
 

@@ -277,14 +277,7 @@ final class PartitionQueue {
       sentConfirmations.keySet().removeIf(feed -> route.isStalled());
       return;
     }
-    unsentConfirmations.forEach((feed, token) ->
-        channel
-            .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
-            .writeString(feed)
-            .writeLong(token));
-    unsentConfirmations.forEach((feed, token) ->
-        sentConfirmations.put(feed, new SentConfirmation(token, router.loop.getNowNs())));
-    unsentConfirmations.clear();
+    sendConfirmations(channel);
     for (String feed : unsentClosures) {
       channel.startMessage(IngestMessage.CLOSE_FEED, partitionId).writeString(feed);
     }
@@ -294,6 +287,18 @@ final class PartitionQueue {
     }
     unsentQueries.clear();
     sendBatches(channel);
+    sendConfirmations(channel);
+  }
+
+  private void sendConfirmations(NodeChannel channel) {
+    unsentConfirmations.forEach((feed, token) ->
+        channel
+            .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
+            .writeString(feed)
+            .writeLong(token));
+    unsentConfirmations.forEach((feed, token) ->
+        sentConfirmations.put(feed, new SentConfirmation(token, router.loop.getNowNs())));
+    unsentConfirmations.clear();
   }
 
   private void sendBatches(NodeChannel channel) {
@@ -350,14 +355,26 @@ final class PartitionQueue {
           .writeBoolean(batch.isBackfill())
           .writeLong(batch.checksumSum())
           .writeBytes(batch.bytes());
-      RequestFeed feed = batch.lane().stream.requestFeed;
-      long token = feed == null ? FeedToken.NO_TOKEN : feed.findTokenAfterBatch(batch.lane());
-      if (token != FeedToken.NO_TOKEN) {
-        channel
-            .startMessage(IngestMessage.CONFIRM_AFTER_BATCH, partitionId)
-            .writeVarLong(batch.number())
-            .writeLong(token);
-      }
+      sendFeedMessage(channel, batch);
+    }
+  }
+
+  /** Sends what the feed of {@code batch} has to follow it. */
+  private void sendFeedMessage(NodeChannel channel, Batch batch) {
+    IngestStream stream = batch.lane().stream;
+    long token =
+        stream.requestFeed == null
+            ? FeedToken.NO_TOKEN
+            : stream.requestFeed.findTokenAfterBatch(batch.lane());
+    if (token != FeedToken.NO_TOKEN) {
+      channel
+          .startMessage(IngestMessage.CONFIRM_AFTER_BATCH, partitionId)
+          .writeVarLong(batch.number())
+          .writeLong(token);
+    } else if (stream.streamFeed != null && stream.streamFeed.onBatchSent(this)) {
+      channel
+          .startMessage(IngestMessage.QUERY_AFTER_BATCH, partitionId)
+          .writeVarLong(batch.number());
     }
   }
 

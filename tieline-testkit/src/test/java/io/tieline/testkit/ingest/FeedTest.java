@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
   private ScriptedCluster cluster = new ScriptedCluster(1);
@@ -48,6 +49,29 @@ class FeedTest {
       assertThat(local.getFeedAgeMs()).isLessThan(170);
       assertThat(remote.getFeedAgeMs()).isLessThan(350);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90})
+  void aFeedThatWritesEvery100MsNeedsNoFrameOfItsOwn(int phaseMs) {
+    local.commitDelayNs = 15 * MS;
+    cluster.world.runFor(phaseMs * MS);
+    ScriptedGateway gateway = startGateway();
+    int[] frameCount = {0};
+    cluster.world.setFrameFilter((from, to, service, frame) -> {
+      frameCount[0]++;
+      return frame;
+    });
+    for (int step = -50; step < 50; step++) {
+      frameCount[0] = step == 0 ? 0 : frameCount[0];
+      gateway.writeFor(10, "a1");
+      for (int elapsedMs = 10; elapsedMs < 100; elapsedMs += 10) {
+        gateway.writeFor(10);
+        assertThat(step < 0 ? 0 : local.getFeedAgeMs()).isLessThan(200);
+      }
+    }
+
+    assertThat(frameCount[0]).isEqualTo(2 * 50);
   }
 
   @Test

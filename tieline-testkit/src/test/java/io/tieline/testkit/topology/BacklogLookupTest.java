@@ -28,7 +28,9 @@ final class BacklogLookupTest {
     SimulatedClient client = fixture.cluster.addClient("c");
     fixture.cluster.waitUntil("a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
     stream =
-        client.getIngestRouter().openStream(0, "gateway", false, (_, result) -> results.add(result));
+        client
+            .getIngestRouter()
+            .openStream(0, "gateway", false, (_, result) -> results.add(result));
     saveReadings(0);
     // That reading is then too old to move with the state.
     fixture.runForSeconds(2 * BACKLOG_COUNT + 2);
