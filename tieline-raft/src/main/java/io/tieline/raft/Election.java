@@ -26,6 +26,13 @@ final class Election {
   /** The silence after which a follower does the deferred work that a takeover would wait for. */
   private static final long PREPARATION_TIMEOUT_NS = 3 * TICK_NS;
 
+  /**
+   * The least that those timeouts grow by after a change of leader in any group of this node. The
+   * takeover's work delays the new leader and its peers, and another election would repeat that
+   * work. A real failure is then still detected within half of the 1 s at which a view is stale.
+   */
+  private static final long LEADER_CHANGE_ALLOWANCE_NS = 5 * TICK_NS;
+
   /** The least time that an election gets to finish. */
   private static final long ELECTION_TIMEOUT_NS = 6 * TICK_NS;
 
@@ -69,6 +76,7 @@ final class Election {
   private @Nullable Rival rival;
   private Phase phase = Phase.IDLE;
   private @Nullable PeerChannel leader;
+  private String lastLeaderName = "";
   private long leaderContactNs;
   private long nextAttemptNs;
   private long successorPrecedenceEndNs;
@@ -148,9 +156,17 @@ final class Election {
       return;
     }
     phase = Phase.IDLE;
+    recordLeader(peer.getName());
     leader = peer;
     leaderContactNs = context.clock.getTimeNs();
     failedTermCount = 0;
+  }
+
+  private void recordLeader(String name) {
+    if (!lastLeaderName.isEmpty() && !lastLeaderName.equals(name)) {
+      context.health.recordLeaderChange(context.clock.getTimeNs());
+    }
+    lastLeaderName = name;
   }
 
   /** Lets the other voters elect a leader, although this replica has the longest log. */
@@ -227,9 +243,12 @@ final class Election {
   }
 
   private boolean isSilentFor(PeerChannel currentLeader, long timeoutNs) {
-    return context.clock.getTimeNs() - leaderContactNs
-            >= timeoutNs + currentLeader.getPeerAllowanceNs() + context.health.getLoopLatencyNs()
-        || group.latency.isLeaderUnresponsive();
+    long nowNs = context.clock.getTimeNs();
+    long allowanceNs =
+        Math.max(
+            currentLeader.getPeerAllowanceNs() + context.health.getLoopLatencyNs(),
+            context.health.hasRecentLeaderChange(nowNs) ? LEADER_CHANGE_ALLOWANCE_NS : 0);
+    return nowNs - leaderContactNs >= timeoutNs + allowanceNs || group.latency.isLeaderUnresponsive();
   }
 
   void onTimeoutNow() {
@@ -519,8 +538,17 @@ final class Election {
     } else {
       phase = Phase.IDLE;
       failedTermCount = 0;
+      group.logInfo("elected leader of term " + group.getTerm() + describePredecessor());
+      recordLeader(context.nodeName);
       group.becomeLeader(ballots.getBallots(getElectors()), ballots.hasJoinedMajority());
     }
+  }
+
+  private String describePredecessor() {
+    long silenceMs = (context.clock.getTimeNs() - leaderContactNs) / 1_000_000;
+    return lastLeaderName.isEmpty()
+        ? ""
+        : ", " + silenceMs + " ms after the last contact with " + lastLeaderName;
   }
 
   /** Returns the members whose votes may be needed. */

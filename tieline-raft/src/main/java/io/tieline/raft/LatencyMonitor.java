@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A leader whose own figure is several times theirs gives up leadership. It first subtracts
- *       what its busy event loop explains, because that load would only move.
+ *       what its late event loop explains: its own load would only move, and a shortage of CPU is
+ *       judged against the whole site, by the caller of {@link ReplicationHost#markSlow}.
  *   <li>A leader with a long send queue cannot tell anybody in time. Followers whose probes it does
  *       not answer treat it as silent, although old entries still arrive. If its entries arrive
  *       promptly, it is only busy, and its load would move with it.
@@ -30,9 +31,6 @@ final class LatencyMonitor {
   private static final int SLOW_FACTOR = 3;
   private static final int MIN_REPORT_SAMPLE_COUNT = LatencyProbe.SAMPLE_COUNT / 2 + 1;
   private static final long UNRESPONSIVE_NS = MIN_REPORT_SAMPLE_COUNT * TimeoutClock.TICK_NS;
-
-  /** A slow period ends only after the node has measured no slow latency for this long. */
-  private static final long PROBATION_NS = 10_000_000_000L;
 
   private static final long MIN_MOVE_INTERVAL_NS = 2_000_000_000L;
   private static final long MAX_MOVE_INTERVAL_NS = 64 * MIN_MOVE_INTERVAL_NS;
@@ -146,7 +144,7 @@ final class LatencyMonitor {
     Backoff slowPeriod = context.health.slowPeriod;
     boolean checksSelf =
         nowNs < selfCheckEndNs
-            || (slowPeriod.isActive(nowNs) && !slowPeriod.isActive(nowNs + PROBATION_NS));
+            || (slowPeriod.isActive(nowNs) && !slowPeriod.isActive(nowNs + NodeHealth.PROBATION_NS));
     if (checksSelf) {
       requestProbes();
     }
@@ -155,8 +153,7 @@ final class LatencyMonitor {
         && running != null
         && leader != null
         && (isSlowerThanOthers(running) || isUnheardBy(leader, running))) {
-      slowPeriod.startPeriod(nowNs);
-      slowPeriod.extendPeriod(nowNs + PROBATION_NS);
+      context.health.recordSlowness(nowNs);
     }
     long latencyNs =
         running == null || leader == null

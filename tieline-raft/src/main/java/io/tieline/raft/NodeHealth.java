@@ -14,6 +14,21 @@ final class NodeHealth {
   private static final long MIN_SLOW_PERIOD_NS = 30_000_000_000L;
   private static final long MAX_SLOW_PERIOD_NS = 128 * MIN_SLOW_PERIOD_NS;
 
+  /** A slow period ends only after the node has shown no slowness for this long. */
+  static final long PROBATION_NS = 10_000_000_000L;
+
+  /** With the tick before it, a time without a core of this length can start an election. */
+  private static final long STALL_NS = 4 * TimeoutClock.TICK_NS;
+
+  private static final long STALL_REPORT_INTERVAL_NS = 1_000_000_000L;
+  private static final long MAX_STALL_PERIOD_NS = 16 * PROBATION_NS;
+
+  /** How long the work that follows a change of leader lasts. */
+  private static final long LEADER_CHANGE_PERIOD_NS = 10_000_000_000L;
+
+  /** Active, on the {@link TimeoutClock}, while another stall of the event loop is likely. */
+  final Backoff stallPeriod = new Backoff(PROBATION_NS, MAX_STALL_PERIOD_NS);
+
   /** Active, on the {@link TimeoutClock}, while this node should get no leadership. */
   final Backoff slowPeriod = new Backoff(MIN_SLOW_PERIOD_NS, MAX_SLOW_PERIOD_NS);
 
@@ -26,9 +41,40 @@ final class NodeHealth {
   private long utilizationStartNs;
   private long utilizationStartBusyNs;
   private boolean loopBusy;
+  private long lastTickCpuNs;
+  private long nextStallReportNs;
+  private long leaderChangePeriodEndNs;
 
-  /** Call this at each tick. */
-  void recordBusyTime(EventLoop loop) {
+  /** Call this at each tick, before {@code clock} records it. */
+  void recordTick(EventLoop loop, TimeoutClock clock, long syncDelayNs) {
+    long tickDelayNs = loop.getNowNs() - clock.getNextTickNs();
+    tickDelays.addSample(tickDelayNs);
+    syncDelays.addSample(syncDelayNs);
+    recordStall(loop, tickDelayNs, clock.getTimeNs());
+    recordBusyTime(loop);
+  }
+
+  private void recordStall(EventLoop loop, long tickDelayNs, long nowNs) {
+    long previousCpuNs = lastTickCpuNs;
+    lastTickCpuNs = loop.getCpuNs();
+    long cpuNs = lastTickCpuNs - previousCpuNs;
+    if (tickDelayNs - cpuNs >= STALL_NS) {
+      stallPeriod.startPeriod(nowNs);
+      stallPeriod.extendPeriod(nowNs + PROBATION_NS);
+    }
+    if (tickDelayNs >= STALL_NS && nowNs >= nextStallReportNs) {
+      nextStallReportNs = nowNs + STALL_REPORT_INTERVAL_NS;
+      loop.getLog()
+          .logInfo(
+              "a tick of the event loop was "
+                  + tickDelayNs / 1_000_000
+                  + " ms late, after "
+                  + cpuNs / 1_000_000
+                  + " ms of CPU time since the previous one");
+    }
+  }
+
+  private void recordBusyTime(EventLoop loop) {
     long elapsedNs = loop.getNowNs() - utilizationStartNs;
     if (elapsedNs >= UTILIZATION_INTERVAL_NS) {
       long busyNs = loop.getBusyNs();
@@ -52,9 +98,19 @@ final class NodeHealth {
     return failureNs != null && nowNs - failureNs < LEADER_FAILURE_PERIOD_NS;
   }
 
-  void recordTick(long tickDelayNs, long syncDelayNs) {
-    tickDelays.addSample(tickDelayNs);
-    syncDelays.addSample(syncDelayNs);
+  /** Starts the slow period, or keeps it running for the probation time. */
+  void recordSlowness(long nowNs) {
+    slowPeriod.startPeriod(nowNs);
+    slowPeriod.extendPeriod(nowNs + PROBATION_NS);
+  }
+
+  void recordLeaderChange(long nowNs) {
+    leaderChangePeriodEndNs = nowNs + LEADER_CHANGE_PERIOD_NS;
+  }
+
+  /** Returns whether a group of this node has recently replaced its leader. */
+  boolean hasRecentLeaderChange(long nowNs) {
+    return nowNs < leaderChangePeriodEndNs;
   }
 
   /**

@@ -165,6 +165,19 @@ public final class ReplicationHost {
     return context.health.slowPeriod.isActive(context.clock.getTimeNs());
   }
 
+  /** Makes {@link #isSlow} hold for a period that doubles with each repeat, or extends that. */
+  public void markSlow(String reason) {
+    if (!isSlow()) {
+      context.loop.getLog().logInfo("this node is slow: " + reason);
+    }
+    context.health.recordSlowness(context.clock.getTimeNs());
+  }
+
+  /** Returns whether the event loop has recently had no core for long enough to be deposed. */
+  public boolean isStalling() {
+    return context.health.stallPeriod.isActive(context.clock.getTimeNs());
+  }
+
   /** Returns whether {@code nodeName} was late or silent when it recently lost leadership. */
   public boolean hasFailedAsLeader(String nodeName) {
     return context.health.hasFailedAsLeader(nodeName, context.clock.getTimeNs());
@@ -351,9 +364,7 @@ public final class ReplicationHost {
   }
 
   private void runTick() {
-    context.health.recordTick(
-        context.loop.getNowNs() - context.clock.getNextTickNs(), context.store.getSyncDelayNs());
-    context.health.recordBusyTime(context.loop);
+    context.health.recordTick(context.loop, context.clock, context.store.getSyncDelayNs());
     context.clock.recordTick();
     context.clock.setIdle(groups.isEmpty());
     tickTimer.scheduleBy(context.clock.getNextTickNs());

@@ -58,6 +58,15 @@ public interface EventLoop {
   }
 
   /** Returns the CPU time that this loop has used, or 0 if that is unknown. */
+  default long getCpuNs() {
+    return 0;
+  }
+
+  /**
+   * Returns the time in which this loop has had work, or 0 if that is unknown. Beyond {@link
+   * #getCpuNs}, that is the time in which it got no core: in a run queue, stolen by the host, or
+   * paused.
+   */
   default long getBusyNs() {
     return 0;
   }

@@ -74,6 +74,9 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   @SuppressWarnings("NullAway.Init") // The constructor of the group calls createIoHandler.
   private DeferredSockets deferredSockets;
 
+  @SuppressWarnings("NullAway.Init")
+  private LoopIoHandler ioHandler;
+
   public NettyLoop(TransportOptions options) {
     this.options = options;
     group = new LoopThread(this::createIoHandler);
@@ -210,8 +213,13 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   }
 
   @Override
-  public long getBusyNs() {
+  public long getCpuNs() {
     return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+  }
+
+  @Override
+  public long getBusyNs() {
+    return ioHandler.getBusyNs();
   }
 
   @Override
@@ -344,7 +352,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     IoHandler sockets = factory.newHandler(executor);
     deferredSockets =
         new DeferredSockets(sockets, Epoll.isAvailable() ? factory.newHandler(executor) : null);
-    return new LoopIoHandler(sockets, deferredSockets, this::runCycle);
+    ioHandler = new LoopIoHandler(sockets, deferredSockets, this::runCycle);
+    return ioHandler;
   }
 
   /** Returns when the next cycle is due. */

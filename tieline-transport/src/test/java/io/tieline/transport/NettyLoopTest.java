@@ -1,5 +1,6 @@
 package io.tieline.transport;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,6 +127,25 @@ class NettyLoopTest {
     assertThat(loop.submit(connection::getQueuedBytes).get()).isZero();
     loop.execute(() -> connection.send(new WireWriter().writeVarLong(99)));
     assertThat(events.poll(10, SECONDS)).isEqualTo("close closed by peer");
+  }
+
+  @Test
+  void busyTimeIncludesATaskWithoutACoreButNoWaitForWork() throws Exception {
+    long durationNs = 200_000_000;
+    long startNs = NettyLoop.readClockNs();
+    long startBusyNs = node.submit(node::getBusyNs).get();
+    long startCpuNs = node.submit(node::getCpuNs).get();
+
+    NANOSECONDS.sleep(durationNs);
+    node.submit(() -> {
+          NANOSECONDS.sleep(durationNs);
+          return true;
+        })
+        .get();
+
+    long busyNs = node.submit(node::getBusyNs).get() - startBusyNs;
+    assertThat(busyNs).isBetween(durationNs, NettyLoop.readClockNs() - startNs - durationNs / 2);
+    assertThat(node.submit(node::getCpuNs).get() - startCpuNs).isLessThan(durationNs / 2);
   }
 
   @ParameterizedTest

@@ -72,7 +72,9 @@ final class StatusReporter {
         site != null && site.isLoaded(),
         findReadinessProblem(),
         replication.isSlow(),
+        replication.isStalling(),
         loop.getBusyNs(),
+        loop.getCpuNs(),
         replication.getStatuses().stream().map(this::createReplicaStatus).toList(),
         replication.getDeposedHistories().listHistories().stream()
             .map(history ->

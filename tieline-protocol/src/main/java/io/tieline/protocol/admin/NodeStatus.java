@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param siteLoaded whether the node knows that {@code cluster init} has finished with its site
  * @param readinessProblem why the node is not ready; empty if it is
  * @param slow whether it has lost ownership for being slow, and should not get any yet
- * @param busyNs the CPU time that its event loop has used
+ * @param stalling whether its event loop has recently had no core for long enough to lose ownership
+ * @param busyNs the time in which its event loop has had work
+ * @param cpuNs the part of {@code busyNs} in which the loop had a core
  * @param confirmationWaits the sites whose partitions this process must not own yet
  */
 public record NodeStatus(
@@ -29,7 +31,9 @@ public record NodeStatus(
     boolean siteLoaded,
     String readinessProblem,
     boolean slow,
+    boolean stalling,
     long busyNs,
+    long cpuNs,
     List<ReplicaStatus> replicas,
     List<DeposedStatus> deposedHistories,
     List<ConfirmationWait> confirmationWaits,
@@ -44,6 +48,8 @@ public record NodeStatus(
         input.readBoolean(),
         input.readString(),
         input.readBoolean(),
+        input.readBoolean(),
+        input.readVarLong(),
         input.readVarLong(),
         input.readList(ReplicaStatus::read),
         input.readList(DeposedStatus::read),
@@ -63,7 +69,9 @@ public record NodeStatus(
         .writeBoolean(siteLoaded)
         .writeString(readinessProblem)
         .writeBoolean(slow)
+        .writeBoolean(stalling)
         .writeVarLong(busyNs)
+        .writeVarLong(cpuNs)
         .writeList(replicas, (writer, replica) -> replica.write(writer))
         .writeList(deposedHistories, (writer, history) -> history.write(writer))
         .writeList(confirmationWaits, (writer, wait) -> wait.write(writer))

@@ -302,7 +302,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
     long pauseNs = latenessNs - TICK_NS;
     overloadDetector.recordTick(nowNs, latenessNs);
     if (!nodeName.isEmpty()) {
-      overloadDetector.recordBusyTime(nowNs, loop.getBusyNs());
+      overloadDetector.recordBusyTime(nowNs, loop.getCpuNs());
     }
     tickDueNs = 0;
     detectSleep();

@@ -53,6 +53,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   private long wallClockOffsetMs;
   private boolean alive = true;
   private boolean paused;
+  private boolean stalled;
   private boolean asleep;
   private final boolean hasBootClock;
   private final SleepDetector sleepDetector;
@@ -62,7 +63,8 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   private long resumeTimeNs = -1;
   private long controlFrameCostNs;
   private long controlByteCostNs;
-  private long busyNs;
+  private long cpuNs;
+  private long stallNs;
 
   SimulatedLoop(SimulatedWorld world, String host, Peer identity, RandomGenerator random) {
     this.world = world;
@@ -76,9 +78,31 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     sleepDetector = new SleepDetector(this);
   }
 
-  /** Adds to {@link #getBusyNs}, without delaying any callback. */
+  /** Adds to {@link #getCpuNs}, without delaying any callback. */
   public void addBusyTime(long durationNs) {
-    busyNs += durationNs;
+    cpuNs += durationNs;
+  }
+
+  /**
+   * For {@code durationNs}, gives the process no core during the first {@code stallLengthNs} of
+   * each {@code periodNs}, as an overloaded host does. Its callbacks then run late.
+   */
+  public void stallRepeatedly(long stallLengthNs, long periodNs, long durationNs) {
+    if (!alive || durationNs < stallLengthNs) {
+      return;
+    }
+    if (!paused && !stalled) {
+      stalled = true;
+      world.schedule(
+          stallLengthNs,
+          () -> {
+            stalled = false;
+            stallNs += stallLengthNs;
+            resumeTimeNs = world.getTimeNs();
+            runDeferredTasks();
+          });
+    }
+    world.schedule(periodNs, () -> stallRepeatedly(stallLengthNs, periodNs, durationNs - periodNs));
   }
 
   public SimulatedWorld getWorld() {
@@ -111,7 +135,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
 
   /** Runs {@code task} in this process now, after a pause ends, or never if it has crashed. */
   public void execute(Runnable task) {
-    if (alive && (paused || !deferredTasks.isEmpty())) {
+    if (alive && (paused || stalled || !deferredTasks.isEmpty())) {
       deferredTasks.add(task);
     } else if (alive) {
       runTask(task);
@@ -140,14 +164,20 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
 
   /** Returns the total time that control frames have occupied this process. */
   @Override
+  public long getCpuNs() {
+    return cpuNs;
+  }
+
+  /** Adds the time of {@link #stallRepeatedly}, but not that of other pauses. */
+  @Override
   public long getBusyNs() {
-    return busyNs;
+    return cpuNs + stallNs;
   }
 
   void chargeControlFrame(int length) {
     long costNs = controlFrameCostNs + length * controlByteCostNs;
     if (costNs > 0) {
-      busyNs += costNs;
+      cpuNs += costNs;
       pause();
       world.schedule(costNs, this::resume);
     }
@@ -185,7 +215,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
 
   /** Returns whether the process was paused at any true time from {@code timeNs} on. */
   public boolean wasPausedSince(long timeNs) {
-    return paused || resumeTimeNs >= timeNs;
+    return paused || stalled || resumeTimeNs >= timeNs;
   }
 
   public void resume() {
@@ -199,13 +229,13 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
       trueOriginNs = world.getTimeNs();
     }
     paused = false;
-    world.schedule(
-        0,
-        () -> {
-          while (alive && !paused && !deferredTasks.isEmpty()) {
-            runTask(deferredTasks.remove());
-          }
-        });
+    world.schedule(0, this::runDeferredTasks);
+  }
+
+  private void runDeferredTasks() {
+    while (alive && !paused && !stalled && !deferredTasks.isEmpty()) {
+      runTask(deferredTasks.remove());
+    }
   }
 
   /**

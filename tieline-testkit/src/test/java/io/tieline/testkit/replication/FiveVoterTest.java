@@ -106,6 +106,21 @@ class FiveVoterTest {
     }
   }
 
+  @Test
+  void stallOfANewLeaderStartsNoElectionButItsFailureDoes() {
+    TestCluster cluster = startCluster(1, VOTERS);
+    cluster.getNode("a").losePower();
+    cluster.world.runFor(SECOND);
+    TestNode newLeader = cluster.waitForLeader(GROUP);
+
+    newLeader.getLoop().stallRepeatedly(330 * MS, SECOND, SECOND);
+    cluster.world.runFor(8 * SECOND);
+    assertThat(cluster.getHistory(GROUP).getLeaderCount()).isEqualTo(2);
+
+    newLeader.losePower();
+    assertThat(measureLongestPauseNs(cluster, SECOND)).isLessThan(500 * MS);
+  }
+
   @ParameterizedTest
   @EnumSource
   void slowLeaderIsReplacedOnce(Slowness slowness) {

@@ -37,6 +37,7 @@ final class MovePlan {
   final List<MovePlanner.Move> moves = new ArrayList<>();
 
   private final SiteObserver observer;
+  private final CpuShortageDetector cpuShortageDetector;
   private final Map<Integer, List<String>> replicasByGroup = new HashMap<>();
   private final Map<String, Set<String>> peers = new HashMap<>();
   private final Map<String, Integer> moveCounts = new HashMap<>();
@@ -45,6 +46,7 @@ final class MovePlan {
 
   MovePlan(SiteMap site, SiteObserver observer) {
     this.observer = observer;
+    cpuShortageDetector = new CpuShortageDetector(site, observer);
     drainingNodes = site.drainingNodes();
     policy = new ReplicaPolicy(site.nodes(), drainingNodes);
     usableNodes =
@@ -127,6 +129,7 @@ final class MovePlan {
         .min(
             Comparator.comparing(observer::isSlow)
                 .thenComparing(name -> !setMembers.contains(name))
+                .thenComparing(this::isUnreliable)
                 .thenComparingDouble(name ->
                     getLoad(replicaLoads, name)
                         + newPeerCost
@@ -135,6 +138,17 @@ final class MovePlan {
                                     other -> !peers.getOrDefault(name, Set.of()).contains(other))
                                 .count()))
         .orElse(null);
+  }
+
+  /** Returns whether the node's machine has recently denied it a core. */
+  boolean isUnreliable(String nodeName) {
+    return observer.isStalling(nodeName) || cpuShortageDetector.isShortOfCpu(nodeName);
+  }
+
+  /** Returns whether the node has no replica outside the replica set of {@code remaining}. */
+  boolean isSpareFor(List<String> remaining, String nodeName) {
+    return replicasByGroup.values().stream()
+        .allMatch(replicas -> !replicas.contains(nodeName) || replicas.containsAll(remaining));
   }
 
   void moveOwner(PartitionInfo group, String target, String reason) {
@@ -176,6 +190,7 @@ final class MovePlan {
         .filter(name -> usableNodes.contains(name) && eligible.test(name))
         .min(
             Comparator.comparing(observer::isSlow)
+                .thenComparing(observer::isStalling)
                 .thenComparingDouble(name -> getLoad(ownerLoads, name)))
         .orElse(null);
   }

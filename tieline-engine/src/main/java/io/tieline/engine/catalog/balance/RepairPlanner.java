@@ -82,6 +82,30 @@ final class RepairPlanner {
           group,
           leastNeeded,
           "the host or rack of " + leastNeeded + " holds too many of its replicas");
+    } else if (!observer.isAtPeak()) {
+      group.replicas().stream()
+          .skip(1)
+          .filter(name -> observer.isPersistentlySlow(name) && !name.equals(owner.nodeName()))
+          .findFirst()
+          .ifPresent(name -> replaceSlowReplica(group, name));
+    }
+  }
+
+  /** A slow follower delays nobody, so only a healthy node without other work replaces it. */
+  private void replaceSlowReplica(PartitionInfo group, String source) {
+    List<String> remaining = MovePlan.listOtherReplicas(group, source);
+    String spare =
+        plan.findSpare(
+            group,
+            remaining,
+            name ->
+                observer.isReady(name)
+                    && !observer.isSlow(name)
+                    && !plan.isUnreliable(name)
+                    && plan.isSpareFor(remaining, name)
+                    && policy.allowsReplica(remaining, name));
+    if (spare != null && !plan.isBusy(spare)) {
+      plan.moveReplica(group, source, spare, describeNode(source));
     }
   }
 

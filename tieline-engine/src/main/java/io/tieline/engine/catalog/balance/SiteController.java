@@ -42,6 +42,9 @@ public final class SiteController {
    */
   private static final String RECONCILE_METHOD = "group.reconcile";
 
+  /** Request: the reason. The node keeps the period, which thus outlasts this leader's term. */
+  private static final String MARK_SLOW_METHOD = "node.mark-slow";
+
   private static final long ROUND_INTERVAL_NS = 1_000_000_000;
   private static final long CALL_TIMEOUT_NS = 900_000_000;
 
@@ -71,8 +74,6 @@ public final class SiteController {
     void proposeUpdate(SiteMapDelta delta, ControlCallback reply);
   }
 
-  private record Ownership(String nodeName, long sinceNs) {}
-
   private record Transfer(String target, long timeNs, long intervalNs) {}
 
   private final EventLoop loop;
@@ -84,7 +85,6 @@ public final class SiteController {
   private final SuccessorAssigner successorAssigner;
   private final Timer timer;
   private final Map<Integer, Transfer> lastTransfers = new HashMap<>();
-  private final Map<Integer, Ownership> ownerships = new HashMap<>();
   private final SplitPolicy splitPolicy;
   private @Nullable SiteObserver observer;
 
@@ -105,6 +105,13 @@ public final class SiteController {
     collector = new StatusCollector(loop, server, control, directory);
     successorAssigner = new SuccessorAssigner(directory, server, control, replication);
     server.register(RECONCILE_METHOD, Role.NODE, this::handleReconcile);
+    server.register(
+        MARK_SLOW_METHOD,
+        Role.NODE,
+        (request, reply) -> {
+          replication.markSlow(request.readString());
+          reply.onSuccess(new WireWriter(0));
+        });
     timer = loop.createTimer(this::startRound);
     timer.scheduleBy(loop.getNowNs());
   }
@@ -139,13 +146,7 @@ public final class SiteController {
   private void finishRound(
       SiteMap site, Map<String, NodeStatus> statuses, SiteObserver termObserver) {
     termObserver.recordRound(site, statuses, loop.getNowNs());
-    for (PartitionInfo group : site.partitions()) {
-      SiteObserver.Owner owner = termObserver.findOwner(group.id());
-      ownerships.merge(
-          group.id(),
-          new Ownership(owner == null ? "" : owner.nodeName(), loop.getNowNs()),
-          (known, seen) -> known.nodeName().equals(seen.nodeName()) ? known : seen);
-    }
+    termObserver.getCpuShortages().forEach(this::markSlow);
     successorAssigner.assignSuccessors(site, termObserver);
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
     long featureLevel =
@@ -182,6 +183,18 @@ public final class SiteController {
         ControlCallback.of(
             ignored -> reconcileTimer.scheduleBy(loop.getNowNs() + ROUND_INTERVAL_NS / 10),
             message -> {}));
+  }
+
+  private void markSlow(String nodeName, String reason) {
+    Endpoint endpoint = directory.findEndpoint(nodeName);
+    if (endpoint != null) {
+      control.call(
+          endpoint,
+          MARK_SLOW_METHOD,
+          new WireWriter().writeString(reason),
+          CALL_TIMEOUT_NS,
+          ControlCallback.of(_ -> {}, _ -> {}));
+    }
   }
 
   /**
@@ -259,9 +272,8 @@ public final class SiteController {
             ? termObserver.isReady(preferred)
             : allowed && useful && termObserver.isStable(preferred);
     // A new owner first needs proofs from its feeds; a second change would make views stale.
-    Ownership ownership = ownerships.get(group.id());
     if (owner.equals(preferred)
-        || (ownership != null && loop.getNowNs() - ownership.sinceNs() < MIN_OWNERSHIP_NS)
+        || termObserver.getOwnershipAgeNs(group.id()) < MIN_OWNERSHIP_NS
         || !due
         || site.drainingNodes().contains(preferred)
         || !termObserver.isServing(preferred, group.id())

@@ -41,8 +41,17 @@ final class SiteObserver {
   /** The usual load follows the present one over this many rounds. */
   private static final int USUAL_LOAD_ROUND_COUNT = 600;
 
+  /** How long a new owner's process compiles the code that it has not run before. */
+  private static final long TAKEOVER_PERIOD_NS = 10_000_000_000L;
+
+  /** This exceeds a node's first slow period, so its slowness has lasted or has recurred. */
+  private static final long PERSISTENTLY_SLOW_AFTER_NS = 35_000_000_000L;
+
   /** The replica that owns a group, as it last reported. */
   record Owner(String nodeName, ReplicaStatus replica) {}
+
+  /** {@code sinceNs} is the first round of this owner; {@code takenOver}, that it had another. */
+  private record Ownership(String nodeName, long sinceNs, boolean takenOver) {}
 
   final long replaceAfterNs;
 
@@ -52,6 +61,9 @@ final class SiteObserver {
   private final Map<Integer, Long> ownerMoveTimesNs = new HashMap<>();
   private final Map<String, LoopUtilization> utilizations = new HashMap<>();
   private final Map<Integer, Long> sourceCounts = new HashMap<>();
+  private final Map<Integer, Ownership> ownerships = new HashMap<>();
+  private final Map<String, Long> slowStartsNs = new HashMap<>();
+  private Map<String, String> cpuShortages = Map.of();
   private Map<String, NodeStatus> statuses = Map.of();
   private Map<Integer, Owner> owners = Map.of();
   private ReplicaPolicy policy = new ReplicaPolicy(List.of(), List.of());
@@ -70,11 +82,11 @@ final class SiteObserver {
     for (NodeInfo node : site.nodes()) {
       nodeNames.add(node.name());
       NodeStatus status = newStatuses.get(node.name());
-      if (status == null ? !isDead(node.name()) : status.slow() && !isSlow(node.name())) {
+      if (status == null && !isDead(node.name())) {
         quietPeriodEndNs = nowNs + FAULT_QUIET_PERIOD_NS;
       }
       if (status != null) {
-        getUtilization(node.name()).addReport(status.busyNs(), nowNs);
+        getUtilization(node.name()).addReport(status, nowNs);
       }
       if (status != null || !lastAnswersNs.containsKey(node.name())) {
         lastAnswersNs.put(node.name(), nowNs);
@@ -96,6 +108,10 @@ final class SiteObserver {
     for (PartitionInfo partition : site.partitions()) {
       SustainedRate rate = eventRates.computeIfAbsent(partition.id(), id -> new SustainedRate());
       Owner owner = newOwners.get(partition.id());
+      ownerships.merge(
+          partition.id(),
+          new Ownership(owner == null ? "" : owner.nodeName(), nowNs, roundCount > 0),
+          (known, seen) -> known.nodeName().equals(seen.nodeName()) ? known : seen);
       if (owner == null) {
         rate.addMissedRound();
       } else {
@@ -110,6 +126,19 @@ final class SiteObserver {
     owners = newOwners;
     roundTimeNs = nowNs;
     roundCount++;
+    updateSlowNodes(site, nodeNames);
+  }
+
+  private void updateSlowNodes(SiteMap site, Set<String> nodeNames) {
+    // A node that this leader has only just marked keeps its share of the slow nodes.
+    cpuShortages = new CpuShortageDetector(site, this).findSlowNodes();
+    slowStartsNs.keySet().removeIf(
+        name -> !nodeNames.contains(name) || (statuses.containsKey(name) && !isSlow(name)));
+    for (String name : nodeNames) {
+      if (isSlow(name) && slowStartsNs.putIfAbsent(name, roundTimeNs) == null) {
+        quietPeriodEndNs = roundTimeNs + FAULT_QUIET_PERIOD_NS;
+      }
+    }
   }
 
   /** A new leader takes the sources' least load for the usual one, since it may start in a peak. */
@@ -162,13 +191,44 @@ final class SiteObserver {
   }
 
   boolean isStable(String nodeName) {
-    return roundTimeNs - readyStartsNs.getOrDefault(nodeName, roundTimeNs) >= STABLE_AFTER_NS;
+    return roundTimeNs - readyStartsNs.getOrDefault(nodeName, roundTimeNs) >= STABLE_AFTER_NS
+        && !isStalling(nodeName);
   }
 
-  /** Returns whether the node reports that it should own nothing. */
+  /** Returns whether the node should own nothing. */
   boolean isSlow(String nodeName) {
     NodeStatus status = statuses.get(nodeName);
-    return status != null && status.slow();
+    return (status != null && status.slow()) || cpuShortages.containsKey(nodeName);
+  }
+
+  boolean isPersistentlySlow(String nodeName) {
+    return roundTimeNs - slowStartsNs.getOrDefault(nodeName, roundTimeNs)
+        >= PERSISTENTLY_SLOW_AFTER_NS;
+  }
+
+  /** Returns the reason for each node that the latest round showed to be slow for lack of CPU. */
+  Map<String, String> getCpuShortages() {
+    return cpuShortages;
+  }
+
+  /** Returns whether the node would probably lose any ownership that it got now. */
+  boolean isStalling(String nodeName) {
+    NodeStatus status = statuses.get(nodeName);
+    return status != null && status.stalling();
+  }
+
+  /** Returns for how long the partition's owner has been the same; unlimited for the catalog. */
+  long getOwnershipAgeNs(int groupId) {
+    Ownership ownership = ownerships.get(groupId);
+    return ownership == null ? Long.MAX_VALUE : roundTimeNs - ownership.sinceNs();
+  }
+
+  boolean hasRecentTakeover(String nodeName) {
+    return ownerships.values().stream()
+        .anyMatch(ownership ->
+            ownership.takenOver()
+                && ownership.nodeName().equals(nodeName)
+                && roundTimeNs - ownership.sinceNs() < TAKEOVER_PERIOD_NS);
   }
 
   /** Returns the site's nodes with the racks and hosts that their configurations now name. */

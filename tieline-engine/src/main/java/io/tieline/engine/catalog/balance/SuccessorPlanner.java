@@ -16,7 +16,7 @@ import java.util.Map;
  *
  * <p>A preferred owner that does not own its partition is its successor, so it is also warm for a
  * transfer. A new successor must first restore and replay, so a choice changes only for a clear
- * gain, and during a peak only if the former successor is unusable.
+ * gain, and during a peak only if the former successor is unusable or {@linkplain #isUnfit unfit}.
  */
 final class SuccessorPlanner {
   /** The cost of applying a partition as its successor, relative to owning it. */
@@ -33,6 +33,7 @@ final class SuccessorPlanner {
   private final Map<Integer, String> formerSuccessors;
   private final Map<Integer, String> successors = new HashMap<>();
   private final Map<String, Double> loads = new HashMap<>();
+  private final Map<String, Integer> ownedCounts = new HashMap<>();
 
   /** By owner and follower: the load that the follower gains if the owner fails. */
   private final Map<String, Map<String, Double>> gainsByOwner = new HashMap<>();
@@ -61,6 +62,7 @@ final class SuccessorPlanner {
         .forEach(group -> owners.computeIfAbsent(group, _ -> observer.findOwner(group.id())));
     owners.forEach((group, owner) -> {
       loads.merge(owner.nodeName(), observer.getLoad(group.id()), Double::sum);
+      ownedCounts.merge(owner.nodeName(), 1, Integer::sum);
       String former = formerSuccessors.get(group.id());
       if (former != null && listCandidates(group, owner).contains(former)) {
         successors.put(group.id(), former);
@@ -76,13 +78,18 @@ final class SuccessorPlanner {
   private void assignSuccessor(PartitionInfo group, SiteObserver.Owner owner) {
     double load = observer.getLoad(group.id());
     String former = successors.get(group.id());
-    if (former != null && observer.isAtPeak()) {
+    List<String> candidates = listCandidates(group, owner);
+    List<String> fitCandidates =
+        candidates.stream().filter(name -> !isUnfit(name, candidates)).toList();
+    if (former != null
+        && observer.isAtPeak()
+        && (fitCandidates.isEmpty() || fitCandidates.contains(former))) {
       return;
     }
     if (former != null) {
       addLoad(owner, former, -load);
     }
-    listCandidates(group, owner).stream()
+    (fitCandidates.isEmpty() ? candidates : fitCandidates).stream()
         .min(
             Comparator.comparing((String name) -> !name.equals(group.replicas().getFirst()))
                 .thenComparingDouble(name ->
@@ -93,6 +100,19 @@ final class SuccessorPlanner {
           successors.put(group.id(), name);
           addLoad(owner, name, load);
         });
+  }
+
+  /**
+   * Returns whether a takeover by the node would probably cause another election: it stalls, or has
+   * already taken over so much that it owns twice as many partitions as another candidate.
+   */
+  private boolean isUnfit(String nodeName, List<String> candidates) {
+    int ownedCount = ownedCounts.getOrDefault(nodeName, 0);
+    return observer.isStalling(nodeName)
+        || candidates.stream()
+            .filter(name -> !observer.isStalling(name))
+            .map(name -> ownedCounts.getOrDefault(name, 0))
+            .anyMatch(otherCount -> ownedCount >= 2 * Math.max(1, otherCount));
   }
 
   private void addLoad(SiteObserver.Owner owner, String successor, double load) {

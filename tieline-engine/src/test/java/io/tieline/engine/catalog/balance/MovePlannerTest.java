@@ -235,6 +235,8 @@ class MovePlannerTest {
               true,
               "",
               false,
+              false,
+              busyNs,
               busyNs,
               replicas,
               List.of(),
