@@ -21,17 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Election {
   /** The silence after which a follower suspects its leader. */
-  private static final long LEADER_TIMEOUT_NS = 5 * TICK_NS;
+  static final long LEADER_TIMEOUT_NS = 5 * TICK_NS;
 
   /** The silence after which a follower does the deferred work that a takeover would wait for. */
   private static final long PREPARATION_TIMEOUT_NS = 3 * TICK_NS;
-
-  /**
-   * The least that those timeouts grow by after a change of leader in any group of this node. The
-   * takeover's work delays the new leader and its peers, and another election would repeat that
-   * work. A real failure is then still detected within half of the 1 s at which a view is stale.
-   */
-  private static final long LEADER_CHANGE_ALLOWANCE_NS = 5 * TICK_NS;
 
   /** The least time that an election gets to finish. */
   private static final long ELECTION_TIMEOUT_NS = 6 * TICK_NS;
@@ -77,6 +70,7 @@ final class Election {
   private Phase phase = Phase.IDLE;
   private @Nullable PeerChannel leader;
   private String lastLeaderName = "";
+  private boolean heardLeaderOfTerm;
   private long leaderContactNs;
   private long nextAttemptNs;
   private long successorPrecedenceEndNs;
@@ -125,6 +119,7 @@ final class Election {
   void onNewTerm() {
     phase = Phase.IDLE;
     leader = null;
+    heardLeaderOfTerm = false;
     postponeElection();
   }
 
@@ -156,6 +151,10 @@ final class Election {
       return;
     }
     phase = Phase.IDLE;
+    if (heardLeaderOfTerm) {
+      context.electionDamper.recordSilence(context.clock.getTimeNs() - leaderContactNs);
+    }
+    heardLeaderOfTerm = true;
     recordLeader(peer.getName());
     leader = peer;
     leaderContactNs = context.clock.getTimeNs();
@@ -164,7 +163,7 @@ final class Election {
 
   private void recordLeader(String name) {
     if (!lastLeaderName.isEmpty() && !lastLeaderName.equals(name)) {
-      context.health.recordLeaderChange(context.clock.getTimeNs());
+      context.electionDamper.recordLeaderChange(context.clock.getTimeNs());
     }
     lastLeaderName = name;
   }
@@ -247,7 +246,7 @@ final class Election {
     long allowanceNs =
         Math.max(
             currentLeader.getPeerAllowanceNs() + context.health.getLoopLatencyNs(),
-            context.health.hasRecentLeaderChange(nowNs) ? LEADER_CHANGE_ALLOWANCE_NS : 0);
+            context.electionDamper.getAllowanceNs(nowNs));
     return nowNs - leaderContactNs >= timeoutNs + allowanceNs || group.latency.isLeaderUnresponsive();
   }
 
@@ -496,8 +495,9 @@ final class Election {
         peer, new VoteRequest(phase == Phase.PRE_VOTE, group.log.getLastPosition(), getUptimeS()));
   }
 
+  /** Counts from the process's first replica, because a spare has not run a replica's code. */
   long getUptimeS() {
-    return context.clock.getTimeNs() / 1_000_000_000;
+    return (context.clock.getTimeNs() - context.firstReplicaNs) / 1_000_000_000;
   }
 
   /** Runs {@code action} once the term and vote are durable. */
@@ -538,17 +538,17 @@ final class Election {
     } else {
       phase = Phase.IDLE;
       failedTermCount = 0;
-      group.logInfo("elected leader of term " + group.getTerm() + describePredecessor());
+      logPredecessor();
       recordLeader(context.nodeName);
       group.becomeLeader(ballots.getBallots(getElectors()), ballots.hasJoinedMajority());
     }
   }
 
-  private String describePredecessor() {
-    long silenceMs = (context.clock.getTimeNs() - leaderContactNs) / 1_000_000;
-    return lastLeaderName.isEmpty()
-        ? ""
-        : ", " + silenceMs + " ms after the last contact with " + lastLeaderName;
+  private void logPredecessor() {
+    if (!lastLeaderName.isEmpty()) {
+      long silenceMs = (context.clock.getTimeNs() - leaderContactNs) / 1_000_000;
+      group.logInfo("the last contact with " + lastLeaderName + " was " + silenceMs + " ms ago");
+    }
   }
 
   /** Returns the members whose votes may be needed. */

@@ -27,6 +27,7 @@ final class HostContext {
   final PeerNetwork network;
   final RoundPacer pacer;
   final NodeHealth health = new NodeHealth();
+  final ElectionDamper electionDamper = new ElectionDamper();
   final HistoryRegister register = new HistoryRegister();
 
   final StateEncoder encoder;
@@ -34,6 +35,9 @@ final class HostContext {
   final ReplayScheduler replays;
   EpochPolicy epochPolicy = EpochPolicy.NONE;
   IntFunction<List<String>> replicaAssignment = _ -> List.of();
+
+  /** When this process started its first replica, on the {@link TimeoutClock}. */
+  long firstReplicaNs = Long.MAX_VALUE;
 
   /** See {@link Replica#isReclaimingLog}. */
   boolean reclaimingLog;

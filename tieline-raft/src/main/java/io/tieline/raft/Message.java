@@ -44,7 +44,7 @@ sealed interface Message {
   /**
    * Asks for the vote of the header's term or, as a pre-vote, about the term after it.
    *
-   * @param uptimeS for how many whole seconds the sender's process has run
+   * @param uptimeS for how many whole seconds the sender's process has had replicas
    */
   record VoteRequest(boolean preVote, LogPosition lastEntry, long uptimeS) implements Message {}
 

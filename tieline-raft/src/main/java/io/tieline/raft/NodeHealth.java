@@ -23,9 +23,6 @@ final class NodeHealth {
   private static final long STALL_REPORT_INTERVAL_NS = 1_000_000_000L;
   private static final long MAX_STALL_PERIOD_NS = 16 * PROBATION_NS;
 
-  /** How long the work that follows a change of leader lasts. */
-  private static final long LEADER_CHANGE_PERIOD_NS = 10_000_000_000L;
-
   /** Active, on the {@link TimeoutClock}, while another stall of the event loop is likely. */
   final Backoff stallPeriod = new Backoff(PROBATION_NS, MAX_STALL_PERIOD_NS);
 
@@ -43,7 +40,6 @@ final class NodeHealth {
   private boolean loopBusy;
   private long lastTickCpuNs;
   private long nextStallReportNs;
-  private long leaderChangePeriodEndNs;
 
   /** Call this at each tick, before {@code clock} records it. */
   void recordTick(EventLoop loop, TimeoutClock clock, long syncDelayNs) {
@@ -102,15 +98,6 @@ final class NodeHealth {
   void recordSlowness(long nowNs) {
     slowPeriod.startPeriod(nowNs);
     slowPeriod.extendPeriod(nowNs + PROBATION_NS);
-  }
-
-  void recordLeaderChange(long nowNs) {
-    leaderChangePeriodEndNs = nowNs + LEADER_CHANGE_PERIOD_NS;
-  }
-
-  /** Returns whether a group of this node has recently replaced its leader. */
-  boolean hasRecentLeaderChange(long nowNs) {
-    return nowNs < leaderChangePeriodEndNs;
   }
 
   /**

@@ -309,6 +309,7 @@ final class RaftGroup implements Replica {
       leader.membership.setTarget(votersBeforeRecovery, List.of());
       votersBeforeRecovery = List.of();
     }
+    logInfo("elected leader of term " + getTerm());
     requestCycle();
   }
 

@@ -338,6 +338,7 @@ public final class ReplicationHost {
     groupsById.put(group.getGroupId(), group);
     listGroups();
     context.clock.setIdle(false);
+    context.firstReplicaNs = Math.min(context.firstReplicaNs, context.clock.getTimeNs());
     tickTimer.scheduleBy(context.clock.getNextTickNs());
     group.start(factory);
     return group;
@@ -366,6 +367,7 @@ public final class ReplicationHost {
   private void runTick() {
     context.health.recordTick(context.loop, context.clock, context.store.getSyncDelayNs());
     context.clock.recordTick();
+    context.electionDamper.onTick();
     context.clock.setIdle(groups.isEmpty());
     tickTimer.scheduleBy(context.clock.getNextTickNs());
     context.network.recordSyncDelay(context.store.getSyncDelayNs());

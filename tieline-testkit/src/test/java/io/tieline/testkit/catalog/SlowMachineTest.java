@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.raft.GroupStatus;
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
@@ -75,6 +76,21 @@ final class SlowMachineTest {
     assertThat(sumTerms()).isEqualTo(termSum);
     assertThat(grid.getHomeSite().version()).isEqualTo(version);
     assertThat(listSlowNodes()).isEmpty();
+  }
+
+  @Test
+  void nodeThatAnswersTooLateForEveryRoundIsNotReplaced() {
+    long version = grid.getHomeSite().version();
+    SimulatedNode node = grid.cluster.getNode("site-a-2");
+    grid.cluster
+        .getNetwork()
+        .addRule(
+            (from, to) -> to.getHost().equals(node.getName()),
+            base -> PathConditions.withDelay(650 * MS));
+
+    grid.world.runFor(9 * SECOND);
+
+    assertThat(grid.getHomeSite().version()).isEqualTo(version);
   }
 
   /** Each election or transfer adds at least 1. */

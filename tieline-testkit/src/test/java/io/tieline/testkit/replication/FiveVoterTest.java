@@ -121,6 +121,21 @@ class FiveVoterTest {
     assertThat(measureLongestPauseNs(cluster, SECOND)).isLessThan(500 * MS);
   }
 
+  @Test
+  void growingGapsInTheLeadersFramesStartNoElection() {
+    TestCluster cluster = startCluster(1, VOTERS);
+    for (long gapMs : new long[] {130, 270, 380}) {
+      cluster.senderConditions.put("a", PathConditions.withDelay(gapMs * MS));
+      cluster.world.runFor(40 * MS);
+      cluster.heal();
+      cluster.world.runFor(2 * SECOND);
+    }
+    assertThat(cluster.getHistory(GROUP).getLeaderCount()).isOne();
+
+    cluster.getNode("a").losePower();
+    assertThat(measureLongestPauseNs(cluster, SECOND)).isLessThan(600 * MS);
+  }
+
   @ParameterizedTest
   @EnumSource
   void slowLeaderIsReplacedOnce(Slowness slowness) {

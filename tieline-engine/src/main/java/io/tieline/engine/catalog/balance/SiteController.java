@@ -146,6 +146,16 @@ public final class SiteController {
   private void finishRound(
       SiteMap site, Map<String, NodeStatus> statuses, SiteObserver termObserver) {
     termObserver.recordRound(site, statuses, loop.getNowNs());
+    long clusterId = Objects.requireNonNull(directory.getMap()).getSettings().clusterId();
+    for (NodeInfo node : site.nodes()) {
+      if (!statuses.containsKey(node.name()) && !termObserver.isDead(node.name())) {
+        collector.checkLiveness(
+            site,
+            clusterId,
+            node.name(),
+            () -> termObserver.recordLateAnswer(node.name(), loop.getNowNs()));
+      }
+    }
     termObserver.getCpuShortages().forEach(this::markSlow);
     successorAssigner.assignSuccessors(site, termObserver);
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();

@@ -141,6 +141,11 @@ final class SiteObserver {
     }
   }
 
+  /** Records an answer that came too late for a round. The node is then not dead, nor ready. */
+  void recordLateAnswer(String nodeName, long nowNs) {
+    lastAnswersNs.replace(nodeName, nowNs);
+  }
+
   /** A new leader takes the sources' least load for the usual one, since it may start in a peak. */
   private void updateSiteLoad(SiteMap site) {
     double minLoad = 0;

@@ -37,6 +37,7 @@ final class StatusCollector {
   private static final int GROUP_SIZE = 16;
   private static final long STATUS_TIMEOUT_NS = 600_000_000;
   private static final long COLLECT_TIMEOUT_NS = 900_000_000;
+  private static final long LIVENESS_TIMEOUT_NS = 3_000_000_000L;
 
   /** How long a round waits for a dead node. A later answer counts in the next round. */
   private static final long DEAD_NODE_WAIT_NS = 100_000_000;
@@ -80,9 +81,7 @@ final class StatusCollector {
             statuses -> {
               Map<String, NodeStatus> statusesByName = new TreeMap<>();
               statuses.stream()
-                  .filter(status ->
-                      status.mapVersions().clusterId() == clusterId
-                          && status.node().site().equals(site.getHostName()))
+                  .filter(status -> isMember(status, site, clusterId))
                   .forEach(status -> statusesByName.put(status.node().name(), status));
               callback.accept(statusesByName);
             });
@@ -100,6 +99,35 @@ final class StatusCollector {
         askCollector(index, group, result);
       }
     }
+  }
+
+  /**
+   * Asks a node that has missed a round directly, and calls back if it answers at
+   * all. The node, its collector or this node may only be overloaded, which replacing the
+   * node would make worse.
+   */
+  void checkLiveness(SiteMap site, long clusterId, String nodeName, Runnable callback) {
+    Endpoint endpoint = directory.findEndpoint(nodeName);
+    if (endpoint != null) {
+      control.call(
+          endpoint,
+          AdminMethods.GET_STATUS,
+          new WireWriter(0),
+          LIVENESS_TIMEOUT_NS,
+          ControlCallback.of(
+              reply -> {
+                NodeStatus status = NodeStatus.read(reply);
+                if (isMember(status, site, clusterId) && status.node().name().equals(nodeName)) {
+                  callback.run();
+                }
+              },
+              message -> {}));
+    }
+  }
+
+  private static boolean isMember(NodeStatus status, SiteMap site, long clusterId) {
+    return status.mapVersions().clusterId() == clusterId
+        && status.node().site().equals(site.getHostName());
   }
 
   private void askDeadNode(String nodeName, PartialResult result) {
