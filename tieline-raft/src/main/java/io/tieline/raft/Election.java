@@ -247,7 +247,8 @@ final class Election {
         Math.max(
             currentLeader.getPeerAllowanceNs() + context.health.getLoopLatencyNs(),
             context.electionDamper.getAllowanceNs(nowNs));
-    return nowNs - leaderContactNs >= timeoutNs + allowanceNs || group.latency.isLeaderUnresponsive();
+    return nowNs - leaderContactNs >= timeoutNs + allowanceNs
+        || group.latency.isLeaderUnresponsive();
   }
 
   void onTimeoutNow() {

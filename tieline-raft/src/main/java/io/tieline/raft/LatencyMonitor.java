@@ -144,7 +144,8 @@ final class LatencyMonitor {
     Backoff slowPeriod = context.health.slowPeriod;
     boolean checksSelf =
         nowNs < selfCheckEndNs
-            || (slowPeriod.isActive(nowNs) && !slowPeriod.isActive(nowNs + NodeHealth.PROBATION_NS));
+            || (slowPeriod.isActive(nowNs)
+                && !slowPeriod.isActive(nowNs + NodeHealth.PROBATION_NS));
     if (checksSelf) {
       requestProbes();
     }

@@ -137,10 +137,11 @@ class NettyLoopTest {
     long startCpuNs = node.submit(node::getCpuNs).get();
 
     NANOSECONDS.sleep(durationNs);
-    node.submit(() -> {
-          NANOSECONDS.sleep(durationNs);
-          return true;
-        })
+    node.submit(
+            () -> {
+              NANOSECONDS.sleep(durationNs);
+              return true;
+            })
         .get();
 
     long busyNs = node.submit(node::getBusyNs).get() - startBusyNs;

@@ -57,7 +57,8 @@ final class SlowMachineTest {
     grid.world.runFor(40 * SECOND);
 
     assertThat(sumTerms()).isEqualTo(expectedTermSum);
-    grid.cluster.waitUntil("ownership returns", 20 * SECOND, () -> countLedGroups(node) == ledCount);
+    grid.cluster.waitUntil(
+        "ownership returns", 20 * SECOND, () -> countLedGroups(node) == ledCount);
     assertThat(traffic.getStaleReadCount()).isZero();
   }
 

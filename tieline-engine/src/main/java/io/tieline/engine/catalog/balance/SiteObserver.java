@@ -132,8 +132,10 @@ final class SiteObserver {
   private void updateSlowNodes(SiteMap site, Set<String> nodeNames) {
     // A node that this leader has only just marked keeps its share of the slow nodes.
     cpuShortages = new CpuShortageDetector(site, this).findSlowNodes();
-    slowStartsNs.keySet().removeIf(
-        name -> !nodeNames.contains(name) || (statuses.containsKey(name) && !isSlow(name)));
+    slowStartsNs
+        .keySet()
+        .removeIf(
+            name -> !nodeNames.contains(name) || (statuses.containsKey(name) && !isSlow(name)));
     for (String name : nodeNames) {
       if (isSlow(name) && slowStartsNs.putIfAbsent(name, roundTimeNs) == null) {
         quietPeriodEndNs = roundTimeNs + FAULT_QUIET_PERIOD_NS;

@@ -102,9 +102,8 @@ final class StatusCollector {
   }
 
   /**
-   * Asks a node that has missed a round directly, and calls back if it answers at
-   * all. The node, its collector or this node may only be overloaded, which replacing the
-   * node would make worse.
+   * Asks a node that has missed a round directly, and calls back if it answers at all. The node,
+   * its collector or this node may only be overloaded, which replacing the node would make worse.
    */
   void checkLiveness(SiteMap site, long clusterId, String nodeName, Runnable callback) {
     Endpoint endpoint = directory.findEndpoint(nodeName);

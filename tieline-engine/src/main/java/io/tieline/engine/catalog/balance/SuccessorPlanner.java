@@ -89,17 +89,20 @@ final class SuccessorPlanner {
     if (former != null) {
       addLoad(owner, former, -load);
     }
-    (fitCandidates.isEmpty() ? candidates : fitCandidates).stream()
-        .min(
-            Comparator.comparing((String name) -> !name.equals(group.replicas().getFirst()))
-                .thenComparingDouble(name ->
-                    getLoad(loads, name)
-                        + GAIN_WEIGHT * getLoad(getGains(owner), name)
-                        - (name.equals(former) ? MIN_GAIN_PER_LOAD * SUCCESSOR_COST * load : 0)))
-        .ifPresent(name -> {
-          successors.put(group.id(), name);
-          addLoad(owner, name, load);
-        });
+    (fitCandidates.isEmpty() ? candidates : fitCandidates)
+        .stream()
+            .min(
+                Comparator.comparing((String name) -> !name.equals(group.replicas().getFirst()))
+                    .thenComparingDouble(name ->
+                        getLoad(loads, name)
+                            + GAIN_WEIGHT * getLoad(getGains(owner), name)
+                            - (name.equals(former)
+                                ? MIN_GAIN_PER_LOAD * SUCCESSOR_COST * load
+                                : 0)))
+            .ifPresent(name -> {
+              successors.put(group.id(), name);
+              addLoad(owner, name, load);
+            });
   }
 
   /**

@@ -144,7 +144,14 @@ public final class FaultInjector {
         context.exemptSite(site);
         networkFaults.degradeBoundary(node.getName());
       }
-      case SLOW_NODE -> networkFaults.slowDownNode(node);
+      case SLOW_NODE -> {
+        // The duration's last bits are random, and using them keeps the other draws of a seed.
+        if (durationNs % 4 == 1) {
+          nodeFaults.denyCores(node);
+        } else {
+          networkFaults.slowDownNode(node);
+        }
+      }
       case CONNECTION_RESET -> {
         context.exemptNodeOutage(node);
         context.beginFault(node, () -> {});

@@ -18,6 +18,11 @@ import java.util.function.Consumer;
 final class NodeFaults {
   private static final long MAX_CLOCK_STEP_MS = 3_600_000;
   private static final double MAX_DRIFT = 500e-6;
+  private static final List<Long> STALL_LENGTHS_NS =
+      List.of(20_000_000L, 120_000_000L, 300_000_000L);
+
+  /** The catalog does not judge the speed of a process that has worked for less. */
+  private static final long WARM_UP_BUSY_NS = 25_000_000_000L;
 
   private final FaultContext context;
   private final Set<String> protectedSites = new HashSet<>();
@@ -57,6 +62,18 @@ final class NodeFaults {
   void pauseNode(SimulatedNode node) {
     context.exemptNodeOutage(node);
     context.pauseHost(node);
+  }
+
+  /** Lets the node run at about half speed, in stalls from far below a leader timeout to above. */
+  void denyCores(SimulatedNode node) {
+    long stallNs = context.pickElement(STALL_LENGTHS_NS);
+    context.exemptNodeOutage(node);
+    context.disruptions.recordSlowNode(node.getSite(), node.getName(), context.getEndNs());
+    if (node.isRunning()) {
+      node.getLoop().addBusyTime(WARM_UP_BUSY_NS);
+      node.getLoop().stallRepeatedly(stallNs, 2 * stallNs + 1_000_000, context.getDurationNs());
+    }
+    context.beginFault(node + " in stalls of " + stallNs / 1_000_000 + " ms", () -> {});
   }
 
   /** Turns every later damage of a disk in {@code site} into a crash. */
