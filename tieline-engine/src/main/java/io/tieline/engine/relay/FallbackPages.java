@@ -16,7 +16,6 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,13 +106,17 @@ final class FallbackPages {
   }
 
   @Nullable FallbackRows findRow(ActorAddress view) {
-    return Stream.concat(
-            pages.stream().map(page -> page.rows), pages.stream().map(page -> page.formerRows))
-        .filter(Objects::nonNull)
-        .map(rows -> rows.findRow(view))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    FallbackRows formerRow = null;
+    for (Page page : pages) {
+      FallbackRows row = page.rows == null ? null : page.rows.findRow(view);
+      if (row != null) {
+        return row;
+      }
+      if (formerRow == null && page.formerRows != null) {
+        formerRow = page.formerRows.findRow(view);
+      }
+    }
+    return formerRow;
   }
 
   void close() {

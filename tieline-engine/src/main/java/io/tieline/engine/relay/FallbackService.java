@@ -27,7 +27,6 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -51,9 +50,6 @@ public final class FallbackService implements FallbackSource {
   private static final String FIND_METHOD = "fallback.find";
 
   private static final long CALL_TIMEOUT_NS = 2_000_000_000L;
-
-  /** How long a search of the site waits for a silent holder. */
-  private static final long SEARCH_TIMEOUT_NS = 150_000_000L;
 
   /** How long a former holder keeps its pages for its successors. */
   private static final long HANDOVER_DURATION_NS = 10_000_000_000L;
@@ -91,7 +87,11 @@ public final class FallbackService implements FallbackSource {
     control = new ControlClient(loop);
     server.register(FallbackPages.PAGE_METHOD, Role.NODE, this::handlePage);
     server.register(FIND_METHOD, Role.NODE, this::handleFind);
-    server.register(LookupCodec.LOCATE_FALLBACK_METHOD, Role.VIEWER, this::handleLocate);
+    FallbackSearches searches = new FallbackSearches(loop, this::locateViews);
+    server.register(
+        LookupCodec.LOCATE_FALLBACK_METHOD,
+        Role.VIEWER,
+        (request, reply) -> searches.addRequest(readViews(request), reply));
     handoverTimer = loop.createTimer(this::updateHolders);
     directory.addMapListener(this::updateHolders);
   }
@@ -209,10 +209,12 @@ public final class FallbackService implements FallbackSource {
 
   private void handleFind(WireReader request, ControlCallback reply) {
     List<ActorAddress> views = readViews(request);
+    SiteMap site = findOwnSite();
     WireWriter output = new WireWriter();
     for (int index = 0; index < views.size(); index++) {
       int position = index;
       forEachRow(
+          site,
           views.get(index),
           (row, partitionId) ->
               row.write(output.writeVarLong(position).writeVarLong(partitionId), loop.getNowNs()));
@@ -221,8 +223,8 @@ public final class FallbackService implements FallbackSource {
   }
 
   /** Passes this node's rows of {@code view} from other sites, each with its partition id. */
-  private void forEachRow(ActorAddress view, ObjIntConsumer<FallbackRows> consumer) {
-    SiteMap site = findOwnSite();
+  private void forEachRow(
+      @Nullable SiteMap site, ActorAddress view, ObjIntConsumer<FallbackRows> consumer) {
     if (site != null && isSource(view)) {
       links.forEachCopy(
           view,
@@ -241,27 +243,14 @@ public final class FallbackService implements FallbackSource {
     });
   }
 
-  private void handleLocate(WireReader request, ControlCallback reply) {
-    List<ActorAddress> views = readViews(request);
-    long[] locations = new long[views.size()];
-    Arrays.fill(locations, Directory.UNKNOWN);
-    boolean[] replied = {false};
-    Timer replyTimer =
-        loop.createTimer(() -> {
-          replied[0] = true;
-          reply.onSuccess(LookupCodec.writeMatches(new WireWriter(), locations));
-        });
-    replyTimer.scheduleBy(loop.getNowNs() + SEARCH_TIMEOUT_NS);
+  private void locateViews(List<ActorAddress> views, Directory.LocationListener listener) {
     findRows(
         siteHolders,
         views,
-        matches -> {
-          matches.forEach(match ->
-              locations[match.position()] = Directory.createLocation(match.partitionId(), 0));
-          if (!replied[0] && Arrays.stream(locations).allMatch(location -> location >= 0)) {
-            replyTimer.scheduleBy(loop.getNowNs());
-          }
-        });
+        matches ->
+            matches.forEach(match ->
+                listener.onLocation(
+                    match.position(), Directory.createLocation(match.partitionId(), 0))));
   }
 
   /** Calls {@code callback} for each node of {@link #listSearchedNodes} that answers. */

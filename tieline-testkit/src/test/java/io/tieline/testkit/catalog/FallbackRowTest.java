@@ -11,6 +11,7 @@ import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
@@ -21,6 +22,7 @@ import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.wire.WireWriter;
 import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
@@ -97,6 +99,44 @@ final class FallbackRowTest {
     fixture.cluster.getNetwork().heal();
     fixture.world.runFor(3 * SECOND);
     assertThat(readView(client.getLinkClient(), 1).getField("power_w")).isEqualTo(2);
+  }
+
+  @Test
+  void readersThatSearchTogetherShareTheRequestsToTheHolders() {
+    fixture.world.runFor(5 * SECOND);
+    Directory directory = nodes.getFirst().getNode().getDirectory();
+    int viewsPerRequest = 5;
+    int viewCount = 220 * viewsPerRequest;
+    long[] locations = new long[viewCount];
+    for (int index = 0; index < viewCount; index += viewsPerRequest) {
+      int firstIndex = index;
+      directory.locateFallbackRows(
+          transformers.subList(index, index + viewsPerRequest).stream()
+              .map(ViewDefinition::address)
+              .toList(),
+          (position, location) -> locations[firstIndex + position] = location);
+    }
+    fixture.world.runFor(300 * MS);
+    for (int index = 0; index < viewCount; index++) {
+      assertThat(Directory.getPartitionId(locations[index]))
+          .isEqualTo(fixture.cluster.locatePartition(transformers.get(index).address()));
+    }
+
+    int[] findCount = {0};
+    nodes.forEach(node ->
+        node.getNode()
+            .getControlServer()
+            .register(
+                "fallback.find",
+                (request, reply) -> {
+                  findCount[0]++;
+                  reply.onSuccess(new WireWriter());
+                }));
+    for (int index = 0; index < 200; index++) {
+      directory.locateFallbackRows(List.of(transformers.get(index).address()), (_, _) -> {});
+      fixture.world.runFor(5 * MS);
+    }
+    assertThat(findCount[0]).as("requests in 1 s").isBetween(10, 11 * nodes.size());
   }
 
   @ParameterizedTest
