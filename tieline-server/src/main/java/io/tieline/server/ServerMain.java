@@ -66,6 +66,7 @@ public final class ServerMain {
         configuration.listenAddress(),
         configuration.self().httpUrl(),
         configuration.limits().maxConnectionCount());
+    HeapPrefaulter.startThread();
     Thread.currentThread().join();
     return FAILED;
   }

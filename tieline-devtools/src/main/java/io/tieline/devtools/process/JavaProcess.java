@@ -61,6 +61,8 @@ public record JavaProcess(long pid, Path logFile) {
                 StandardCharsets.UTF_8))) {
       List<String> options =
           new ArrayList<>(reader.lines().filter(line -> line.startsWith("-")).toList());
+      // These processes share one machine, so they start with less than bin/tieline gives a node.
+      options.add("-Xms128m");
       // As in bin/tieline: other systems do not know this option.
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
