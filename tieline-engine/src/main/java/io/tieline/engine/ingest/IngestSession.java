@@ -1,5 +1,7 @@
 package io.tieline.engine.ingest;
 
+import io.tieline.engine.partition.feed.FeedTable;
+import java.util.List;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedKey;
@@ -120,7 +122,7 @@ final class IngestSession implements ConnectionListener {
         case BATCH -> submitBatch(partitionId, target, frame);
         case QUERY -> answerQuery(partitionId, target, readFeed(frame));
         case RELAY_QUERY -> relayQuery(new RelayedQuery(partitionId, readFeed(frame)));
-        case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
+        case CONFIRM_FEED -> confirmFeed(target, frame.readString(), frame.readLong());
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
         case CONFIRM_AFTER_BATCH ->
             getLastBatch(partitionId, frame.readVarLong()).feedToken = frame.readLong();
@@ -131,7 +133,10 @@ final class IngestSession implements ConnectionListener {
   }
 
   private static String readFeed(WireReader frame) {
-    String feed = frame.readString();
+    return checkFeed(frame.readString());
+  }
+
+  private static String checkFeed(String feed) {
     try {
       if (!feed.isEmpty()) {
         FeedToken.checkFeedName(FeedKey.extractName(feed));
@@ -197,6 +202,12 @@ final class IngestSession implements ConnectionListener {
       if (!versions.equals(announcedVersions.put(partitionId, versions))) {
         versions.write(startReply(IngestMessage.EDIT_VERSIONS, partitionId));
       }
+      List<Integer> destinationIds = feed.isEmpty() ? null : target.findFeedMove(feed);
+      if (destinationIds != null) {
+        startReply(IngestMessage.FEED_MOVES, partitionId)
+            .writeString(feed)
+            .writeList(destinationIds, (output, id) -> output.writeVarLong(id));
+      }
       startReply(IngestMessage.OWNER, partitionId)
           .writeString(feed)
           .writeByte(
@@ -227,7 +238,7 @@ final class IngestSession implements ConnectionListener {
   }
 
   private static void confirmFeed(@Nullable IngestTarget target, String feed, long token) {
-    if (target != null && !feed.isEmpty()) {
+    if (!checkFeed(FeedTable.extractWriterKey(feed)).isEmpty() && target != null) {
       target.confirmFeed(feed, token);
     }
   }

@@ -1,7 +1,6 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,6 +51,11 @@ final class Feed implements PartitionQueue.TokenListener {
   /** The unconfirmed tokens of one partition, and the times of the messages to it. */
   private static final class PartitionTokens {
     final ArrayDeque<Token> pending = new ArrayDeque<>();
+
+    /** The tokens that came with {@link IngestMessage#FEED_MOVES}, for the transit feed. */
+    final ArrayDeque<Token> pendingInTransit = new ArrayDeque<>(0);
+
+    boolean moving;
     long lastBatchNs = Long.MIN_VALUE;
     long lastConfirmationNs = Long.MIN_VALUE;
 
@@ -139,6 +143,7 @@ final class Feed implements PartitionQueue.TokenListener {
       if (!expectsBatch || nowNs >= partition.lastConfirmationNs + MAX_BATCH_INTERVAL_NS) {
         confirmTokens(queue, partition);
       }
+      confirmTransitTokens(queue, partition.pendingInTransit);
     }
   }
 
@@ -179,10 +184,10 @@ final class Feed implements PartitionQueue.TokenListener {
     ClusterMap map = router.directory.getMap();
     if (map != null && map != checkedMap) {
       checkedMap = map;
-      List<SiteMap> changedSites = discovery.updateTopologies(map);
-      if (!changedSites.isEmpty()) {
+      List<Integer> candidateIds = discovery.updateTopologies(map);
+      if (!candidateIds.isEmpty()) {
         tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
-        discovery.startDiscovery(map, changedSites);
+        discovery.startDiscovery(map, candidateIds);
       }
     }
     discovery.runStep(key);
@@ -223,17 +228,55 @@ final class Feed implements PartitionQueue.TokenListener {
     }
   }
 
+  private void confirmTransitTokens(PartitionQueue queue, ArrayDeque<Token> pending) {
+    while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {
+      Token token = pending.element();
+      if (!streams.stream().allMatch(stream -> stream.hasResultsUpTo(token.barrierNs))) {
+        return;
+      }
+      pending.remove();
+      if (streams.stream().allMatch(stream -> stream.refusalNs < token.receivedNs)) {
+        queue.confirmTransitFeed(key, token.value);
+      }
+    }
+  }
+
+  @Override
+  public void onMove(PartitionQueue queue, List<Integer> destinationIds) {
+    PartitionTokens partition = tokens.get(queue);
+    if (partition != null) {
+      partition.moving = true;
+    }
+    ClusterMap map = router.directory.getMap();
+    for (int id : destinationIds) {
+      if (map != null && map.findPartition(id) != null && !tokens.containsKey(router.getQueue(id))) {
+        onLaneOpened(router.getQueue(id));
+      }
+    }
+  }
+
   @Override
   public void onToken(PartitionQueue queue, FeedPresence presence, long value) {
     PartitionTokens partition = tokens.get(queue);
     if (presence == FeedPresence.ABSENT && !hasPendingEvents(queue)) {
       tokens.remove(queue);
     } else if (partition != null) {
-      if (partition.pending.size() == MAX_TOKEN_COUNT) {
-        partition.pending.removeLast();
+      Token token = new Token(value, router.loop.getNowNs());
+      addToken(partition.pending, token);
+      if (partition.moving) {
+        partition.moving = false;
+        addToken(partition.pendingInTransit, token);
+      } else {
+        partition.pendingInTransit.clear();
       }
-      partition.pending.add(new Token(value, router.loop.getNowNs()));
     }
+  }
+
+  private static void addToken(ArrayDeque<Token> pending, Token token) {
+    if (pending.size() == MAX_TOKEN_COUNT) {
+      pending.removeLast();
+    }
+    pending.add(token);
   }
 
   private boolean hasPendingEvents(PartitionQueue queue) {
@@ -244,7 +287,10 @@ final class Feed implements PartitionQueue.TokenListener {
 
   /** Forgets the tokens, because events that preceded them were dropped. */
   void discardTokens() {
-    tokens.values().forEach(partition -> partition.pending.clear());
+    for (PartitionTokens partition : tokens.values()) {
+      partition.pending.clear();
+      partition.pendingInTransit.clear();
+    }
   }
 
   /** Ends the confirmations after {@code lastStream} has closed, and retires an unnamed feed. */

@@ -1,5 +1,7 @@
 package io.tieline.protocol.ingest;
 
+import org.jspecify.annotations.Nullable;
+import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -16,11 +18,12 @@ import java.util.stream.Stream;
 /**
  * Finds the partitions that have sources of a {@link Feed}. A restarted gateway does not know what
  * it wrote before, and moved sources bring their feed along, so every partition is asked at the
- * start, and a site's partitions after each topology change there. Other changes of the map must
- * not repeat that.
+ * start. After a topology change, those that have gained sources are asked, in case the feed has
+ * missed their origin's {@link IngestMessage#FEED_MOVES}. Other changes of the map must not repeat
+ * that.
  *
- * <p>A node of the client's site asks the other sites' owners on its own connections. Otherwise
- * each of thousands of gateways would connect to every owner.
+ * <p>A node of the client's site asks the owners on its own connections, except those of that site
+ * at the start. Otherwise each of thousands of gateways would connect to every owner.
  */
 final class FeedDiscovery {
   /** Asking directly costs a connection, so further partitions are asked at 40 a second. */
@@ -32,20 +35,43 @@ final class FeedDiscovery {
   /** The client may have a path that its site's nodes lack. */
   private static final long RELAY_TIMEOUT_NS = 10_000_000_000L;
 
-  /** The part of a site's map that changes when sources move. Moves of replicas leave it equal. */
-  private record SiteTopology(long version, boolean stable, List<Integer> partitionIds) {
-    static SiteTopology create(SiteMap site) {
+  /**
+   * The part of a site's map that changes when sources move. Moves of replicas leave it equal.
+   *
+   * @param stableHandleCounts the handle counts of the last stable topology. A partition's count
+   *     grows with each source that it gains
+   */
+  private record SiteTopology(
+      long version,
+      boolean stable,
+      long epochNumber,
+      List<Integer> partitionIds,
+      PartitionVersions stableHandleCounts) {
+    static SiteTopology create(SiteMap site, @Nullable SiteTopology former) {
       return new SiteTopology(
           site.topologyVersion(),
           site.topologyStable(),
-          site.partitions().stream().map(PartitionInfo::id).toList());
+          site.epoch().number(),
+          site.partitions().stream().map(PartitionInfo::id).toList(),
+          site.topologyStable()
+              ? site.summary().handleCounts()
+              : former == null ? PartitionVersions.EMPTY : former.stableHandleCounts);
     }
 
     /** A change that has only been announced has moved no source. */
-    boolean mayHaveNewSources(SiteTopology former) {
-      return version != former.version
-          || (stable && !former.stable)
-          || !partitionIds.equals(former.partitionIds);
+    List<Integer> listCandidateIds(SiteMap site, @Nullable SiteTopology former) {
+      if (former == null
+          || version < former.version
+          || epochNumber != former.epochNumber
+          || !partitionIds.equals(former.partitionIds)) {
+        return partitionIds;
+      }
+      PartitionVersions handleCounts = site.summary().handleCounts();
+      return version == former.version && (!stable || former.stable)
+          ? List.of()
+          : partitionIds.stream()
+              .filter(id -> handleCounts.getVersion(id) != former.stableHandleCounts.getVersion(id))
+              .toList();
     }
   }
 
@@ -54,6 +80,7 @@ final class FeedDiscovery {
   private final Set<Integer> relayedIds = new LinkedHashSet<>();
   private final Set<Integer> directIds = new LinkedHashSet<>();
   private List<SiteTopology> topologies = List.of();
+  private boolean started;
   private long relayStartNs;
   private long nextRelayNs;
 
@@ -63,30 +90,38 @@ final class FeedDiscovery {
     this.candidateListener = candidateListener;
   }
 
-  /** Records the topology of {@code map}, and returns the sites that may have new sources. */
-  List<SiteMap> updateTopologies(ClusterMap map) {
-    List<SiteTopology> former = topologies;
-    topologies = map.getSites().stream().map(SiteTopology::create).toList();
-    return IntStream.range(0, topologies.size())
-        .filter(index ->
-            index >= former.size() || topologies.get(index).mayHaveNewSources(former.get(index)))
-        .mapToObj(map.getSites()::get)
-        .toList();
+  /** Records the topology of {@code map}, and returns the partitions that may have new sources. */
+  List<Integer> updateTopologies(ClusterMap map) {
+    List<SiteTopology> formerTopologies = topologies;
+    topologies = new ArrayList<>();
+    List<Integer> candidateIds = new ArrayList<>();
+    for (SiteMap site : map.getSites()) {
+      SiteTopology former =
+          site.getIndex() < formerTopologies.size() ? formerTopologies.get(site.getIndex()) : null;
+      topologies.add(SiteTopology.create(site, former));
+      candidateIds.addAll(topologies.get(site.getIndex()).listCandidateIds(site, former));
+    }
+    return candidateIds;
   }
 
-  /** Adds the partitions of {@code changedSites} to those that are still to be asked. */
-  void startDiscovery(ClusterMap map, List<SiteMap> changedSites) {
+  /** Adds {@code candidateIds} to the partitions that are still to be asked. */
+  void startDiscovery(ClusterMap map, List<Integer> candidateIds) {
     String siteName = router.directory.getSiteName();
     boolean hasRelay =
         map.getSites().stream()
             .anyMatch(site -> site.name().equals(siteName) && !site.partitions().isEmpty());
+    // The connections of the first discovery are what later ones use as relays.
+    boolean relaysOwnSite = started && router.selectRelay() != null;
+    started = true;
     List<Integer> ids = new ArrayList<>();
     relayedIds.removeIf(id -> map.findPartition(id) == null);
     directIds.removeIf(id -> map.findPartition(id) == null);
-    for (SiteMap site : changedSites) {
-      site.partitions()
-          .forEach(partition ->
-              (hasRelay && !site.name().equals(siteName) ? relayedIds : ids).add(partition.id()));
+    if (relayedIds.isEmpty()) {
+      relayStartNs = router.loop.getNowNs();
+    }
+    for (int id : candidateIds) {
+      boolean relayed = map.getHomeSite(id).name().equals(siteName) ? relaysOwnSite : hasRelay;
+      (relayed ? relayedIds : ids).add(id);
     }
     if (ids.size() > FIRST_DIRECT_COUNT) {
       // Feeds that start together begin with different owners.
@@ -94,8 +129,7 @@ final class FeedDiscovery {
     }
     directIds.addAll(ids);
     askDirectly(FIRST_DIRECT_COUNT);
-    relayStartNs = router.loop.getNowNs();
-    nextRelayNs = relayStartNs;
+    nextRelayNs = router.loop.getNowNs();
   }
 
   /** Call this every 100 ms. */

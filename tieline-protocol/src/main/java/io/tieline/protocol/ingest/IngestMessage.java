@@ -58,7 +58,13 @@ public enum IngestMessage {
    * To a node, directly after a {@link #BATCH}: its number. An {@link #OWNER} for its feed then
    * precedes the {@link #APPLIED}, in the same frame.
    */
-  QUERY_AFTER_BATCH;
+  QUERY_AFTER_BATCH,
+  /**
+   * To a client, before an {@link #OWNER}: its feed, which has sources that leave the partition or
+   * arrive in it, and the partitions to which they leave. The client asks those for tokens, and
+   * confirms the transit feed once none of its events waits.
+   */
+  FEED_MOVES;
 
   private static final IngestMessage[] VALUES = values();
 

@@ -184,9 +184,12 @@ public final class IngestRouter {
                     && map.getHomeSite(queue.partitionId).name().equals(directory.getSiteName())
                     && !queue.route.isSearching())
             .toList();
-    return candidates.isEmpty()
+    // The connection of an idle queue may have been closed.
+    List<PartitionQueue> active = candidates.stream().filter(PartitionQueue::isActive).toList();
+    List<PartitionQueue> relays = active.isEmpty() ? candidates : active;
+    return relays.isEmpty()
         ? null
-        : candidates.get(loop.getRandom().nextInt(candidates.size())).route.findOpenChannel();
+        : relays.get(loop.getRandom().nextInt(relays.size())).route.findOpenChannel();
   }
 
   void onRelayedPresence(int partitionId, String feedKey, FeedPresence presence) {

@@ -46,6 +46,9 @@ public final class IngestStream {
   /** The feed that confirms this stream; null for a request, for backfill and without a feed. */
   @Nullable Feed streamFeed;
 
+  /** When an event last returned to its caller with a retryable result. */
+  long refusalNs = Long.MIN_VALUE;
+
   private final boolean backfill;
   private final ResultListener listener;
   private final List<Lane> lanes = new ArrayList<>();
@@ -368,6 +371,9 @@ public final class IngestStream {
 
   void reportResult(long tag, EventResult result, int partitionId) {
     pendingCount--;
+    if (result.isRetryable()) {
+      refusalNs = router.loop.getNowNs();
+    }
     if (result == EventResult.SAVED_NOT_SHOWN) {
       listener.onNotShown(tag);
     }

@@ -23,6 +23,9 @@ final class PartitionQueue {
   /** Receives the owner's answers about a feed. */
   interface TokenListener {
     void onToken(PartitionQueue queue, FeedPresence presence, long token);
+
+    /** Precedes {@link #onToken}; see {@link IngestMessage#FEED_MOVES}. */
+    default void onMove(PartitionQueue queue, List<Integer> destinationIds) {}
   }
 
   private static final int MAX_IN_FLIGHT_BATCHES = 1024;
@@ -222,6 +225,13 @@ final class PartitionQueue {
     router.scheduleFlush(this);
   }
 
+  /** Confirms the feed's frozen sources too. No event from before the token may wait anywhere. */
+  void confirmTransitFeed(String feed, long token) {
+    if (!router.hasObsoleteOrigin(this)) {
+      confirmFeed(FeedToken.TRANSIT_FEED_PREFIX + feed, token);
+    }
+  }
+
   /** Asks the owner to remove an unnamed feed. The request is not repeated if it is lost. */
   void closeFeed(String feed) {
     unsentClosures.add(feed);
@@ -398,6 +408,11 @@ final class PartitionQueue {
       case OWNER ->
           onOwner(
               source, input.readString(), input.readEnum(FeedPresence.VALUES), input.readLong());
+      case FEED_MOVES -> {
+        Set<TokenListener> listeners = tokenListeners.getOrDefault(input.readString(), Set.of());
+        List<Integer> destinationIds = input.readList(WireReader::readVarInt);
+        List.copyOf(listeners).forEach(listener -> listener.onMove(this, destinationIds));
+      }
       case NOT_OWNER -> {
         if (route.onNotOwner(source, input.readString())) {
           if (route.followHint()) {

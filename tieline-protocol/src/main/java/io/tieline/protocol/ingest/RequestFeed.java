@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import java.util.List;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.HashMap;
@@ -50,6 +51,11 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   private final Set<PartitionQueue> unansweredQueues = new LinkedHashSet<>();
   private final SortedMap<Integer, Long> newTokens = new TreeMap<>();
   private final Map<PartitionQueue, Long> earlyTokenTimesNs = new HashMap<>();
+
+  /** The partitions whose transit feed is yet to be confirmed. */
+  private final Set<PartitionQueue> movingQueues = new LinkedHashSet<>();
+
+  private final Set<Integer> destinationIds = new HashSet<>();
   private boolean collecting;
   private boolean secondary;
   private boolean skippedInterval;
@@ -111,6 +117,15 @@ final class RequestFeed implements PartitionQueue.TokenListener {
         entries.remove();
       }
     }
+    if (previous != null && stream.getPendingCount() == 0 && stream.refusalNs == Long.MIN_VALUE) {
+      for (PartitionQueue queue : movingQueues) {
+        long token = previous.ownerTokens().getOrDefault(queue.partitionId, FeedToken.NO_TOKEN);
+        if (token != FeedToken.NO_TOKEN) {
+          queue.confirmTransitFeed(key, token);
+        }
+      }
+      movingQueues.clear();
+    }
   }
 
   /**
@@ -160,6 +175,12 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     return unansweredQueues.stream()
         .allMatch(
             queue -> queue.route.isStalled() || !(waitsForAll || knownQueues.contains(queue)));
+  }
+
+  @Override
+  public void onMove(PartitionQueue queue, List<Integer> newDestinationIds) {
+    movingQueues.add(queue);
+    destinationIds.addAll(newDestinationIds);
   }
 
   @Override
@@ -219,6 +240,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     stream
         .getLanes()
         .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
+    destinationIds.forEach(id -> newTokens.putIfAbsent(id, FeedToken.NO_TOKEN));
     return new FeedToken(
         newTokens,
         stream.locator.isBusy() || !queuesComplete ? 0 : topologySum,

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * a {@link FeedKey}, and a small id that is reused.
  *
  * <p>A source that is frozen for a move refuses events while its feed keeps confirming. It
- * therefore changes to that feed's <em>transit feed</em>, which is never confirmed and so expires
- * like any other. It returns once its feed has confirmed a token from after its release.
+ * therefore changes to that feed's <em>transit feed</em>, which the gateway confirms only while
+ * none of its events waits. It returns once its feed has confirmed a token from after its release.
  */
 public final class FeedTable {
   /** The id that stands for events without a feed. */
@@ -136,7 +136,7 @@ public final class FeedTable {
     return FeedToken.TRANSIT_FEED_PREFIX + key;
   }
 
-  static String extractWriterKey(String key) {
+  public static String extractWriterKey(String key) {
     return key.startsWith(FeedToken.TRANSIT_FEED_PREFIX)
         ? key.substring(FeedToken.TRANSIT_FEED_PREFIX.length())
         : key;

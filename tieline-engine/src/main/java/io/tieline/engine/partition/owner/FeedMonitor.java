@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.protocol.ingest.FeedToken;
+import org.jspecify.annotations.Nullable;
 import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.engine.partition.feed.FeedNames;
@@ -34,7 +36,9 @@ import java.util.TreeMap;
  * failover changes no value, but not until the proofs that readers retain have expired.
  *
  * <p>A transit feed (see {@link FeedTable}) keeps the proof that its feed had at the freeze, also
- * across an import. Without a proof, it keeps the deadline for the first confirmation.
+ * across an import. Without a proof, it keeps the deadline for the first confirmation. A gateway
+ * that has no event waiting anywhere confirms the transit feed too, so a move leaves the sources
+ * that send nothing, such as dark meters, as current as they were.
  */
 final class FeedMonitor {
 
@@ -120,6 +124,7 @@ final class FeedMonitor {
   private final Set<String> unpublishedLosses = new HashSet<>();
 
   ImportedProofs importedProofs = new ImportedProofs();
+  final FeedDestinations destinations = new FeedDestinations();
   final FeedTokens tokens;
   final FeedInstances instances;
   final PendingConfirmations pendingConfirmations;
@@ -285,6 +290,13 @@ final class FeedMonitor {
 
   private void applyConfirmation(String key, long timeNs) {
     Feed feed = feeds.findFeed(key);
+    if (key.startsWith(FeedToken.TRANSIT_FEED_PREFIX)) {
+      importedProofs.addConfirmation(key, timeNs);
+      if (feed != null) {
+        raiseProof(feed, getFeedProof(feed), timeNs);
+      }
+      return;
+    }
     if (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT) {
       return;
     }
@@ -296,6 +308,12 @@ final class FeedMonitor {
       getFeedProof(transit);
     }
     FeedProof proof = proofs.computeIfAbsent(key, unused -> createUnconfirmedProof());
+    raiseProof(feed, proof, timeNs);
+    instances.recordProof(key, proof.confirmedNs, proof.validSinceNs);
+    hasStatusChanges |= transit != null && canMerge(transit);
+  }
+
+  private void raiseProof(@Nullable Feed feed, FeedProof proof, long timeNs) {
     proof.publishedNs = getPublishedNs(proof);
     proof.publicationNumber = publicationNumber;
     long nowNs = log.getNowNs();
@@ -307,10 +325,7 @@ final class FeedMonitor {
     proof.restorable |=
         nowNs - proof.confirmedNs <= scaleTimeoutNs(RESTORE_AGE_PERCENT)
             || nowNs - proof.validSinceNs >= scaleTimeoutNs(RESTORE_DELAY_PERCENT);
-    instances.recordProof(key, proof.confirmedNs, proof.validSinceNs);
-    hasStatusChanges |=
-        (feed != null && feed.isLost() && proof.restorable)
-            || (transit != null && canMerge(transit));
+    hasStatusChanges |= feed != null && feed.isLost() && proof.restorable;
   }
 
   /**

@@ -40,6 +40,15 @@ final class ImportedProofs {
     }
   }
 
+  /** Records a confirmation of the transit feed {@code name}, which covers the staged imports. */
+  void addConfirmation(String name, long timeNs) {
+    if (unconfirmedNames.remove(name)) {
+      timesNs.put(name, timeNs);
+    } else {
+      timesNs.computeIfPresent(name, (_, formerNs) -> Math.max(formerNs, timeNs));
+    }
+  }
+
   /** Returns the oldest proof of a transit feed, or {@link Proof#NO_TIME}. */
   long getTimeNs(String name) {
     return unconfirmedNames.contains(name) ? Proof.NO_TIME : getTimeoutStartNs(name);

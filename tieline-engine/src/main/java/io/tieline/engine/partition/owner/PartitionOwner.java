@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.protocol.ingest.FeedKey;
+import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.entry.EntryType;
@@ -320,6 +322,18 @@ public final class PartitionOwner implements IngestTarget {
       return FeedPresence.ABSENT;
     }
     return feeds.instances.isSecondary(feed) ? FeedPresence.SECONDARY : FeedPresence.PRESENT;
+  }
+
+  @Override
+  public @Nullable List<Integer> findFeedMove(String feed) {
+    List<Integer> destinationIds =
+        feeds.destinations.listDestinationIds(feed, change, graph, loop.getNowNs());
+    boolean moving =
+        !destinationIds.isEmpty()
+            || graph.getFeeds().findTransitFeed(feed) != null
+            || (change.getStatus().isInProgress()
+                && change.importsFeedName(FeedKey.extractName(feed)));
+    return moving ? destinationIds : null;
   }
 
   @Override

@@ -143,6 +143,11 @@ public final class ChangeState {
     return getEdit().arrivals().stream().map(Move::peerId).collect(Collectors.toSet());
   }
 
+  /** Returns the departures of the prepared edit, until its activation. */
+  public List<Move> listPendingDepartures() {
+    return edit == null || !status.phase().isBefore(Phase.ACTIVATED) ? List.of() : edit.departures();
+  }
+
   /** Returns the handles of the sources that the prepared edit moves to other partitions. */
   public IntStream listMovingHandles(ActorGraph graph) {
     return getEdit().departures().stream()
