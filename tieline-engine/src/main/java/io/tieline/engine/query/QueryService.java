@@ -156,7 +156,9 @@ public final class QueryService {
           throw new AdminException("partition " + partitionId + " does not own " + actor);
         }
       }
-      recordTopology(partitionId);
+      // The coverage alone decides whether the replies of all partitions show one topology.
+      boolean scansAllPartitions = scope == Scope.PARTITION && scan instanceof QueryScan;
+      recordTopology(partitionId, scansAllPartitions);
       // A move ends for a query once the feeds have confirmed the moved sources.
       page.topologyChanging |= scan instanceof QueryScan && owner.hasExpiredTransit();
       return walk.runSlices(loop, () -> host.findOwner(partitionId) == owner)
@@ -169,13 +171,13 @@ public final class QueryService {
               keyScan.addParents(host.listSiteLinks(partitionId));
             }
             // An edit in place can be activated between two slices.
-            recordTopology(partitionId);
+            recordTopology(partitionId, scansAllPartitions);
             return walk;
           });
     }
 
-    private void recordTopology(int partitionId) {
-      page.topologyChanging |= host.isChanging(partitionId);
+    private void recordTopology(int partitionId, boolean scansAllPartitions) {
+      page.topologyChanging |= !scansAllPartitions && host.isChanging(partitionId);
       page.coverage.addCoverage(host.createCoverage(partitionId));
     }
 

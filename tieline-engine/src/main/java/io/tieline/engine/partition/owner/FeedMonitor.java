@@ -241,16 +241,17 @@ final class FeedMonitor {
   }
 
   /**
-   * Returns whether released sources are unreachable only because of their move: their feed was not
-   * lost at {@code lockUnixMs}, and may still be looking for them.
+   * Returns whether sources are unreachable only because of their move: their feed was not lost at
+   * {@code lockUnixMs}, and they are frozen or it may still be looking for them.
    */
   boolean hasExpiredTransit(long lockUnixMs) {
     long minProofMs = lockUnixMs - log.getStaleAfterNs() / OwnerLog.NS_PER_MS;
     for (Feed feed : feeds.listFeeds()) {
-      if (tokens.checkRelease(feed)
+      if (feed.isTransitFeed()
           && (feed.isLost() || sweep.hasFeedChanges())
           && (feed.getProofWallClockMs() == 0 || feed.getProofWallClockMs() >= minProofMs)
-          && log.getNowNs() < tokens.getReleaseNs() + scaleTimeoutNs(TRANSIT_TIMEOUT_PERCENT)) {
+          && (!tokens.checkRelease(feed)
+              || log.getNowNs() < tokens.getReleaseNs() + scaleTimeoutNs(TRANSIT_TIMEOUT_PERCENT))) {
         return true;
       }
     }

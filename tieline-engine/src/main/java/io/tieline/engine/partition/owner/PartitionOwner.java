@@ -383,7 +383,7 @@ public final class PartitionOwner implements IngestTarget {
     feedRemovals.removeFeeds(keys, FeedStatus.RETIRED, callback);
   }
 
-  /** Returns whether a finished move still makes some of its sources count as unreachable. */
+  /** Returns whether a move makes some of its sources count as unreachable. */
   public boolean hasExpiredTransit() {
     return feeds.hasExpiredTransit(change.getLockUnixMs());
   }
