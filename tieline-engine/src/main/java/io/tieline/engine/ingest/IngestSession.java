@@ -1,7 +1,6 @@
 package io.tieline.engine.ingest;
 
 import io.tieline.engine.partition.feed.FeedTable;
-import java.util.List;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedKey;
@@ -21,6 +20,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;

@@ -249,7 +249,9 @@ final class Feed implements PartitionQueue.TokenListener {
     }
     ClusterMap map = router.directory.getMap();
     for (int id : destinationIds) {
-      if (map != null && map.findPartition(id) != null && !tokens.containsKey(router.getQueue(id))) {
+      if (map != null
+          && map.findPartition(id) != null
+          && !tokens.containsKey(router.getQueue(id))) {
         onLaneOpened(router.getQueue(id));
       }
     }

@@ -1,9 +1,8 @@
 package io.tieline.protocol.ingest;
 
-import org.jspecify.annotations.Nullable;
-import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,8 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the partitions that have sources of a {@link Feed}. A restarted gateway does not know what

@@ -1,8 +1,8 @@
 package io.tieline.protocol.ingest;
 
-import java.util.List;
 import io.tieline.protocol.cluster.EditVersions;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The ingest side of a partition at its owner. */
@@ -43,8 +43,8 @@ public interface IngestTarget {
   }
 
   /**
-   * Returns the partitions to which sources of {@code feed} are moving from here; null unless it has
-   * sources that leave or arrive. See {@link IngestMessage#FEED_MOVES}.
+   * Returns the partitions to which sources of {@code feed} are moving from here; null unless it
+   * has sources that leave or arrive. See {@link IngestMessage#FEED_MOVES}.
    */
   default @Nullable List<Integer> findFeedMove(String feed) {
     return null;
@@ -59,7 +59,8 @@ public interface IngestTarget {
    * Records that every current event which {@code feed} had when it received {@code token} is
    * acknowledged. That counts once a quorum has proven this owner's term after this call. Ignores a
    * token whose time it does not know. With {@link FeedToken#TRANSIT_FEED_PREFIX}, that holds for
-   * the events of all partitions and of frozen sources; otherwise for this partition's other sources.
+   * the events of all partitions and of frozen sources; otherwise for this partition's other
+   * sources.
    */
   void confirmFeed(String feed, long token);
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionVersions;
+import io.tieline.protocol.cluster.SiteSummary;
+import io.tieline.protocol.cluster.SiteVersions;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
@@ -92,30 +94,50 @@ class FeedTest {
   }
 
   @Test
-  void asksAPartitionAgainOnlyAfterATopologyChangeInItsSite() {
+  void asksAPartitionAgainOnlyAfterItHasGainedSources() {
     ScriptedGateway gateway = startGateway();
     gateway.writeFor(3000, "a1");
     remote.feeds.add("gateway");
 
     cluster.updateSite("b", site -> site.withVersion(2));
     cluster.updateSite("b", site -> site.withTopology(site.topologyVersion(), false));
-    cluster.updateSite("a", site -> site.withTopology(site.topologyVersion() + 1, true));
-    gateway.writeFor(3000, "a1");
+    publishGain("a", local);
+    gateway.writeFor(1500, "a1");
+    cluster.updateSite("b", site -> site.withTopology(site.topologyVersion() + 1, true));
+    gateway.writeFor(1500, "a1");
     assertThat(remote.getFeedAgeMs()).isGreaterThan(3000);
 
-    cluster.updateSite("b", site -> site.withTopology(site.topologyVersion() + 1, true));
+    publishGain("b", remote);
     gateway.writeFor(1000, "a1");
     assertThat(remote.getFeedAgeMs()).isLessThan(300);
   }
 
-  /** The gateway has no source in the origin, and so asks it only once after the change. */
+  /** Publishes a topology change that has given {@code partition} a source. */
+  private void publishGain(String siteName, ScriptedPartition partition) {
+    cluster.updateSite(
+        siteName,
+        site ->
+            site.withTopology(site.topologyVersion() + 1, true)
+                .withSummary(
+                    new SiteSummary(
+                        0,
+                        0,
+                        SiteVersions.EMPTY,
+                        List.of(),
+                        PartitionVersions.EMPTY,
+                        PartitionVersions.EMPTY,
+                        PartitionVersions.create(List.of(partition.id), _ -> 100))));
+  }
+
+  /** The gateway has no source in the origin, and its router asks it only once after the change. */
   @Test
   void confirmsSoonAfterAnOriginHasFinishedAReconciliationLast() {
-    ScriptedGateway gateway = startGateway();
+    IngestRouter router = createRouter();
+    ScriptedGateway gateway = new ScriptedGateway(cluster, router, "gateway", false);
     gateway.writeFor(1000, "b1");
     recordMoveFromLocalPartition();
     gateway.writeFor(300, "b1");
-    cluster.updateSite("a", site -> site.withTopology(site.topologyVersion() + 1, true));
+    router.relayQuery(local.id, "gateway", presence -> {});
     gateway.writeFor(300, "b1");
     assertThat(remote.getFeedAgeMs()).isGreaterThan(350);
 

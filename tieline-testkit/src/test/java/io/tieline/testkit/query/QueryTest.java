@@ -138,6 +138,36 @@ class QueryTest {
   }
 
   @Test
+  void darkMetersStayDarkAndListedWhileTheyAreFrozenForSeconds() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    fixture.deenergizedMeters.set(30, 33);
+    fixture.silentMeters.set(33, 40);
+    fixture.runForMs(500);
+    fixture.silentMeters.set(30, 33);
+    fixture.runForMs(8_000);
+    fixture.sites[3] = "b";
+    fixture
+        .cluster
+        .listNodes("a")
+        .forEach(node -> node.getDisk().setSyncLatency(250_000_000, 250_000_000));
+    CompletableFuture<?> change = fixture.startTopologyChange();
+    int pageCount = 0;
+    int exactPageCount = 0;
+    for (; !change.isDone(); fixture.runForMs(20), pageCount++) {
+      QueryPage page = fixture.runQuery("outages", "");
+      assertThat(page.listMatches())
+          .map(match -> match.rank().id() + match.values().subList(0, 3))
+          .isSubsetOf("T3[10, 0, 1]");
+      if (!page.isTopologyChanging() && page.listUnreachableSites(fixture.getMap()).isEmpty()) {
+        assertThat(page.listMatches()).hasSize(1);
+        exactPageCount++;
+      }
+    }
+    change.join();
+    assertThat(exactPageCount).isGreaterThan(pageCount / 2);
+  }
+
+  @Test
   void zeroVoltsWithPowerAreAnOutageOnlyOnceTheMeterStops() {
     QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
     fixture.zeroVoltageMeters.set(0, 20);

@@ -9,14 +9,12 @@ final class CutOverTest {
   private static final int MOVE_COUNT = 12;
 
   @Test
-  void onlyMovedActorsAreStaleWithoutFaults() {
+  void noViewIsStaleWithoutFaults() {
     MovingGrid grid = new MovingGrid(2);
     grid.startChange(MOVE_COUNT);
     grid.finishChange();
 
-    assertThat(grid.staleReadCounts.keySet())
-        .as("%s", grid)
-        .allMatch(key -> key.startsWith("moved"));
+    assertThat(grid.staleReadCounts).as("%s", grid).isEmpty();
     assertThat(grid.maxRegionUpdateGapMs).as("%s", grid).isLessThan(200);
   }
 }

@@ -1,7 +1,5 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.protocol.ingest.FeedToken;
-import org.jspecify.annotations.Nullable;
 import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.engine.partition.feed.FeedNames;
@@ -10,6 +8,7 @@ import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.engine.partition.feed.FeedTable.Feed;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.StatusSweep;
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The proofs of a partition's feeds.
@@ -251,7 +251,8 @@ final class FeedMonitor {
           && (feed.isLost() || sweep.hasFeedChanges())
           && (feed.getProofWallClockMs() == 0 || feed.getProofWallClockMs() >= minProofMs)
           && (!tokens.checkRelease(feed)
-              || log.getNowNs() < tokens.getReleaseNs() + scaleTimeoutNs(TRANSIT_TIMEOUT_PERCENT))) {
+              || log.getNowNs()
+                  < tokens.getReleaseNs() + scaleTimeoutNs(TRANSIT_TIMEOUT_PERCENT))) {
         return true;
       }
     }

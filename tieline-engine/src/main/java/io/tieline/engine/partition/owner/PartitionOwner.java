@@ -1,7 +1,5 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.protocol.ingest.FeedKey;
-import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.entry.EntryType;
@@ -14,6 +12,7 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.engine.partition.state.StatusSweep;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedPresence;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestTarget;
@@ -31,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner of a partition for one term of leadership.

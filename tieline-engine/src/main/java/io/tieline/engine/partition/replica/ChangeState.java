@@ -145,7 +145,9 @@ public final class ChangeState {
 
   /** Returns the departures of the prepared edit, until its activation. */
   public List<Move> listPendingDepartures() {
-    return edit == null || !status.phase().isBefore(Phase.ACTIVATED) ? List.of() : edit.departures();
+    return edit == null || !status.phase().isBefore(Phase.ACTIVATED)
+        ? List.of()
+        : edit.departures();
   }
 
   /** Returns the handles of the sources that the prepared edit moves to other partitions. */
