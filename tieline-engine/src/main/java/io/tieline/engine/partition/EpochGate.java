@@ -115,7 +115,7 @@ final class EpochGate {
             : null;
     // A partition without actors has none that can be obsolete, and a split creates one during a
     // cut.
-    boolean needsVerification = loss != null && state.getGraph().getViews().getCount() > 0;
+    boolean needsVerification = loss != null && state.getGraph().getViews().getOrder().length > 0;
     long formerClusterId = state.getGraph().getSettings().clusterId();
     boolean restored =
         loss != null && !site.isHosted() && formerClusterId != map.getSettings().clusterId();

@@ -55,6 +55,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
 
   private boolean editPending;
 
+  /** Whether the owner logs no remote input until the pending edit is applied. */
+  private boolean inputsPaused;
+
   /** Whether the pending edit replaces the views. */
   private boolean rebuildPending;
 
@@ -215,7 +218,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
 
   /**
    * Proposes the activation of the sealed edit. Unless it is in place, it changes the view indexes,
-   * so all that logs those pauses until the owner has a successor.
+   * so all that uses those pauses until the owner has a successor.
    */
   void activateChange() {
     if (!serving || owner == null || editPending) {
@@ -226,8 +229,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
             createDiscontinuity(), !state.getChange().listDiscardedActors().isEmpty());
     editPending = replica.propose(command) >= 0;
     rebuildPending = editPending && !state.getChange().isEditInPlace();
-    if (rebuildPending) {
+    inputsPaused = editPending && state.getChange().affectsInputs();
+    if (inputsPaused) {
       owner.onEditProposed();
+    }
+    if (rebuildPending) {
       pauseViewReaders();
     }
   }
@@ -249,9 +255,18 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       owner = owner.createSuccessor(graph, host.getRowTables());
       onProgress();
       host.notifyOwnershipListeners(replica.getGroupId());
-    } else if (rules != null) {
-      runner.guard.runTask(rules::onRulesChanged);
+    } else {
+      if (owner != null && inputsPaused) {
+        owner.onEditApplied();
+      }
+      if (recorder != null) {
+        recorder.onEditApplied();
+      }
+      if (rules != null) {
+        runner.guard.runTask(rules::onRulesChanged);
+      }
     }
+    inputsPaused = false;
     if (leading) {
       host.notifyChangeListener();
     }
@@ -538,7 +553,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       closeOwner();
       return;
     }
-    if (!(rebuildPending ? owner != null : runner.prepareServing()) || graph == null) {
+    if (!(inputsPaused ? owner != null : runner.prepareServing()) || graph == null) {
       return;
     }
     if (owner == null) {
@@ -665,9 +680,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   private void endOwnership(String reason) {
     activationIndex = 0;
     resuming = false;
-    editPending = false;
-    rebuildPending = false;
-    lossEntryPending = false;
+    editPending = false; inputsPaused = false; rebuildPending = false; lossEntryPending = false;
     deferredJumpPending = false;
     heldVersions.endReport();
     closedOwner = null;

@@ -122,12 +122,13 @@ public final class ParentService {
     }
     ViewTable views = state.getGraph().getViews();
     List<ViewPage.Entry> entries = new ArrayList<>();
-    int view = firstIndex;
-    while (view < views.getCount() && entries.size() < ViewPage.MAX_ENTRY_COUNT) {
-      ActorAddress address = views.getNode(view++).address();
+    int[] order = views.getOrder();
+ int position = firstIndex;
+ while (position < order.length && entries.size() < ViewPage.MAX_ENTRY_COUNT) {
+      ActorAddress address = views.getNode(order[position++]).address();
       entries.add(new ViewPage.Entry(address, state.getGraph().listParents(address)));
     }
-    reply.onSuccess(new ViewPage(entries, view < views.getCount()).write(new WireWriter()));
+    reply.onSuccess(new ViewPage(entries, position < order.length).write(new WireWriter()));
   }
 
   private void handleRequest(WireReader request, ControlCallback reply) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.recorder;
 
+import java.util.Arrays;
 import io.tieline.api.Condition;
 import io.tieline.api.Input;
 import io.tieline.engine.partition.feed.FeedTable;
@@ -52,7 +53,7 @@ final class ConditionScanner {
   private final BitSet activeViews = new BitSet();
 
   /** By view: the version with which {@link #verifyView} last saw it. */
-  private final long[] verifiedVersions;
+  private long[] verifiedVersions;
 
   private final long[] row = new long[RowLayout.MAX_LENGTH];
   private int nextView;
@@ -70,6 +71,16 @@ final class ConditionScanner {
 
   void markView(int view) {
     markedViews.set(view);
+  }
+
+  /** Forgets the last scan of an index whose view an edit has added, dropped or relinked. */
+  void onViewRelinked(int view) {
+    if (view >= verifiedVersions.length) {
+      verifiedVersions = Arrays.copyOf(verifiedVersions, views.getCount());
+    }
+    watchedViews.clear(view);
+    activeViews.clear(view);
+    markView(view);
   }
 
   boolean hasMarkedViews() {

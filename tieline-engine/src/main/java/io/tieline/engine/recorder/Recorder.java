@@ -1,5 +1,6 @@
 package io.tieline.engine.recorder;
 
+import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -60,7 +61,8 @@ public final class Recorder {
   /** Whether the last scan stopped at one of its limits. */
   private boolean backlog;
 
-  private int round;
+  private long relinkVersion;
+ private int round;
   private boolean closed;
 
   /**
@@ -77,6 +79,7 @@ public final class Recorder {
     this.replica = replica;
     this.proposer = proposer;
     graph = owner.getGraph();
+ relinkVersion = graph.getViews().getRelinkVersion();
     conditions = new ViewConditions(graph, loop.getLog());
     viewCaptures = predecessor == null ? new ViewCaptures() : predecessor.viewCaptures;
     if (predecessor != null && predecessor.pendingIndex > 0) {
@@ -89,6 +92,18 @@ public final class Recorder {
     scanTimer = loop.createTimer(this::scanViews);
     owner.setViewListener(ENGINE_TRIGGER_MASK | conditions.getTriggerMask(), this::onViewChanged);
     roundTimer.scheduleBy(loop.getNowNs());
+  }
+
+  /** Call this after each edit in place. */
+  public void onEditApplied() {
+    ViewTable views = graph.getViews();
+    if (relinkVersion != views.getRelinkVersion()) {
+      relinkVersion = views.getRelinkVersion();
+      views.streamRelinkedViews().forEach(view -> {
+        sampler.onViewRelinked(view);
+        scanner.onViewRelinked(view);
+      });
+    }
   }
 
   private void onViewChanged(int view) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.recorder;
 
+import java.util.Arrays;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ViewNode;
@@ -41,9 +42,9 @@ final class Sampler {
   private final long staleAfterMs;
 
   /** By view; null for a remote input, and until the view's first poll. */
-  private final @Nullable IntervalSummary[] summaries;
+  private @Nullable IntervalSummary[] summaries;
 
-  private final IntArrayList upperViews = new IntArrayList();
+  private final BitSet upperViews = new BitSet();
   private final BitSet leafViews = new BitSet();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
   private final List<FinishedRow> finishedRows = new ArrayList<>();
@@ -61,25 +62,34 @@ final class Sampler {
     summaries = new IntervalSummary[views.getCount()];
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
-      leafViews.set(view, !node.isRemote() && node.inputs().isEmpty());
-      if (!node.inputs().isEmpty()) {
-        upperViews.addInt(view);
-      }
-      int formerView =
+int formerView =
           predecessor == null || node.isRemote()
               ? -1
               : predecessor.views.findOwnedView(node.address());
-      IntervalSummary former =
-          predecessor == null || formerView < 0 ? null : predecessor.summaries[formerView];
-      if (former != null
-          && former.intervalMs == getIntervalMs(node)
-          && former.fieldCount == getFieldCount(node)) {
-        summaries[view] = former;
-      }
+      if (predecessor != null && formerView >= 0 && formerView < predecessor.summaries.length) {
+ summaries[view] = predecessor.summaries[formerView]; }
+      onViewRelinked(view);
     }
     if (predecessor != null) {
       ownerFreshUntilNs = predecessor.ownerFreshUntilNs;
       ownerStaleNs = predecessor.ownerStaleNs;
+    }
+  }
+
+  /** Selects how to poll a view. Its summary continues if it still fits the view. */
+  void onViewRelinked(int view) {
+    if (view >= summaries.length) {
+      summaries = Arrays.copyOf(summaries, views.getCount());
+    }
+    ViewNode node = views.getNode(view);
+    leafViews.set(view, !node.isRemote() && node.inputs().isEmpty());
+    upperViews.set(view, !node.inputs().isEmpty());
+    IntervalSummary summary = summaries[view];
+    if (summary != null
+        && (node.isRemote()
+            || summary.intervalMs != getIntervalMs(node)
+            || summary.fieldCount != getFieldCount(node))) {
+      summaries[view] = null;
     }
   }
 
@@ -93,7 +103,7 @@ final class Sampler {
 
   /** Call this when a view's number of unreachable sources may have changed. */
   void checkFeeds(int view) {
-    IntervalSummary summary = summaries[view];
+    IntervalSummary summary = view < summaries.length ? summaries[view] : null;
     if (summary != null) {
       views.readPublishedRow(view, row);
       summary.addStatus(Freshness.getFeedStatus(row));
@@ -104,8 +114,8 @@ final class Sampler {
   void sampleViews(int firstView, int endView, long nowNs, long nowMs) {
     ownerStaleNs = nowNs > ownerFreshUntilNs ? nowNs : ownerStaleNs;
     ownerFreshUntilNs = Math.max(ownerFreshUntilNs, computeExpiryNs(owner.getOwnerProof()));
-    for (int index = 0; index < upperViews.size(); index++) {
-      sampleView(upperViews.getInt(index), nowNs, nowMs);
+    for (int view = upperViews.nextSetBit(0); view >= 0; view = upperViews.nextSetBit(view + 1)) {
+      sampleView(view, nowNs, nowMs);
     }
     for (int view = firstView; view < endView; view++) {
       if (leafViews.get(view)) {

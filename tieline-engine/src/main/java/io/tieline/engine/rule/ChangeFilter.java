@@ -147,6 +147,8 @@ final class ChangeFilter {
   /** {@code changedMask} is 0 if anything may have changed. */
   void onRowChanged(int slot, long changedMask) {
     if (changedMask == 0 || (changedMask & anyTriggerMask) != 0 || holdingSlots.get(slot)) {
+      // The slot may have no row any more.
+      deferredSlots.set(slot, deferredSlots.get(slot) && changedMask != 0);
       checkRow(slot, changedMask);
     } else {
       deferredSlots.set(slot);

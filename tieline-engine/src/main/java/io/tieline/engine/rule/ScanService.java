@@ -126,7 +126,12 @@ public final class ScanService {
     if (!scan.recordable || omitted) {
       scan.reply.frozen().histories.add(new WeightHistory(0));
     } else if (!scan.leafViews.isEmpty()) {
-      WeightRecorder recorder = recorders.computeIfAbsent(key, _ -> startRecorder(key, scan));
+      WeightRecorder recorder = recorders.get(key);
+      if (recorder == null || !recorder.matchesScan(scan)) {
+        // A replaced recorder ends at its expiry.
+        recorder = startRecorder(key, scan);
+        recorders.put(key, recorder);
+      }
       recorder.expiryNs = loop.getNowNs() + RECORDING_TIMEOUT_NS;
       recorder.recordScan(scan);
       scan.reply.frozen().histories.add(recorder.readHistory(scan));
@@ -149,7 +154,7 @@ public final class ScanService {
           if (recorder.expiryNs > deadlineNs) {
             scheduleExpiry(key, recorder, recorder.expiryNs);
           } else {
-            recorders.remove(key);
+            recorders.remove(key, recorder);
             recorderTables.computeIfPresent(
                 key.owner(), (owner, table) -> table.removeRecorder(recorder) ? null : table);
           }

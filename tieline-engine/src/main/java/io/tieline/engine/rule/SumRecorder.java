@@ -24,6 +24,9 @@ final class SumRecorder extends WeightRecorder {
   /** Changes with each topology edit of a leaf view. */
   private long topologyVersionSum;
 
+  /** Whether a leaf view has left the partition, which ends the recording. */
+  private boolean lostView;
+
   SumRecorder(PartitionOwner owner, SourceScan scan) {
     super(owner, scan, scan.leafViews.size());
     leafViews = scan.leafViews;
@@ -33,6 +36,11 @@ final class SumRecorder extends WeightRecorder {
     for (int index = 0; index < slots.length; index++) {
       slots[index] = table.acquire(graph.getViews().getNode(leafViews.get(index).view()).address());
     }
+  }
+
+  @Override
+  boolean hasSameViews(SourceScan scan) {
+    return !lostView && leafViews.equals(scan.leafViews) && super.hasSameViews(scan);
   }
 
   @Override
@@ -51,6 +59,11 @@ final class SumRecorder extends WeightRecorder {
     long weight = 0;
     long versionSum = 0;
     for (int index = 0; index < slots.length; index++) {
+      lostView |= table.getState(slots[index]) == RowTable.State.GONE;
+      if (lostView) {
+        steps.clear();
+        return;
+      }
       table.readRow(slots[index], row);
       weight += leafViews.get(index).weigher().computeViewWeight(row);
       versionSum += row[RowLayout.TOPOLOGY_VERSION];
@@ -67,7 +80,7 @@ final class SumRecorder extends WeightRecorder {
   void onHeldChanged(int handle, boolean held) {
     SourceTable sources = graph.getSources();
     List<LeafView> parents = leafViewsByIndex.get(sources.getView(handle));
-    if (parents == null) {
+    if (parents == null || lostView) {
       return;
     }
     if (!held) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.rule;
 
+import java.util.Arrays;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceTable;
@@ -53,11 +54,32 @@ abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
 
   private boolean hasFrozenWeights;
 
+ /** That of the last matching scan. */
+ private long relinkVersion;
+
   WeightRecorder(PartitionOwner owner, SourceScan scan, int slotCount) {
     slots = new int[slotCount];
-    views = scan.sourceViews.intStream().distinct().toArray();
+    views = listViews(scan);
     this.owner = owner;
     graph = owner.getGraph();
+ relinkVersion = graph.getViews().getRelinkVersion();
+  }
+
+  private static int[] listViews(SourceScan scan) {
+    return scan.sourceViews.intStream().distinct().toArray();
+  }
+
+  /** Returns false if an edit has changed which views {@code scan} visits. */
+  final boolean matchesScan(SourceScan scan) {
+    if (relinkVersion != graph.getViews().getRelinkVersion() && !hasSameViews(scan)) {
+      return false;
+    }
+    relinkVersion = graph.getViews().getRelinkVersion();
+    return true;
+  }
+
+  boolean hasSameViews(SourceScan scan) {
+    return Arrays.equals(views, listViews(scan));
   }
 
   /** Follows each update in which one of {@link #slots} has changed. */

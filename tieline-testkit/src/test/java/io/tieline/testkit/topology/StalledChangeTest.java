@@ -69,7 +69,7 @@ final class StalledChangeTest {
               return new PartitionEdit(
                   id,
                   edit.views(),
-                  edit.siteLinks(),
+                  edit.siteLinks(), edit.linkChanges(),
                   edit.departures(),
                   edit.arrivals(),
                   edit.unprovenViews(),

@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param views every view and remote input after the change
  * @param siteLinks every link from one of these views to a parent in another site
+ * @param linkChanges {@link LinkChanges#EMPTY} unless the edit is in place
  * @param departures the actors that are removed, or that move to another partition
  * @param arrivals the actors whose state comes from another partition
  * @param unprovenViews views that are stale until they have a proof from after the activation
  * @param minimumVersion above the versions that added actors had earlier; 0 if none is added
  * @param schedule {@link ChangeSchedule#EMPTY} except in each site's first edited partition
- * @param inPlace whether the partition keeps its views and links. {@code views} then has only the
- *     entries that change, without their inputs, and {@code siteLinks} is empty
- * @param keepsLinks whether the partition keeps its views and links, although it may be rebuilt for
- *     {@code unprovenViews}
+ * @param inPlace whether the edit lists only what changes. {@code views} then has the new and
+ *     the changed entries, without their inputs, and {@code siteLinks} is empty
+ * @param keepsLinks whether the partition keeps its views and links
  * @param baseVersions the partition's versions before the edit
  * @param versions its versions after the edit
  * @param recovery null unless the change is a reconciliation
@@ -35,6 +35,7 @@ public record PartitionEdit(
     int partitionId,
     List<ViewEntry> views,
     List<SiteLink> siteLinks,
+    LinkChanges linkChanges,
     List<Move> departures,
     List<Move> arrivals,
     List<ActorAddress> unprovenViews,
@@ -52,8 +53,11 @@ public record PartitionEdit(
    */
   public static final long VERSION_MARGIN = 1L << 26;
 
-  private static final int IN_PLACE_FLAG = 1;
-  private static final int KEEPS_LINKS_FLAG = 2;
+  // The forms of an edit, which are logged.
+  private static final int COMPLETE = 0;
+  private static final int IN_PLACE = 1;
+  private static final int COMPLETE_WITH_SAME_LINKS = 2;
+  private static final int IN_PLACE_WITH_LINK_CHANGES = 3;
 
   /** {@code peerId} is the partition at the other end of the move, or {@link #REMOVED}. */
   public record Move(ActorAddress address, int peerId) {
@@ -115,9 +119,19 @@ public record PartitionEdit(
                 .writeList(arrivals, Move::write)
                 .writeList(unprovenViews, MapCodec::writeAddress)
                 .writeVarLong(minimumVersion))
-        .writeByte(inPlace ? IN_PLACE_FLAG : keepsLinks ? KEEPS_LINKS_FLAG : 0);
+        .writeByte(getForm());
+    if (getForm() == IN_PLACE_WITH_LINK_CHANGES) {
+      linkChanges.write(output);
+    }
     versions.write(baseVersions.write(output));
     return recovery == null ? output : recovery.write(output);
+  }
+
+  private int getForm() {
+    if (inPlace) {
+      return keepsLinks ? IN_PLACE : IN_PLACE_WITH_LINK_CHANGES;
+    }
+    return keepsLinks ? COMPLETE_WITH_SAME_LINKS : COMPLETE;
   }
 
   public static PartitionEdit read(WireReader input) {
@@ -129,18 +143,15 @@ public record PartitionEdit(
     List<ActorAddress> unprovenViews = input.readList(MapCodec::readAddress);
     long minimumVersion = input.readVarLong();
     ChangeSchedule schedule = ChangeSchedule.read(input);
-    int flags = input.hasRemaining() ? input.readByte() : 0;
+    int form = input.hasRemaining() ? input.readIndex(IN_PLACE_WITH_LINK_CHANGES + 1) : COMPLETE;
     return new PartitionEdit(
         partitionId,
-        views,
-        siteLinks,
-        departures,
+        views, siteLinks, form == IN_PLACE_WITH_LINK_CHANGES ? LinkChanges.read(input) : LinkChanges.EMPTY, departures,
         arrivals,
         unprovenViews,
         minimumVersion,
         schedule,
-        flags == IN_PLACE_FLAG,
-        flags != 0,
+        form == IN_PLACE || form == IN_PLACE_WITH_LINK_CHANGES, form == IN_PLACE || form == COMPLETE_WITH_SAME_LINKS,
         input.hasRemaining() ? EditVersions.read(input) : EditVersions.INITIAL,
         input.hasRemaining() ? EditVersions.read(input) : EditVersions.INITIAL,
         input.hasRemaining() ? EditRecovery.read(input) : null);

@@ -7,7 +7,8 @@ import io.tieline.runtime.wire.WireWriter;
 
 /**
  * A link between views of different sites. The input's partition decides whether it exists, so a
- * site can change it alone; the parent's partition has a copy, as a remote input.
+ * site can change it alone; the parent's partition has a copy, as a remote input. {@link
+ * LinkChanges} also names the links within a partition's table in this form.
  */
 public record SiteLink(ActorAddress input, ActorAddress parent) {
   public static void write(WireWriter output, SiteLink link) {

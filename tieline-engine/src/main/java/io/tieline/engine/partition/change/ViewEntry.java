@@ -56,6 +56,18 @@ public record ViewEntry(
     return sourceIds.stream().map(id -> new ActorAddress(sourceType, id)).toList();
   }
 
+  public ViewEntry withInputs(List<Integer> positions) {
+    return new ViewEntry(
+        address, remotePartitionId, topologyVersion, parameters, positions, sourceType, sourceIds);
+  }
+
+  /** Returns the links between {@code views}, whose inputs are positions in that list. */
+  public static List<SiteLink> listLinks(List<ViewEntry> views) {
+    return views.stream()
+        .flatMap(view -> view.inputs.stream().map(input -> new SiteLink(views.get(input).address, view.address)))
+        .toList();
+  }
+
   /** Returns the view and its sources; nothing for a remote input. */
   public List<ActorAddress> listOwnedActors() {
     return isRemote()

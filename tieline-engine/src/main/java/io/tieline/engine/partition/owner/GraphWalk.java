@@ -47,6 +47,7 @@ public final class GraphWalk {
 
   private final ActorGraph graph;
   private final Visitor visitor;
+ private final long relinkVersion;
   private final Map<Destination, List<ActorAddress>> remoteInputs = new LinkedHashMap<>();
   private final ArrayDeque<PendingView> pendingViews = new ArrayDeque<>();
   private IntArrayList handles = new IntArrayList();
@@ -56,6 +57,7 @@ public final class GraphWalk {
   public GraphWalk(ActorGraph graph, Visitor visitor) {
     this.graph = graph;
     this.visitor = visitor;
+ relinkVersion = graph.getViews().getRelinkVersion();
   }
 
   /** Adds an actor before the walk starts. Returns false if the partition does not own it. */
@@ -80,8 +82,8 @@ public final class GraphWalk {
   }
 
   /**
-   * Runs one slice in each turn of {@code loop}. The result fails if the visitor throws, or if
-   * {@code isOwnerOpen} turns false, after which the graph is invalid.
+   * Runs one slice in each turn of {@code loop}. The result fails if the visitor throws, if an edit changes the
+   * links, or if {@code isOwnerOpen} turns false, after which the graph is invalid.
    */
   public CompletableFuture<Boolean> runSlices(EventLoop loop, BooleanSupplier isOwnerOpen) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -107,6 +109,8 @@ public final class GraphWalk {
           try {
             if (!isOwnerOpen.getAsBoolean()) {
               throw new AdminException("the partition's owner has changed during the walk");
+            } else if (relinkVersion != graph.getViews().getRelinkVersion()) {
+              throw new AdminException("the partition's links have changed during the walk");
             } else if (runSlice()) {
               result.complete(true);
             } else {

@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
 final class InputLink {
   record Origin(int partitionId, ActorAddress address) {}
 
-  final RowTable table;
+  final Partial appliedPartial;
+ final RowTable table;
   final int slot;
 
   /** The proof of the table's row at the last sweep, with the retention that the parent has. */
@@ -30,7 +31,7 @@ final class InputLink {
   /** The state once all written records are applied. */
   private Partial partial;
 
-  private final Partial appliedPartial;
+  
   private final OwnerLog log;
   private final long inheritedProofWallClockMs;
 

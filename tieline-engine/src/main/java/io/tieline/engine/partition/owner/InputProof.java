@@ -44,6 +44,10 @@ final class InputProof {
     }
   }
 
+  boolean hasLinks(List<InputLink> otherLinks) {
+    return links.equals(otherLinks);
+  }
+
   private List<InputLink.Origin> listOrigins() {
     return links.stream().map(InputLink::getOrigin).toList();
   }

@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.engine.partition.state.ViewNode;
+import java.util.BitSet;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -67,7 +69,10 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   private final IntArrayList freeNumbers = new IntArrayList();
   private final Map<ActorAddress, Slot> slotsByAddress = new HashMap<>();
   private final Int2IntHashMap slotsBySource = new Int2IntHashMap(NONE);
-  private final int[] slotsByView;
+  private int[] slotsByView;
+
+  /** The views that an edit in place has just given to the partition, until its publication. */
+  private final BitSet gainedViews = new BitSet();
 
   /** The view of each slot, or {@link #NONE}; spares a sweep a cache miss on each {@link Slot}. */
   private final IntArrayList viewsBySlot = new IntArrayList();
@@ -140,6 +145,15 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     }
   }
 
+  private void closePartial(Slot slot) {
+    if (slot.partial != null) {
+      graph.getCombiners().closeCombiner(slot.partial.combiner);
+      partials.remove(slot.partial.combiner);
+      slot.partial.close();
+      slot.partial = null;
+    }
+  }
+
   @Override
   public void release(int number) {
     Slot slot = getSlot(number);
@@ -154,12 +168,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     if (slot.sourceGroup != null) {
       groups.releaseGroup(slot.sourceGroup);
     }
-    if (slot.partial != null) {
-      graph.getCombiners().closeCombiner(slot.partial.combiner);
-      partials.remove(slot.partial.combiner);
-      slot.partial.close();
-    }
-    slotsByAddress.remove(slot.address);
+    closePartial(slot);
+ slotsByAddress.remove(slot.address);
     slots.set(number, null);
     freeNumbers.addInt(number);
   }
@@ -283,7 +293,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   @Override
   public void onViewPublished(int view, long changedMask) {
     partlyPublished = true;
-    if ((changedMask & 1L << RowLayout.TOPOLOGY_VERSION) != 0) {
+    if ((changedMask & 1L << RowLayout.TOPOLOGY_VERSION) != 0 && !gainedViews.get(view)) {
       withheldViews.setWithheld(view, graph.getViews().hasMixedInputs(view));
       if (!graph.getViews().hasMixedTopology(view)) {
         withheldArrivals.setWithheld(view, false);
@@ -331,6 +341,56 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     slot.source = handle != NONE;
     slot.handle = handle;
     notifySlotChanged(slot.number);
+  }
+
+  @Override
+  public void onViewAdded(int view) {
+    int formerLength = slotsByView.length;
+    if (view >= formerLength) {
+      slotsByView = Arrays.copyOf(slotsByView, view + view / 8 + 1);
+      Arrays.fill(slotsByView, formerLength, slotsByView.length, NONE);
+    }
+    groups.onViewAdded(view);
+    gainedViews.set(view, !graph.getViews().getNode(view).isRemote());
+  }
+
+  @Override
+  public void onViewsRelinked() {
+    graph.getViews().streamRelinkedViews().forEach(this::updateViewSlot);
+  }
+
+  private void updateViewSlot(int view) {
+    ViewNode node = graph.getViews().getNode(view);
+    groups.markOutdated(view);
+    if (!node.isRemote() && !gainedViews.get(view)) {
+      return;
+    }
+    withheldViews.setWithheld(view, false);
+    withheldArrivals.setWithheld(view, graph.getViews().findArrivingView(view) == view);
+    Slot slot = slotsByAddress.get(node.address());
+    if (slot != null && (slot.handle != NONE || !node.isRemote())) {
+      slot.handle = node.isRemote() ? NONE : view;
+      slotsByView[view] = node.isRemote() ? NONE : slot.number;
+      viewsBySlot.setInt(slot.number, slot.handle);
+      notifySlotChanged(slot.number);
+    }
+  }
+
+  /** Call this once an edit in place is published. A partial may have gained or lost members. */
+  void reopenPartials() {
+    gainedViews.clear();
+    for (Slot slot : slots) {
+      if (slot != null
+          && slot.handle == NONE
+          && (slot.partial == null || !slot.partial.combiner.hasAllMembers())) {
+        boolean wasOpen = slot.partial != null;
+        closePartial(slot);
+        openPartial(slot);
+        if (wasOpen || slot.partial != null) {
+          notifySlotChanged(slot.number);
+        }
+      }
+    }
   }
 
   @Override

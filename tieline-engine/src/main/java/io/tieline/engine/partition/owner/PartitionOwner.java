@@ -69,7 +69,7 @@ public final class PartitionOwner implements IngestTarget {
   private final FeedRemovals feedRemovals;
   private final RemoteInputs inputs;
   private final ProofGroups groups;
-  private final NewLinkMonitor newLinks;
+  private NewLinkMonitor newLinks;
   private final OwnedRowTable table;
   private final Timer checkTimer;
   private final Timer progressTimer;
@@ -160,6 +160,17 @@ public final class PartitionOwner implements IngestTarget {
   public void onEditProposed() {
     editProposed = true;
     inputs.stopSweeps();
+  }
+
+  /** Continues after {@link #onEditProposed}, once the edit is applied in place. */
+  public void onEditApplied() {
+    editProposed = false;
+    log.onGraphReplaced();
+    inputs.updateLinks(groups::markOutdated);
+    newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
+    table.reopenPartials();
+    // No row may be read under its former group.
+    table.onViewsPublished();
   }
 
   /**

@@ -62,7 +62,7 @@ final class ProofGroups {
   private final List<Group> groups = new ArrayList<>();
   private final Map<BitSet, Group> groupsByDependencies = new HashMap<>();
   private final ArrayDeque<Group> freeGroups = new ArrayDeque<>();
-  private final Group[] groupsByView;
+  private final List<Group> groupsByView = new ArrayList<>();
   private final BitSet outdatedViews = new BitSet();
   private final BitSet scratch = new BitSet();
   private Proof ownerProof = Proof.NONE;
@@ -78,15 +78,22 @@ final class ProofGroups {
     this.log = log;
     this.feeds = feeds;
     this.inputs = inputs;
-    groupsByView = new Group[graph.getViews().getCount()];
-    for (int view = 0; view < groupsByView.length; view++) {
-      groupsByView[view] = acquireGroup();
+    for (int view = 0; view < graph.getViews().getCount(); view++) {
+      onViewAdded(view);
       outdatedViews.set(view, !graph.getViews().getNode(view).isRemote());
     }
   }
 
+  /** Gives a new index the group without dependencies, until the next {@link #regroupViews}. */
+  void onViewAdded(int view) {
+    if (view == groupsByView.size()) {
+      scratch.clear();
+      groupsByView.add(acquireGroup());
+    }
+  }
+
   Group getViewGroup(int view) {
-    return groupsByView[view];
+    return groupsByView.get(view);
   }
 
   /** Returns the group of a source that depends on {@code feedId}. The caller releases it. */
@@ -99,7 +106,7 @@ final class ProofGroups {
   /** Returns the group of a row that depends on all of {@code views}. The caller releases it. */
   Group acquireUnionGroup(IntStream views) {
     scratch.clear();
-    views.mapToObj(view -> groupsByView[view]).forEach(group -> scratch.or(group.dependencies));
+    views.mapToObj(groupsByView::get).forEach(group -> scratch.or(group.dependencies));
     return acquireGroup();
   }
 
@@ -112,7 +119,7 @@ final class ProofGroups {
 
   void onFeedChanged(int view, int oldFeedId, int feedId) {
     // When a gateway returns, only the first of a view's sources can change the view's group.
-    if (oldFeedId != FeedTable.NO_FEED || !groupsByView[view].dependencies.get(2 * feedId)) {
+    if (oldFeedId != FeedTable.NO_FEED || !groupsByView.get(view).dependencies.get(2 * feedId)) {
       outdatedViews.set(view);
     }
   }
@@ -126,9 +133,9 @@ final class ProofGroups {
     for (int view = outdatedViews.nextSetBit(0); view >= 0; view = outdatedViews.nextSetBit(0)) {
       outdatedViews.clear(view);
       collectDependencies(view);
-      Group oldGroup = groupsByView[view];
+      Group oldGroup = groupsByView.get(view);
       if (!scratch.equals(oldGroup.dependencies)) {
-        groupsByView[view] = acquireGroup();
+        groupsByView.set(view, acquireGroup());
         releaseGroup(oldGroup);
         graph.getViews().getNode(view).parents().forEachInt(outdatedViews::set);
         listener.accept(view);
@@ -208,7 +215,7 @@ final class ProofGroups {
       addFeed(feedId);
     }
     for (int index = 0; index < node.inputs().size(); index++) {
-      scratch.or(groupsByView[node.inputs().getInt(index)].dependencies);
+      scratch.or(groupsByView.get(node.inputs().getInt(index)).dependencies);
     }
     InputProof inputProof = inputs.findInputProof(view);
     if (inputProof != null) {

@@ -1,5 +1,8 @@
 package io.tieline.engine.partition.owner;
 
+import java.util.function.IntConsumer;
+import java.util.Objects;
+import java.util.LinkedHashMap;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -33,14 +36,17 @@ final class RemoteInputs {
   private static final int MAX_SWEEPS_IN_FLIGHT = 4;
 
   private final OwnerLog log;
-  private final ViewTable views;
+  private final ActorGraph graph;
+ private final ViewTable views;
+ private final RowTables rowTables;
+ private final long inheritedProofWallClockMs;
   private final Runnable progressListener;
   private final Map<Integer, TableListener> listeners = new TreeMap<>();
 
   /** By the index of the partial. */
   private final List<InputLink> links = new ArrayList<>();
 
-  private final List<InputProof> proofs = new ArrayList<>();
+  private final List<@Nullable InputProof> proofsByNumber = new ArrayList<>();
   private final Int2ObjectHashMap<InputProof> proofsByView = new Int2ObjectHashMap<>();
   private final WireWriter records = new WireWriter();
   private final long[] row = new long[PartialLayout.MAX_LENGTH];
@@ -69,29 +75,97 @@ final class RemoteInputs {
     this.log = log;
     views = graph.getViews();
     this.progressListener = progressListener;
+this.graph = graph;
+    this.rowTables = rowTables;
+    this.inheritedProofWallClockMs = inheritedProofWallClockMs;
+    updateLinks(view -> {});
+  }
+
+  /**
+   * Makes the links equal to the graph's partials, and resumes the sweeps. A partial that an edit in
+   * place has kept keeps its link, and a view that has kept all of them keeps its proof. Every
+   * proposed record must be applied and published.
+   *
+   * @param viewListener gets each view whose {@link #findInputProof} has changed
+   */
+  void updateLinks(IntConsumer viewListener) {
+    onProgress();
+    Map<Partial, InputLink> formerLinks = new LinkedHashMap<>();
+    links.forEach(link -> formerLinks.put(link.appliedPartial, link));
+    links.clear();
     Map<Integer, List<InputLink>> linksByParent = new TreeMap<>();
+    proofsByView.keySet().forEach(view -> linksByParent.put(view, new ArrayList<>()));
     for (Partial partial : graph.getPartials().listPartials()) {
-      TableListener listener =
-          listeners.computeIfAbsent(
-              partial.getPartitionId(), id -> new TableListener(rowTables.getTable(id)));
-      InputLink link =
-          new InputLink(
-              log,
-              partial,
-              listener.table,
-              () -> listener.updateNs,
-              selectOwnerAddress(graph, partial),
-              inheritedProofWallClockMs);
-      listener.linksBySlot.computeIfAbsent(link.slot, slot -> new ArrayList<>()).add(link);
+      InputLink link = formerLinks.remove(partial);
+      if (link == null) {
+        link = openLink(partial);
+      } else {
+        // The edit may have changed the partial's index.
+        link.discardRecords();
+      }
       linksByParent.computeIfAbsent(partial.getParent(), view -> new ArrayList<>()).add(link);
       links.add(link);
     }
+    formerLinks.values().forEach(this::closeLink);
     linksByParent.forEach((view, viewLinks) -> {
-      proofs.add(new InputProof(proofs.size(), viewLinks));
-      proofsByView.put(view, proofs.getLast());
+      InputProof former = proofsByView.get(view);
+      if (former == null || !former.hasLinks(viewLinks)) {
+        replaceProof(view, former, viewLinks);
+        viewListener.accept(view);
+      }
     });
-    listeners.values().forEach(listener -> listener.table.addListener(listener));
+    stopped = false;
     requestSweep();
+  }
+
+  private InputLink openLink(Partial partial) {
+    TableListener listener =
+        listeners.computeIfAbsent(
+            partial.getPartitionId(), id -> new TableListener(rowTables.getTable(id)));
+    InputLink link =
+        new InputLink(
+            log,
+            partial,
+            listener.table,
+            () -> listener.updateNs,
+            selectOwnerAddress(graph, partial),
+            inheritedProofWallClockMs);
+    if (listener.linksBySlot.isEmpty()) {
+      listener.table.addListener(listener);
+    }
+    listener.linksBySlot.computeIfAbsent(link.slot, slot -> new ArrayList<>()).add(link);
+    return link;
+  }
+
+  private void closeLink(InputLink link) {
+    int partitionId = link.appliedPartial.getPartitionId();
+    TableListener listener = Objects.requireNonNull(listeners.get(partitionId));
+    listener.linksBySlot.computeIfPresent(
+        link.slot, (int _, List<InputLink> others) -> others.remove(link) && others.isEmpty() ? null : others);
+    if (listener.linksBySlot.isEmpty()) {
+      listener.table.removeListener(listener);
+      listeners.remove(partitionId);
+    }
+    link.close();
+  }
+
+  /** A view keeps its proof's number, so that its group and those of its parents stay the same. */
+  private void replaceProof(int view, @Nullable InputProof former, List<InputLink> viewLinks) {
+    if (viewLinks.isEmpty()) {
+      proofsByNumber.set(Objects.requireNonNull(proofsByView.remove(view)).getNumber(), null);
+      return;
+    }
+    int number = former == null ? proofsByNumber.indexOf(null) : former.getNumber();
+    if (number < 0) {
+      number = proofsByNumber.size();
+      proofsByNumber.add(null);
+    }
+    InputProof proof = new InputProof(number, viewLinks);
+    if (former != null) {
+      proof.continueFrom(former);
+    }
+    proofsByView.put(view, proof);
+    proofsByNumber.set(number, proof);
   }
 
   /** Returns the partial whose proof expires only if all members of {@code partial} are stale. */
@@ -124,7 +198,8 @@ final class RemoteInputs {
   }
 
   Proof getProof(int inputProofNumber) {
-    return proofs.get(inputProofNumber).getProof();
+    InputProof proof = proofsByNumber.get(inputProofNumber);
+ return proof == null ? Proof.NONE : proof.getProof();
   }
 
   /** Returns the proof of one partial at the last sweep. */
@@ -144,7 +219,7 @@ final class RemoteInputs {
   void onProgress() {
     while (!sweepIndexes.isEmpty() && log.isApplied(sweepIndexes.element())) {
       sweepIndexes.remove();
-      proofs.forEach(InputProof::commit);
+      proofsByView.values().forEach(InputProof::commit);
       if (sweepRequested) {
         requestSweep();
       }
@@ -152,10 +227,10 @@ final class RemoteInputs {
   }
 
   private void runSweep() {
+    sweepScheduled = false;
     if (stopped) {
       return;
     }
-    sweepScheduled = false;
     sweepRequested = false;
     if (entryRefused) {
       if (!log.isApplied(sweepIndex)) {
@@ -168,7 +243,7 @@ final class RemoteInputs {
       return;
     }
     boolean renewsProofs = false;
-    for (InputProof proof : proofs) {
+    for (InputProof proof : proofsByView.values()) {
       renewsProofs |= proof.capture(log.getNowNs());
     }
     sweepIndexes.add(sweepIndex);
@@ -201,15 +276,14 @@ final class RemoteInputs {
     return index >= 0;
   }
 
-  /** Starts no further sweep. The links stay open, for a successor that shares most of them. */
+  /** Starts no sweep until {@link #updateLinks}. The links stay open. */
   void stopSweeps() {
     stopped = true;
   }
 
   void close() {
     stopSweeps();
-    listeners.values().forEach(listener -> listener.table.removeListener(listener));
-    links.forEach(InputLink::close);
+    links.forEach(this::closeLink);
   }
 
   /** Follows the table of one other partition, which other consumers share. */

@@ -170,6 +170,11 @@ public final class ChangeState {
     return edit != null && edit.recovery() != null;
   }
 
+  /** Returns whether the prepared edit changes partials, or needs proofs from after its activation. */
+  public boolean affectsInputs() {
+    return edit != null && !(edit.inPlace() && edit.keepsLinks() && edit.unprovenViews().isEmpty());
+  }
+
   public boolean isEditInPlace() {
     return edit != null && edit.inPlace();
   }
@@ -451,6 +456,7 @@ public final class ChangeState {
     new RecordedActors(graph).recordEdit(getEdit(), status.version(), siteLinks);
     if (editor == null) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
+ siteLinks = getEdit().linkChanges().updateSiteLinks(siteLinks);
     } else {
       edited = editor.applyEdit(states, index);
       siteLinks = getEdit().siteLinks();

@@ -96,7 +96,7 @@ public final class PartitionState {
     ActorGraph current = Objects.requireNonNull(graph);
     List<ViewEntry> views = TopologyLister.listViews(current, query, position, maxWeight);
     List<SiteLink> links = change.getSiteLinks();
-    int firstLink = Math.clamp(position - current.getViews().getCount(), 0, links.size());
+    int firstLink = Math.clamp(position - current.getViews().getOrder().length, 0, links.size());
     int linkCount =
         views.isEmpty()
             ? Math.min(
@@ -110,7 +110,7 @@ public final class PartitionState {
 
   /** Returns the position after the last page of {@link #describeTopology}. */
   public int countTopologyPositions() {
-    return Objects.requireNonNull(graph).getViews().getCount() + change.getSiteLinks().size();
+    return Objects.requireNonNull(graph).getViews().getOrder().length + change.getSiteLinks().size();
   }
 
   /**

@@ -49,10 +49,8 @@ public final class RetainedExports {
             .filter(id -> id != PartitionEdit.Move.REMOVED)
             .distinct()
             .toList();
-    if (!edit.inPlace()) {
-      // A view's fields must be the same on every replica, however recently each has published.
-      graph.publishViews();
-    }
+    // A view's fields must be the same on every replica, however recently each has published.
+    graph.publishViews();
     for (int destinationId : destinationIds) {
       ExportedStates export = new ExportedStates(edit, graph, rules, destinationId);
       for (int position = 0; position >= 0; ) {

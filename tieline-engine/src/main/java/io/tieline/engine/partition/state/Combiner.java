@@ -43,6 +43,8 @@ public final class Combiner {
     this.layout = layout;
     this.members = members;
     this.complete = complete;
+    // The departure of a member has changed the row, and has raised no other member's version.
+    version = complete ? 0 : views.relinkVersion;
     actual = new Contribution(layout);
     ifStale = new Contribution(layout);
   }
@@ -59,6 +61,11 @@ public final class Combiner {
       digest ^= digest >>> 29;
     }
     return digest >>> 1;
+  }
+
+  /** Returns whether the partition has every member, and had all of them at the start. */
+  public boolean hasAllMembers() {
+    return complete && streamMembers().noneMatch(views.getLinks()::isRemote);
   }
 
   public IntStream streamMembers() {

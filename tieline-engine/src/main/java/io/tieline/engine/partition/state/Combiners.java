@@ -46,9 +46,10 @@ public final class Combiners {
             members,
             members.length == address.memberIds().size());
     combiner.listener = listener;
-    if (combinersByView.length == 0) {
-      combinersByView = new Combiner[views.getCount()][];
-      Arrays.fill(combinersByView, NONE);
+    int formerLength = combinersByView.length;
+    if (formerLength < views.getCount()) {
+      combinersByView = Arrays.copyOf(combinersByView, views.getCount());
+      Arrays.fill(combinersByView, formerLength, views.getCount(), NONE);
     }
     replaceArrays(members, others -> Stream.concat(others, Stream.of(combiner)));
     return combiner;

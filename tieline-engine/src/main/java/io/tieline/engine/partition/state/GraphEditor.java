@@ -14,7 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a {@link PartitionEdit} that changes views or links. The result is a new graph with a new
+ * Applies a {@link PartitionEdit} that lists all views and links: that of a reconciliation, or one that an earlier release has logged. The result is a new graph with a new
  * {@link ViewTable} over the same sources, so view indexes change and handles do not. A view that
  * links only sources, and keeps them, keeps its row, so those sources are not read.
  */
@@ -64,6 +64,7 @@ public final class GraphEditor {
       }
     }
     views.getLinks();
+    views.relinkVersion = graph.getViews().relinkVersion;
     partials = new PartialTable(views);
     partials.indexLinks();
     Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
@@ -202,13 +203,8 @@ public final class GraphEditor {
         oldView >= 0 && !replaced
             ? graph.getViews().copyFields(oldView)
             : imported == null ? null : imported.values;
-    for (long mask = views.getLayout(view).derivedMask();
-        fields != null && mask != 0;
-        mask &= mask - 1) {
-      int field = Long.numberOfTrailingZeros(mask);
-      if (field < fields.length) {
-        views.working[views.getOffset(view) + ViewTable.FIRST_FIELD + field] = fields[field];
-      }
+if (fields != null) {
+      views.setDerivedFields(view, fields);
     }
   }
 

@@ -35,6 +35,15 @@ public interface GraphObserver {
   /** An edit in place has given the source a handle, or taken it away. */
   default void onSourceAddedOrRemoved(ActorAddress address) {}
 
-  /** An edit in place has changed the view's sources or parameters. */
+  /** An edit in place has added a view or remote input, or made a remote input local. */
+  default void onViewAdded(int view) {}
+
+  /**
+   * An edit in place has changed all of {@link ViewTable#streamRelinkedViews}, and is about to
+   * recompute and publish their rows.
+   */
+  default void onViewsRelinked() {}
+
+  /** An edit in place has changed the view's sources, inputs or parameters. */
   default void onViewEdited(int view) {}
 }

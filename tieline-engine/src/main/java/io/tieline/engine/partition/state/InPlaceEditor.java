@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import java.util.Set;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
@@ -11,8 +12,8 @@ import java.util.function.ToLongFunction;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Applies a {@link PartitionEdit} that keeps all views and links. View indexes stay valid, so the
- * owner keeps serving, and only the views whose sources or parameters change are recomputed.
+ * Applies a {@link PartitionEdit} that lists only what changes. View indexes stay valid, so the
+ * owner keeps serving, and only the views whose sources, inputs or parameters change are recomputed.
  */
 public final class InPlaceEditor {
   private final ActorGraph graph;
@@ -30,7 +31,11 @@ public final class InPlaceEditor {
 
   /** Throws {@link IllegalArgumentException} unless the edit fits the graph. */
   void validateEdit() {
-    SourceEditor.validateActors(graph, edit);
+    Set<ActorAddress> namedActors = SourceEditor.validateActors(graph, edit);
+    if (!edit.keepsLinks()) {
+      new ViewRelinker(graph, edit).validateEdit(namedActors);
+      return;
+    }
     for (ViewEntry entry : edit.views()) {
       int view = views.findView(entry.address());
       SourceEditor.requireCondition(
@@ -51,8 +56,21 @@ public final class InPlaceEditor {
     graph.appliedIndex = index;
     graph.publishViews();
     long version = graph.getVersion(index);
+    ViewRelinker relinker = new ViewRelinker(graph, edit);
+    relinker.removeLinks();
+ relinker.addViews(imports);
     edit.views().forEach(this::editView);
-    editSources(imports, version).stream().forEach(view -> recomputeView(view, version));
+    editSources(imports, version);
+    if (!edit.keepsLinks()) {
+      changedViews.or(relinker.relinkViews(imports, version));
+    }
+    edit.unprovenViews().stream()
+        .mapToInt(views::findOwnedView)
+        .filter(view -> view >= 0)
+        .forEach(views.unprovenViews::set);
+    changedViews.stream()
+        .filter(view -> !views.getNode(view).isRemote())
+        .forEach(view -> recomputeView(view, version));
     TopologyAgreement.updateViews(graph, version);
     graph.statuses.markSilentSources(graph.getTimeMs(), version);
     graph.publishViews();

@@ -24,8 +24,8 @@ public final class Partial {
     static final Status[] VALUES = values();
   }
 
-  /** The index in {@link PartialTable}. */
-  final int index;
+  /** The index in {@link PartialTable}, which an edit can change. */
+  int index;
 
   final int parent;
   final int[] members;

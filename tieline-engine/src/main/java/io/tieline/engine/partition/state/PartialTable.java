@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.state;
 
+import java.util.function.Predicate;
+import java.util.Set;
 import io.tieline.engine.partition.state.Partial.Status;
 import io.tieline.protocol.link.PartialAddress;
 import io.tieline.protocol.link.PartialLayout;
@@ -21,7 +23,27 @@ import org.agrona.collections.Int2ObjectHashMap;
  * logged its row.
  */
 public final class PartialTable {
+  /** The remote inputs of one parent that have one partition and type. Its order is that of the partials. */
+  record Group(int parent, int partitionId, int typeIndex) implements Comparable<Group> {
+    static Group create(int parent, ViewNode input) {
+      return new Group(parent, input.remotePartitionId(), input.typeIndex());
+    }
+
+    @Override
+    public int compareTo(Group other) {
+      if (parent != other.parent) {
+        return Integer.compare(parent, other.parent);
+      }
+      return partitionId != other.partitionId
+          ? Integer.compare(partitionId, other.partitionId)
+          : Integer.compare(typeIndex, other.typeIndex);
+    }
+  }
+
   private final ViewTable views;
+
+  /** A group has several partials if the ids of its members do not fit into one address. */
+  private final Map<Group, List<Partial>> partialsByGroup = new TreeMap<>();
   private final List<Partial> partials = new ArrayList<>();
   private final Int2ObjectHashMap<List<Partial>> partialsByParent = new Int2ObjectHashMap<>();
 
@@ -39,28 +61,61 @@ public final class PartialTable {
 
   /** Creates the partials, once the {@link ViewTable} has all views. */
   void indexLinks() {
-    for (int parent = 0; parent < views.getCount(); parent++) {
-      if (views.getNode(parent).inputs().isEmpty()) {
-        continue;
+    for (int parent : views.getLinks().getAllParents()) {
+      groupInputs(parent, group -> true)
+          .forEach((group, inputs) -> partialsByGroup.put(group, createPartials(group.parent, inputs)));
+    }
+    numberPartials();
+  }
+
+  /**
+   * Replaces the partials of {@code groups}, whose members an edit in place has changed.
+   *
+   * @return the views that have a partial which their earlier proofs do not cover
+   */
+  BitSet relinkGroups(Set<Group> groups) {
+    BitSet unprovenViews = new BitSet();
+    Map<Group, List<Integer>> inputsByGroup = new TreeMap<>();
+    groups.stream()
+        .mapToInt(Group::parent)
+        .distinct()
+        .forEach(parent -> inputsByGroup.putAll(groupInputs(parent, groups::contains)));
+    partialsByGroup.keySet().removeIf(group -> groups.contains(group) && !inputsByGroup.containsKey(group));
+    inputsByGroup.forEach((group, inputs) -> {
+      List<Partial> chunks = createPartials(group.parent, inputs);
+      continueChunks(chunks, partialsByGroup.getOrDefault(group, List.of()), unprovenViews);
+      partialsByGroup.put(group, chunks);
+    });
+    numberPartials();
+    return unprovenViews;
+  }
+
+  private Map<Group, List<Integer>> groupInputs(int parent, Predicate<Group> filter) {
+    Map<Group, List<Integer>> inputsByGroup = new TreeMap<>();
+    views.getNode(parent).inputs().forEachInt(input -> {
+      ViewNode node = views.getNode(input);
+      Group group = Group.create(parent, node);
+      if (node.isRemote() && filter.test(group)) {
+        inputsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(input);
       }
-      Map<Long, List<Integer>> inputsByOrigin = new TreeMap<>();
-      for (int input : views.getNode(parent).inputs()) {
-        ViewNode node = views.getNode(input);
-        if (node.isRemote()) {
-          inputsByOrigin
-              .computeIfAbsent(
-                  (long) node.remotePartitionId() << Integer.SIZE | node.typeIndex(),
-                  key -> new ArrayList<>())
-              .add(input);
-        }
-      }
-      for (List<Integer> inputs : inputsByOrigin.values()) {
-        addPartials(parent, inputs);
+    });
+    return inputsByGroup;
+  }
+
+  private void numberPartials() {
+    partials.clear();
+    partialsByParent.clear();
+    for (List<Partial> chunks : partialsByGroup.values()) {
+      for (Partial partial : chunks) {
+        partial.index = partials.size();
+        partials.add(partial);
+        partialsByParent.computeIfAbsent(partial.parent, _ -> new ArrayList<>()).add(partial);
       }
     }
   }
 
-  private void addPartials(int parent, List<Integer> inputs) {
+  private List<Partial> createPartials(int parent, List<Integer> inputs) {
+    List<Partial> chunks = new ArrayList<>();
     inputs.sort(Comparator.comparing(input -> views.getNode(input).address().id()));
     List<String> ids = inputs.stream().map(input -> views.getNode(input).address().id()).toList();
     ViewNode first = views.getNode(inputs.getFirst());
@@ -70,19 +125,16 @@ public final class PartialTable {
           start
               + Math.max(
                   1, PartialAddress.countFittingIds(memberType, ids.subList(start, ids.size())));
-      Partial partial =
-          new Partial(
-              partials.size(),
+      chunks.add(new Partial(0,
               parent,
               inputs.subList(start, end).stream().mapToInt(input -> input).toArray(),
               first.remotePartitionId(),
               new PartialAddress(
                       views.getNode(parent).address().type(), memberType, ids.subList(start, end))
-                  .encode());
-      partials.add(partial);
-      partialsByParent.computeIfAbsent(parent, key -> new ArrayList<>()).add(partial);
+                  .encode()));
       start = end;
     }
+    return chunks;
   }
 
   /** Sets the row and the status of a partial that its parent has not accumulated. */
@@ -101,19 +153,25 @@ public final class PartialTable {
   }
 
   /**
-   * Continues the partials of the graph before an edit. One whose members have changed holds its
-   * predecessor's row, which agrees with no topology.
+   * Continues the partials of the graph that a {@link GraphEditor} replaces.
    *
    * @return the views that have a partial which their earlier proofs do not cover
    */
   BitSet continueFrom(PartialTable former) {
     BitSet unprovenViews = new BitSet();
-    for (Partial partial : partials) {
-      int formerParent = former.views.findOwnedView(views.getNode(partial.parent).address());
-      ViewNode member = views.getNode(partial.getFirstMember());
-      int position = listChunks(partial.parent, member).indexOf(partial);
-      List<Partial> candidates = former.listChunks(formerParent, member);
-      Partial predecessor = position < candidates.size() ? candidates.get(position) : null;
+    partialsByGroup.forEach((group, chunks) -> {
+      int formerParent = former.views.findOwnedView(views.getNode(group.parent).address());
+      Group formerGroup = new Group(formerParent, group.partitionId, group.typeIndex);
+      continueChunks(chunks, former.partialsByGroup.getOrDefault(formerGroup, List.of()), unprovenViews);
+    });
+    return unprovenViews;
+  }
+
+  /** A partial whose members have changed holds its predecessor's row, which agrees with no topology. */
+  private void continueChunks(List<Partial> chunks, List<Partial> formerChunks, BitSet unprovenViews) {
+    for (int position = 0; position < chunks.size(); position++) {
+      Partial partial = chunks.get(position);
+      Partial predecessor = position < formerChunks.size() ? formerChunks.get(position) : null;
       boolean unchanged =
           predecessor != null && predecessor.getAddress().equals(partial.getAddress());
       if (predecessor != null) {
@@ -127,15 +185,5 @@ public final class PartialTable {
         unprovenViews.set(partial.parent);
       }
     }
-    return unprovenViews;
-  }
-
-  /** Lists the partials of {@code parent} that have the partition and type of {@code member}. */
-  private List<Partial> listChunks(int parent, ViewNode member) {
-    return listPartials(parent).stream()
-        .filter(partial ->
-            partial.getPartitionId() == member.remotePartitionId()
-                && views.getNode(partial.getFirstMember()).typeIndex() == member.typeIndex())
-        .toList();
   }
 }

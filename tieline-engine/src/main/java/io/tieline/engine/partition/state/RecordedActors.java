@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import java.util.Arrays;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
@@ -127,7 +128,7 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     if (keepsFormerLinks()) {
       recording.getFormerLinks().removeExpiredLinks(graph.getWallClockMs());
       edit.views().forEach(this::recordRelinkedSources);
-      if (!edit.inPlace()) {
+      if (!edit.inPlace() || !edit.keepsLinks()) {
         recordDepartedViews(edit, topologyVersion, siteLinks, endedActors);
       }
     }
@@ -182,12 +183,18 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
       keptViews.add(entry.address());
       links.removeActor(computeKey(entry.address()));
     }
+    int[] droppedViews =
+        edit.inPlace()
+            ? edit.linkChanges().droppedViews().stream().mapToInt(views::findView).toArray()
+            : Arrays.stream(views.getOrder())
+                .filter(view -> !keptViews.contains(views.getNode(view).address()))
+                .toArray();
     Map<ActorAddress, List<SiteLink>> linksByInput =
-        siteLinks.stream().collect(Collectors.groupingBy(SiteLink::input));
-    for (int view = 0; view < views.getCount(); view++) {
+        siteLinks.stream().filter(link -> removedActors.contains(link.input())).collect(Collectors.groupingBy(SiteLink::input));
+    for (int view : droppedViews) {
       ViewNode node = views.getNode(view);
       ActorAddress address = node.address();
-      if (!keptViews.contains(address) && (node.isRemote() || removedActors.contains(address))) {
+      if (node.isRemote() || removedActors.contains(address)) {
         List<Long> parentKeys =
             Stream.concat(
                     node.parents().stream().map(parent -> views.getNode(parent).address()),

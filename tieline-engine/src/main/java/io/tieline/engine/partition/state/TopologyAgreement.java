@@ -14,7 +14,7 @@ final class TopologyAgreement {
   /** Updates every view, inputs first. Reads every link, so call it only after a change. */
   static void updateViews(ActorGraph graph, long version) {
     ViewTable views = graph.getViews();
-    for (int view = 0; view < views.getCount(); view++) {
+    for (int view : views.getOrder()) {
       ViewNode node = views.getNode(view);
       if (node.isRemote()) {
         continue;

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import java.util.Comparator;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.ViewEntry;
@@ -16,15 +17,22 @@ public final class TopologyLister {
 
   private TopologyLister() {}
 
-  /** Lists the views from {@code firstView} on, until they have {@code maxWeight} ids and links. */
+  /** Lists the views from {@code firstPosition} of {@link ViewTable#getOrder} on, until they have {@code maxWeight} ids and links. */
   public static List<ViewEntry> listViews(
-      ActorGraph graph, TopologyQuery query, int firstView, int maxWeight) {
+      ActorGraph graph, TopologyQuery query, int firstPosition, int maxWeight) {
     List<ViewEntry> entries = new ArrayList<>();
     int weight = 0;
-    for (int view = firstView; view < graph.getViews().getCount() && weight < maxWeight; view++) {
+    int[] order = graph.getViews().getOrder();
+    int[] positions = new int[graph.getViews().getCount()];
+    for (int position = 0; position < order.length; position++) {
+      positions[order[position]] = position;
+    }
+    for (int position = firstPosition; position < order.length && weight < maxWeight; position++) {
+      int view = order[position];
       ViewNode node = graph.getViews().getNode(view);
       int sourceCount = Math.min(node.sources().size(), query.getMaxSourceCount(node.address()));
-      entries.add(createEntry(graph, view, node.inputs(), node.sources().subList(0, sourceCount)));
+      List<Integer> inputs = node.inputs().intStream().mapToObj(input -> positions[input]).toList();
+ entries.add(createEntry(graph, view, inputs, node.sources().subList(0, sourceCount)));
       weight += VIEW_WEIGHT + sourceCount + node.inputs().size();
     }
     return entries;
@@ -37,7 +45,7 @@ public final class TopologyLister {
    */
   public static List<ViewEntry> listAncestors(ActorGraph graph, List<ActorAddress> actors) {
     ViewTable views = graph.getViews();
-    TreeMap<Integer, List<Integer>> handlesByView = new TreeMap<>();
+    TreeMap<Integer, List<Integer>> handlesByView = new TreeMap<>(Comparator.<Integer>comparingInt(views::getTypeIndex).thenComparingInt(view -> view));
     for (ActorAddress actor : actors) {
       int view = views.findView(actor);
       int handle = view >= 0 ? -1 : graph.findHandle(actor);
@@ -51,7 +59,7 @@ public final class TopologyLister {
     }
     List<ViewEntry> entries = new ArrayList<>();
     Map<Integer, List<Integer>> inputsByView = new HashMap<>();
-    // A parent has a higher index than its inputs.
+    // A parent has a higher type index than its inputs.
     for (var entry = handlesByView.pollFirstEntry();
         entry != null;
         entry = handlesByView.pollFirstEntry()) {

@@ -36,7 +36,7 @@ final class ViewEvaluator {
   /** Whether a row could need another proof, which it gets only in {@link #publishViews}. */
   boolean hasFeedChanges;
 
-  private LinkIndex links;
+  private final LinkIndex links;
   private boolean publishesEachEntry;
   private boolean keepsDerivedFields;
   private int unrepairedEventCount;
@@ -60,11 +60,9 @@ final class ViewEvaluator {
     views.columns.discardColumns();
     scanner.discardRanges();
     graph.getEventApplier().sorter.discardKeys();
-    links = views.getLinks();
     publishesEachEntry = false;
-    for (int view = 0; view < views.getCount(); view++) {
-      publishesEachEntry |=
-          views.getLayout(view).derivedMask() != 0 && !views.getNode(view).inputs().isEmpty();
+    for (int view : views.getLinks().getAllParents()) {
+      publishesEachEntry |= views.getLayout(view).derivedMask() != 0;
     }
   }
 

@@ -23,6 +23,9 @@ public record ViewNode(
     IntArrayList parents) {
   public static final int LOCAL = -1;
 
+  /** The partition id of a free index, which thus counts as a remote input without parents. */
+  static final int FREE = Integer.MAX_VALUE - 1;
+
   ViewNode(ActorAddress address, int typeIndex, int remotePartitionId) {
     this(
         address,
@@ -37,6 +40,15 @@ public record ViewNode(
   ViewNode withSources(IntArrayList handles) {
     return new ViewNode(
         address, typeIndex, remotePartitionId, handles, inputs, localInputs, parents);
+  }
+
+  ViewNode withPartition(int partitionId) {
+    return new ViewNode(address, typeIndex, partitionId, sources, inputs, localInputs, parents);
+  }
+
+  /** Returns whether an edit has dropped the view, and no other has taken its index yet. */
+  public boolean isFree() {
+    return remotePartitionId == FREE;
   }
 
   public boolean isRemote() {

@@ -2,6 +2,7 @@ package io.tieline.engine.partition.state;
 
 import static io.tieline.api.ActorSchema.NULL;
 
+import java.util.stream.IntStream;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ReportIntervals;
 import io.tieline.protocol.link.PartialAddress;
@@ -18,7 +19,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The views and remote inputs of a partition, by view index.
+ * The views and remote inputs of a partition, by view index. An edit in place changes no view's
+ * index: a dropped view leaves a {@linkplain ViewNode#isFree free} one, which a later edit reuses.
  *
  * <p>The working row follows every log entry. The published row is what the view's parents have
  * accumulated and what readers see. The two differ only while the view is dirty, so the published
@@ -64,6 +66,9 @@ public final class ViewTable {
   /** The views that have moved here, and have had no proof since their former owners stopped. */
   final BitSet arrivingViews = new BitSet(0);
 
+  /** The version of the last edit in place that changed views or links; 0 before the first. */
+  long relinkVersion;
+
   final PublishedColumns columns = new PublishedColumns(this);
 
   /** The definitions as in the last snapshot; empty if one has changed since. */
@@ -78,7 +83,13 @@ public final class ViewTable {
 
   final ViewParameters parameters = new ViewParameters();
 
-  private @Nullable LinkIndex links;
+  private final LinkIndex links = new LinkIndex();
+  private final BitSet freeViews = new BitSet();
+
+  /** The views whose links {@link #links} lacks. */
+  private final BitSet unindexedViews = new BitSet();
+
+  private BitSet relinkedViews = new BitSet();
   private long[] copies = new long[0];
 
   /** The head of a list through the first values of the copies that were used and are free. */
@@ -94,6 +105,24 @@ public final class ViewTable {
 
   public int getCount() {
     return nodes.size();
+  }
+
+  /** Returns the indexes that are not free, each after those of its inputs. It is read-only. */
+  public int[] getOrder() {
+    return getLinks().getOrder(this);
+  }
+
+  /** Returns a number that changes with each edit in place of the views or links. */
+  public long getRelinkVersion() {
+    return relinkVersion;
+  }
+
+  /**
+   * Returns the views that the last edit of {@link #getRelinkVersion} added or dropped, or whose
+   * partition or inputs it changed. No snapshot has them.
+   */
+  public IntStream streamRelinkedViews() {
+    return relinkedViews.stream();
   }
 
   public ViewNode getNode(int view) {
@@ -195,8 +224,9 @@ public final class ViewTable {
   }
 
   LinkIndex getLinks() {
-    if (links == null) {
-      links = new LinkIndex(this);
+    if (!unindexedViews.isEmpty()) {
+      links.updateViews(this, unindexedViews);
+      unindexedViews.clear();
     }
     return links;
   }
@@ -220,9 +250,34 @@ public final class ViewTable {
 
   /** Empties the row of a remote input, which a {@link Partial} has superseded. */
   void clearRemoteRow(int view) {
+    resetRow(view);
+    setRowTopologyVersion(view, RowLayout.MIXED_TOPOLOGY);
+  }
+
+  /** Gives a published view the row of a view without inputs. */
+  void resetRow(int view) {
     Arrays.fill(working, view * stride, (view + 1) * stride, 0);
     initializeRows(view, nodes.get(view));
+  }
+
+  /** An input whose partition has changed holds its last row, which agrees with no topology. */
+  void retainRowAsRemote(int view) {
+    Arrays.fill(working, view * stride, getOffset(view), 0);
+    working[getOffset(view) + VERSION] = 0;
+    silenceDeadlinesMs[view] = Long.MAX_VALUE;
+    unprovenViews.clear(view);
+    arrivingViews.clear(view);
     setRowTopologyVersion(view, RowLayout.MIXED_TOPOLOGY);
+  }
+
+  /** Copies the derived ones among {@code fields} into the working row. */
+  void setDerivedFields(int view, long[] fields) {
+    for (long mask = getLayout(view).derivedMask(); mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      if (field < fields.length) {
+        working[getOffset(view) + FIRST_FIELD + field] = fields[field];
+      }
+    }
   }
 
   int getOffset(int view) {
@@ -364,31 +419,97 @@ public final class ViewTable {
    * The caller accumulates its inputs.
    */
   int addView(WireReader input) {
+    int view = readNode(input);
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      linkInput(view, input.readIndex(view));
+    }
+    return view;
+  }
+
+  /** Like {@link #addView} for the {@code count} views of a snapshot, which have any order. */
+  void addViews(WireReader input, int count) {
+    List<List<Integer>> inputsByView = new ArrayList<>(count);
+    for (int view = 0; view < count; view++) {
+      readNode(input);
+      inputsByView.add(input.readList(reader -> reader.readIndex(count)));
+    }
+    for (int view = 0; view < count; view++) {
+      for (int linked : inputsByView.get(view)) {
+        linkInput(view, linked);
+      }
+    }
+  }
+
+  private int readNode(WireReader input) {
     int typeIndex = input.readIndex(types.getCount());
     ActorAddress address = new ActorAddress(types.getSchema(typeIndex).name(), input.readString());
-    int view = nodes.size();
     if (types.isSource(typeIndex)) {
       throw new IllegalArgumentException(
           address + " is a source, and cannot be defined or linked as a view");
     }
-    if (indexes.putIfAbsent(address, view) != null) {
-      throw new IllegalArgumentException(address + " is defined twice");
-    }
-    ViewNode node = new ViewNode(address, typeIndex, input.readVarInt() - 1);
-    nodes.add(node);
-    links = null;
-    ensureCapacity(view + 1);
-    initializeRows(view, node);
+    int view = nodes.size();
+    putNode(view, new ViewNode(address, typeIndex, input.readVarInt() - 1));
     List<Long> values = input.readList(WireReader::readSignedVarLong);
     if (!isWithinParameterLimit(values)) {
       throw new MalformedDataException(
           address + " has over " + MAX_PARAMETER_COUNT + " parameters");
     }
     setParameters(view, values);
-    for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      linkInput(view, input.readIndex(view));
-    }
     return view;
+  }
+
+  /** Adds a view without links at the lowest free index, and returns that. */
+  int insertView(ViewNode node) {
+    int view = freeViews.isEmpty() ? nodes.size() : freeViews.nextSetBit(0);
+    putNode(view, node);
+    setParameters(view, List.of());
+    return view;
+  }
+
+  /** Drops a view that has no links and no sources. */
+  void freeView(int view) {
+    ViewNode node = nodes.get(view);
+    indexes.remove(node.address());
+    putNode(view, new ViewNode(node.address(), node.typeIndex(), ViewNode.FREE));
+    setParameters(view, List.of());
+    topologyVersions[view] = 0;
+    unprovenViews.clear(view);
+    arrivingViews.clear(view);
+  }
+
+  private void putNode(int view, ViewNode node) {
+    if (!node.isFree() && indexes.putIfAbsent(node.address(), view) != null) {
+      throw new IllegalArgumentException(node.address() + " is defined twice");
+    }
+    if (view == nodes.size()) {
+      nodes.add(node);
+      ensureCapacity(view + 1);
+    } else {
+      nodes.set(view, node);
+    }
+    freeViews.set(view, node.isFree());
+    unindexedViews.set(view);
+    feedCache.invalidateView(view);
+    resetRow(view);
+  }
+
+  /** Makes a view without inputs a remote input of {@code partitionId}, or local. */
+  void setPartition(int view, int partitionId) {
+    ViewNode node = nodes.get(view).withPartition(partitionId);
+    nodes.set(view, node);
+    unindexedViews.set(view);
+    for (int parent : node.parents().toIntArray()) {
+      // The input becomes the last of both lists, which a snapshot restores in one order.
+      unlinkInput(parent, view);
+      linkInput(parent, view);
+    }
+  }
+
+  /** Ends an edit in place at {@code version}; see {@link #streamRelinkedViews}. */
+  void completeRelinking(BitSet editedViews, long version) {
+    relinkedViews = editedViews;
+    relinkVersion = version;
+    encodedDefinitions = new byte[0];
   }
 
   /** Writes what {@link #addView} reads. */
@@ -423,7 +544,7 @@ public final class ViewTable {
     parameters.setValues(view, values);
   }
 
-  private void linkInput(int view, int input) {
+  void linkInput(int view, int input) {
     ViewNode node = nodes.get(view);
     ViewNode inputNode = nodes.get(input);
     if (node.isRemote() || inputNode.typeIndex() >= node.typeIndex()) {
@@ -441,7 +562,22 @@ public final class ViewTable {
     if (!inputNode.isRemote()) {
       node.localInputs().addInt(input);
     }
-    inputNode.parents().addInt(view);
+    // A replica that restores a snapshot lists the parents in ascending order too.
+    int position = inputNode.parents().size();
+    while (position > 0 && inputNode.parents().getInt(position - 1) > view) {
+      position--;
+    }
+    inputNode.parents().addInt(position, view);
+    unindexedViews.set(view);
+    unindexedViews.set(input);
+  }
+
+  void unlinkInput(int view, int input) {
+    nodes.get(view).inputs().removeInt(input);
+    nodes.get(view).localInputs().removeInt(input);
+    nodes.get(input).parents().removeInt(view);
+    unindexedViews.set(view);
+    unindexedViews.set(input);
   }
 
   void ensureCapacity(int viewCount) {

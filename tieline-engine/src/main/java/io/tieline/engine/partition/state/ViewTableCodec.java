@@ -25,7 +25,7 @@ record ViewTableCodec(ViewTable views, PartialTable partials, ActorTypes types) 
     RowCodec.writeRows(output, views.silenceDeadlinesMs, count, 1);
     RowCodec.writeRows(output, views.topologyVersions, count, 1);
     output.writeBytes(views.unprovenViews.toByteArray());
-    output.writeBytes(views.arrivingViews.toByteArray());
+    output.writeBytes(views.arrivingViews.toByteArray()).writeVarLong(views.relinkVersion);
     partials.listPartials().forEach(partial -> partial.writeState(output));
   }
 
@@ -53,9 +53,7 @@ record ViewTableCodec(ViewTable views, PartialTable partials, ActorTypes types) 
             ? computeVersion1ExtremeCapacity(stored)
             : input.readIndex(stored.stride());
     views.ensureCapacity(count);
-    for (int view = 0; view < count; view++) {
-      views.addView(input);
-    }
+    views.addViews(input, count);
     restoreRows(
         input,
         stored,
@@ -71,6 +69,7 @@ record ViewTableCodec(ViewTable views, PartialTable partials, ActorTypes types) 
     stored.readColumn(input, views.topologyVersions);
     views.unprovenViews.or(BitSet.valueOf(input.readBytes()));
     views.arrivingViews.or(BitSet.valueOf(input.readBytes()));
+ views.relinkVersion = formatVersion >= 5 ? input.readVarLong() : 0;
     partials.indexLinks();
     for (Partial partial : partials.listPartials()) {
       if (formatVersion == 1) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.topology.planning;
 
+import io.tieline.engine.partition.change.LinkChanges;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.EditRecovery;
@@ -43,7 +44,7 @@ public final class EditBuilder {
 
   EditBuilder(int partitionId, PartitionTopology topology) {
     this.partitionId = partitionId;
-    oldSiteLinks = new HashSet<>(topology.siteLinks());
+    oldSiteLinks = new LinkedHashSet<>(topology.siteLinks());
     oldViews = topology.views();
     oldVersions = topology.versions();
     originVersions = oldVersions.originVersions();
@@ -86,7 +87,7 @@ public final class EditBuilder {
     addDeparture(address, Move.REMOVED);
   }
 
-  /** Prevents an edit in place, which keeps the state of every view. */
+  /** Prevents an edit in place, which keeps the state of every view that stays. */
   public void requireRebuild() {
     rebuilds = true;
   }
@@ -148,16 +149,16 @@ public final class EditBuilder {
 
   PartitionEdit createEdit(
       long version, long transferVersion, long minimumVersion, ChangeSchedule schedule) {
-    boolean keepsLinks =
+boolean keepsLinks =
         !rebuilds
             && siteLinks.equals(oldSiteLinks)
             && views.size() == oldViews.size()
             && views.stream().allMatch(this::keepsLinks);
-    boolean inPlace = keepsLinks && unprovenViews.isEmpty();
+    boolean inPlace = !rebuilds && (recovery == null || (keepsLinks && unprovenViews.isEmpty()));
     return new PartitionEdit(
         partitionId,
         inPlace ? listChangedViews() : views,
-        inPlace ? List.of() : List.copyOf(siteLinks),
+        inPlace ? List.of() : List.copyOf(siteLinks), inPlace && !keepsLinks ? computeLinkChanges() : LinkChanges.EMPTY,
         departures,
         arrivals,
         unprovenViews,
@@ -178,23 +179,42 @@ public final class EditBuilder {
   }
 
   private List<ViewEntry> listChangedViews() {
-    List<ViewEntry> changedViews = new ArrayList<>();
-    for (ViewEntry view : views) {
-      ViewEntry old = Objects.requireNonNull(findOldEntry(view.address()));
-      if (old.topologyVersion() != view.topologyVersion()
-          || !old.parameters().equals(view.parameters())
-          || !view.sourceIds().isEmpty()) {
-        changedViews.add(
-            new ViewEntry(
-                view.address(),
-                view.remotePartitionId(),
-                view.topologyVersion(),
-                view.parameters(),
-                List.of(),
-                view.sourceType(),
-                view.sourceIds()));
-      }
-    }
-    return changedViews;
+    return views.stream().filter(this::hasChanged).map(view -> view.withInputs(List.of())).toList();
+  }
+
+  private boolean hasChanged(ViewEntry view) {
+    ViewEntry old = findOldEntry(view.address());
+    return old == null
+        || old.remotePartitionId() != view.remotePartitionId()
+        || old.topologyVersion() != view.topologyVersion()
+        || !old.parameters().equals(view.parameters())
+        || !view.sourceIds().isEmpty();
+  }
+
+  private LinkChanges computeLinkChanges() {
+    Set<SiteLink> oldLinks = new LinkedHashSet<>(ViewEntry.listLinks(oldViews));
+    Set<SiteLink> links = new LinkedHashSet<>(ViewEntry.listLinks(views));
+    Set<ActorAddress> gainingViews =
+        views.stream().filter(this::gainsActors).map(ViewEntry::address).collect(Collectors.toSet());
+    return new LinkChanges(
+        selectLinks(links, oldLinks, gainingViews),
+        selectLinks(oldLinks, links, Set.of()),
+        oldViews.stream().map(ViewEntry::address).filter(view -> !positions.containsKey(view)).toList(),
+        selectLinks(siteLinks, oldSiteLinks, gainingViews),
+        selectLinks(oldSiteLinks, siteLinks, Set.of()));
+  }
+
+  /** Returns whether the partition gains the view, or the view gains sources. */
+  private boolean gainsActors(ViewEntry view) {
+    ViewEntry old = findOldEntry(view.address());
+    return !view.isRemote() && (old == null || old.isRemote() || !view.sourceIds().isEmpty());
+  }
+
+  /** Returns the {@code links} that {@code otherLinks} lacks, or whose input is one of {@code inputs}. */
+  private static List<SiteLink> selectLinks(
+      Set<SiteLink> links, Set<SiteLink> otherLinks, Set<ActorAddress> inputs) {
+    return links.stream()
+        .filter(link -> !otherLinks.contains(link) || inputs.contains(link.input()))
+        .toList();
   }
 }

@@ -36,8 +36,6 @@ import java.util.stream.Stream;
  * lost edits have is restored from the archives.
  */
 public final class ConflictMerger {
-  private record Link(ActorAddress input, ActorAddress parent) {}
-
   private record LostView(int partitionId, ViewEntry entry) {}
 
   private final ClusterTopology current;
@@ -52,7 +50,7 @@ public final class ConflictMerger {
   private final Map<ActorAddress, LostView> lostViews = new LinkedHashMap<>();
 
   private final Map<ActorAddress, ActorAddress> viewsByLostSource = new LinkedHashMap<>();
-  private final Map<Integer, List<Link>> lostLinksByPartition = new TreeMap<>();
+  private final Map<Integer, List<SiteLink>> lostLinksByPartition = new TreeMap<>();
   private final Map<ActorAddress, PinnedView> pinnedViews = new HashMap<>();
   private final Set<ActorAddress> deletedActors = new HashSet<>();
 
@@ -120,9 +118,12 @@ public final class ConflictMerger {
     }
     for (PartitionEdit edit : change) {
       edit.schedule().pinnedViews().forEach(view -> pinnedViews.put(view.address(), view));
-      if (!edit.inPlace()) {
-        lostLinksByPartition.put(edit.partitionId(), listLinks(edit.views(), edit.siteLinks()));
-      }
+      List<SiteLink> earlierLinks = lostLinksByPartition.getOrDefault(edit.partitionId(), List.of());
+      lostLinksByPartition.put(
+          edit.partitionId(),
+          edit.inPlace()
+              ? edit.linkChanges().updateSiteLinks(edit.linkChanges().updateLinks(earlierLinks))
+              : listLinks(edit.views(), edit.siteLinks()));
       for (ViewEntry view : edit.views()) {
         if (!view.isRemote()) {
           lostViews.put(view.address(), new LostView(edit.partitionId(), view));
@@ -132,14 +133,8 @@ public final class ConflictMerger {
     }
   }
 
-  private static List<Link> listLinks(List<ViewEntry> views, List<SiteLink> siteLinks) {
-    List<Link> links = new ArrayList<>();
-    for (ViewEntry view : views) {
-      view.inputs()
-          .forEach(index -> links.add(new Link(views.get(index).address(), view.address())));
-    }
-    siteLinks.forEach(link -> links.add(new Link(link.input(), link.parent())));
-    return links;
+  private static List<SiteLink> listLinks(List<ViewEntry> views, List<SiteLink> siteLinks) {
+return Stream.concat(ViewEntry.listLinks(views).stream(), siteLinks.stream()).toList();
   }
 
   private void restoreView(ActorAddress address, LostView view) {
@@ -181,7 +176,7 @@ public final class ConflictMerger {
             .distinct()
             .collect(
                 Collectors.groupingBy(
-                    Link::parent, Collectors.mapping(Link::input, Collectors.toList())));
+                    SiteLink::parent, Collectors.mapping(SiteLink::input, Collectors.toList())));
     return new Graph(
         targetViews.values().stream()
             .sorted(
@@ -203,7 +198,7 @@ public final class ConflictMerger {
             .toList());
   }
 
-  private Stream<Link> listLinksOfKeptViews(Integer partitionId) {
+  private Stream<SiteLink> listLinksOfKeptViews(Integer partitionId) {
     PartitionTopology topology = current.getTopology(partitionId);
     return listLinks(topology.views(), topology.siteLinks()).stream()
         .filter(link -> {

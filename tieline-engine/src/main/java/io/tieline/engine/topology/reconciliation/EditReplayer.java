@@ -1,5 +1,9 @@
 package io.tieline.engine.topology.reconciliation;
 
+import io.tieline.engine.partition.change.SiteLink;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionTopology;
@@ -23,7 +27,7 @@ public final class EditReplayer {
     Map<ActorAddress, ViewEntry> oldViews = indexViews(topology.views());
     Map<ActorAddress, ViewEntry> editedViews = indexViews(edit.views());
     List<ViewEntry> views = new ArrayList<>();
-    for (ViewEntry linked : edit.inPlace() ? topology.views() : edit.views()) {
+    for (ViewEntry linked : edit.inPlace() ? relinkViews(topology.views(), edit) : edit.views()) {
       ViewEntry old = oldViews.get(linked.address());
       ViewEntry edited = editedViews.get(linked.address());
       List<ActorAddress> sources = new ArrayList<>(old == null ? List.of() : old.listSources());
@@ -32,16 +36,51 @@ public final class EditReplayer {
       ViewEntry view = edited == null ? linked : edited;
       views.add(
           new ViewEntry(
-                  linked.address(),
-                  linked.remotePartitionId(),
+                  linked.address(), view.remotePartitionId(),
                   view.topologyVersion(),
                   view.parameters(),
                   linked.inputs(),
                   "",
                   List.of())
-              .withSources(linked.isRemote() ? List.of() : sources));
+              .withSources(view.isRemote() ? List.of() : sources));
     }
-    return topology.withViews(views, edit.inPlace() ? topology.siteLinks() : edit.siteLinks());
+    return topology.withViews(views, edit.inPlace() ? edit.linkChanges().updateSiteLinks(topology.siteLinks()) : edit.siteLinks());
+  }
+
+  /** Returns the entries and links after an edit in place, with each input before its parents. */
+  private static List<ViewEntry> relinkViews(List<ViewEntry> oldViews, PartitionEdit edit) {
+    if (edit.keepsLinks()) {
+      return oldViews;
+    }
+    Map<ActorAddress, ViewEntry> entries = new LinkedHashMap<>();
+    Stream.concat(oldViews.stream(), edit.views().stream()).forEach(view -> entries.put(view.address(), view));
+    edit.linkChanges().droppedViews().forEach(entries::remove);
+    Map<ActorAddress, List<SiteLink>> linksByParent =
+        edit.linkChanges().updateLinks(ViewEntry.listLinks(oldViews)).stream()
+            .filter(link -> entries.containsKey(link.input()))
+            .collect(Collectors.groupingBy(SiteLink::parent));
+    OrderedViews ordered = new OrderedViews(entries, linksByParent, new HashMap<>(), new ArrayList<>());
+    entries.keySet().forEach(ordered::addAfterInputs);
+    return ordered.views();
+  }
+
+  private record OrderedViews(
+      Map<ActorAddress, ViewEntry> entries,
+      Map<ActorAddress, List<SiteLink>> linksByParent,
+      Map<ActorAddress, Integer> positions,
+      List<ViewEntry> views) {
+    /** Returns the position of the view in {@link #views}. */
+    int addAfterInputs(ActorAddress address) {
+      Integer position = positions.get(address);
+      if (position != null) {
+        return position;
+      }
+      ViewEntry entry = Objects.requireNonNull(entries.get(address));
+      List<SiteLink> links = entry.isRemote() ? List.of() : linksByParent.getOrDefault(address, List.of());
+      views.add(entry.withInputs(links.stream().map(link -> addAfterInputs(link.input())).toList()));
+      positions.put(address, views.size() - 1);
+      return views.size() - 1;
+    }
   }
 
   /**
@@ -50,7 +89,7 @@ public final class EditReplayer {
    */
   static boolean areIndependent(PartitionEdit first, PartitionEdit second) {
     Map<ActorAddress, ViewEntry> secondViews = indexViews(second.views());
-    return (first.inPlace() || second.keepsLinks())
+    return ((first.inPlace() && first.keepsLinks()) || second.keepsLinks())
         && listNamedActors(first).noneMatch(listRequiredActors(second)::contains)
         && listNamedActors(second).noneMatch(listRequiredActors(first)::contains)
         && first.views().stream()
