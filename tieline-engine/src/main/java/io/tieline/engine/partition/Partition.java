@@ -680,7 +680,10 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   private void endOwnership(String reason) {
     activationIndex = 0;
     resuming = false;
-    editPending = false; inputsPaused = false; rebuildPending = false; lossEntryPending = false;
+    editPending = false;
+    inputsPaused = false;
+    rebuildPending = false;
+    lossEntryPending = false;
     deferredJumpPending = false;
     heldVersions.endReport();
     closedOwner = null;

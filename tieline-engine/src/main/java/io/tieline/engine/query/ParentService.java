@@ -123,8 +123,8 @@ public final class ParentService {
     ViewTable views = state.getGraph().getViews();
     List<ViewPage.Entry> entries = new ArrayList<>();
     int[] order = views.getOrder();
- int position = firstIndex;
- while (position < order.length && entries.size() < ViewPage.MAX_ENTRY_COUNT) {
+    int position = firstIndex;
+    while (position < order.length && entries.size() < ViewPage.MAX_ENTRY_COUNT) {
       ActorAddress address = views.getNode(order[position++]).address();
       entries.add(new ViewPage.Entry(address, state.getGraph().listParents(address)));
     }

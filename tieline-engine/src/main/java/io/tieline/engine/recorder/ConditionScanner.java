@@ -1,6 +1,5 @@
 package io.tieline.engine.recorder;
 
-import java.util.Arrays;
 import io.tieline.api.Condition;
 import io.tieline.api.Input;
 import io.tieline.engine.partition.feed.FeedTable;
@@ -17,6 +16,7 @@ import io.tieline.engine.recording.SourcePeriods;
 import io.tieline.engine.recording.Transition;
 import io.tieline.engine.recording.Transition.Kind;
 import io.tieline.protocol.link.RowLayout;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.function.Predicate;

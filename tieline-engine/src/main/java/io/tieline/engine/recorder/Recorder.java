@@ -1,9 +1,9 @@
 package io.tieline.engine.recorder;
 
-import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.recording.CaptureQueue;
 import io.tieline.engine.recording.CaptureQueue.Capture;
 import io.tieline.engine.recording.CaptureQueue.Position;
@@ -62,7 +62,7 @@ public final class Recorder {
   private boolean backlog;
 
   private long relinkVersion;
- private int round;
+  private int round;
   private boolean closed;
 
   /**
@@ -79,7 +79,7 @@ public final class Recorder {
     this.replica = replica;
     this.proposer = proposer;
     graph = owner.getGraph();
- relinkVersion = graph.getViews().getRelinkVersion();
+    relinkVersion = graph.getViews().getRelinkVersion();
     conditions = new ViewConditions(graph, loop.getLog());
     viewCaptures = predecessor == null ? new ViewCaptures() : predecessor.viewCaptures;
     if (predecessor != null && predecessor.pendingIndex > 0) {
@@ -99,10 +99,12 @@ public final class Recorder {
     ViewTable views = graph.getViews();
     if (relinkVersion != views.getRelinkVersion()) {
       relinkVersion = views.getRelinkVersion();
-      views.streamRelinkedViews().forEach(view -> {
-        sampler.onViewRelinked(view);
-        scanner.onViewRelinked(view);
-      });
+      views
+          .streamRelinkedViews()
+          .forEach(view -> {
+            sampler.onViewRelinked(view);
+            scanner.onViewRelinked(view);
+          });
     }
   }
 

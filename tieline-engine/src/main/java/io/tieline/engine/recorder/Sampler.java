@@ -1,6 +1,5 @@
 package io.tieline.engine.recorder;
 
-import java.util.Arrays;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ViewNode;
@@ -15,10 +14,10 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,12 +61,13 @@ final class Sampler {
     summaries = new IntervalSummary[views.getCount()];
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
-int formerView =
+      int formerView =
           predecessor == null || node.isRemote()
               ? -1
               : predecessor.views.findOwnedView(node.address());
       if (predecessor != null && formerView >= 0 && formerView < predecessor.summaries.length) {
- summaries[view] = predecessor.summaries[formerView]; }
+        summaries[view] = predecessor.summaries[formerView];
+      }
       onViewRelinked(view);
     }
     if (predecessor != null) {

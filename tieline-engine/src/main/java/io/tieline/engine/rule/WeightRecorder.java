@@ -1,12 +1,12 @@
 package io.tieline.engine.rule;
 
-import java.util.Arrays;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.engine.rule.book.FrozenValues;
 import io.tieline.engine.rule.book.WeightHistory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -54,15 +54,15 @@ abstract sealed class WeightRecorder permits SumRecorder, ExtremeRecorder {
 
   private boolean hasFrozenWeights;
 
- /** That of the last matching scan. */
- private long relinkVersion;
+  /** That of the last matching scan. */
+  private long relinkVersion;
 
   WeightRecorder(PartitionOwner owner, SourceScan scan, int slotCount) {
     slots = new int[slotCount];
     views = listViews(scan);
     this.owner = owner;
     graph = owner.getGraph();
- relinkVersion = graph.getViews().getRelinkVersion();
+    relinkVersion = graph.getViews().getRelinkVersion();
   }
 
   private static int[] listViews(SourceScan scan) {

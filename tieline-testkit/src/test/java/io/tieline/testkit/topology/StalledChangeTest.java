@@ -69,7 +69,8 @@ final class StalledChangeTest {
               return new PartitionEdit(
                   id,
                   edit.views(),
-                  edit.siteLinks(), edit.linkChanges(),
+                  edit.siteLinks(),
+                  edit.linkChanges(),
                   edit.departures(),
                   edit.arrivals(),
                   edit.unprovenViews(),

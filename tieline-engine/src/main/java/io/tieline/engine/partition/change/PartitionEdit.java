@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param unprovenViews views that are stale until they have a proof from after the activation
  * @param minimumVersion above the versions that added actors had earlier; 0 if none is added
  * @param schedule {@link ChangeSchedule#EMPTY} except in each site's first edited partition
- * @param inPlace whether the edit lists only what changes. {@code views} then has the new and
- *     the changed entries, without their inputs, and {@code siteLinks} is empty
+ * @param inPlace whether the edit lists only what changes. {@code views} then has the new and the
+ *     changed entries, without their inputs, and {@code siteLinks} is empty
  * @param keepsLinks whether the partition keeps its views and links
  * @param baseVersions the partition's versions before the edit
  * @param versions its versions after the edit
@@ -146,12 +146,16 @@ public record PartitionEdit(
     int form = input.hasRemaining() ? input.readIndex(IN_PLACE_WITH_LINK_CHANGES + 1) : COMPLETE;
     return new PartitionEdit(
         partitionId,
-        views, siteLinks, form == IN_PLACE_WITH_LINK_CHANGES ? LinkChanges.read(input) : LinkChanges.EMPTY, departures,
+        views,
+        siteLinks,
+        form == IN_PLACE_WITH_LINK_CHANGES ? LinkChanges.read(input) : LinkChanges.EMPTY,
+        departures,
         arrivals,
         unprovenViews,
         minimumVersion,
         schedule,
-        form == IN_PLACE || form == IN_PLACE_WITH_LINK_CHANGES, form == IN_PLACE || form == COMPLETE_WITH_SAME_LINKS,
+        form == IN_PLACE || form == IN_PLACE_WITH_LINK_CHANGES,
+        form == IN_PLACE || form == COMPLETE_WITH_SAME_LINKS,
         input.hasRemaining() ? EditVersions.read(input) : EditVersions.INITIAL,
         input.hasRemaining() ? EditVersions.read(input) : EditVersions.INITIAL,
         input.hasRemaining() ? EditRecovery.read(input) : null);

@@ -64,7 +64,8 @@ public record ViewEntry(
   /** Returns the links between {@code views}, whose inputs are positions in that list. */
   public static List<SiteLink> listLinks(List<ViewEntry> views) {
     return views.stream()
-        .flatMap(view -> view.inputs.stream().map(input -> new SiteLink(views.get(input).address, view.address)))
+        .flatMap(view ->
+            view.inputs.stream().map(input -> new SiteLink(views.get(input).address, view.address)))
         .toList();
   }
 

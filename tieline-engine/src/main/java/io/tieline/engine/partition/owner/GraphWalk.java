@@ -47,7 +47,7 @@ public final class GraphWalk {
 
   private final ActorGraph graph;
   private final Visitor visitor;
- private final long relinkVersion;
+  private final long relinkVersion;
   private final Map<Destination, List<ActorAddress>> remoteInputs = new LinkedHashMap<>();
   private final ArrayDeque<PendingView> pendingViews = new ArrayDeque<>();
   private IntArrayList handles = new IntArrayList();
@@ -57,7 +57,7 @@ public final class GraphWalk {
   public GraphWalk(ActorGraph graph, Visitor visitor) {
     this.graph = graph;
     this.visitor = visitor;
- relinkVersion = graph.getViews().getRelinkVersion();
+    relinkVersion = graph.getViews().getRelinkVersion();
   }
 
   /** Adds an actor before the walk starts. Returns false if the partition does not own it. */
@@ -82,8 +82,8 @@ public final class GraphWalk {
   }
 
   /**
-   * Runs one slice in each turn of {@code loop}. The result fails if the visitor throws, if an edit changes the
-   * links, or if {@code isOwnerOpen} turns false, after which the graph is invalid.
+   * Runs one slice in each turn of {@code loop}. The result fails if the visitor throws, if an edit
+   * changes the links, or if {@code isOwnerOpen} turns false, after which the graph is invalid.
    */
   public CompletableFuture<Boolean> runSlices(EventLoop loop, BooleanSupplier isOwnerOpen) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();

@@ -16,7 +16,7 @@ final class InputLink {
   record Origin(int partitionId, ActorAddress address) {}
 
   final Partial appliedPartial;
- final RowTable table;
+  final RowTable table;
   final int slot;
 
   /** The proof of the table's row at the last sweep, with the retention that the parent has. */
@@ -31,7 +31,6 @@ final class InputLink {
   /** The state once all written records are applied. */
   private Partial partial;
 
-  
   private final OwnerLog log;
   private final long inheritedProofWallClockMs;
 

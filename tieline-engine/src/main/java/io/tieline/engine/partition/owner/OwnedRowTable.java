@@ -1,12 +1,11 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.engine.partition.state.ViewNode;
-import java.util.BitSet;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.Combiner;
 import io.tieline.engine.partition.state.GraphObserver;
+import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.protocol.link.ObservableRowTable;
 import io.tieline.protocol.link.PartialAddress;
@@ -14,6 +13,7 @@ import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -169,7 +169,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
       groups.releaseGroup(slot.sourceGroup);
     }
     closePartial(slot);
- slotsByAddress.remove(slot.address);
+    slotsByAddress.remove(slot.address);
     slots.set(number, null);
     freeNumbers.addInt(number);
   }

@@ -1,8 +1,5 @@
 package io.tieline.engine.partition.owner;
 
-import java.util.function.IntConsumer;
-import java.util.Objects;
-import java.util.LinkedHashMap;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -17,9 +14,12 @@ import io.tieline.protocol.link.RowTables;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +37,9 @@ final class RemoteInputs {
 
   private final OwnerLog log;
   private final ActorGraph graph;
- private final ViewTable views;
- private final RowTables rowTables;
- private final long inheritedProofWallClockMs;
+  private final ViewTable views;
+  private final RowTables rowTables;
+  private final long inheritedProofWallClockMs;
   private final Runnable progressListener;
   private final Map<Integer, TableListener> listeners = new TreeMap<>();
 
@@ -75,15 +75,15 @@ final class RemoteInputs {
     this.log = log;
     views = graph.getViews();
     this.progressListener = progressListener;
-this.graph = graph;
+    this.graph = graph;
     this.rowTables = rowTables;
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     updateLinks(view -> {});
   }
 
   /**
-   * Makes the links equal to the graph's partials, and resumes the sweeps. A partial that an edit in
-   * place has kept keeps its link, and a view that has kept all of them keeps its proof. Every
+   * Makes the links equal to the graph's partials, and resumes the sweeps. A partial that an edit
+   * in place has kept keeps its link, and a view that has kept all of them keeps its proof. Every
    * proposed record must be applied and published.
    *
    * @param viewListener gets each view whose {@link #findInputProof} has changed
@@ -141,7 +141,8 @@ this.graph = graph;
     int partitionId = link.appliedPartial.getPartitionId();
     TableListener listener = Objects.requireNonNull(listeners.get(partitionId));
     listener.linksBySlot.computeIfPresent(
-        link.slot, (int _, List<InputLink> others) -> others.remove(link) && others.isEmpty() ? null : others);
+        link.slot,
+        (int _, List<InputLink> others) -> others.remove(link) && others.isEmpty() ? null : others);
     if (listener.linksBySlot.isEmpty()) {
       listener.table.removeListener(listener);
       listeners.remove(partitionId);
@@ -199,7 +200,7 @@ this.graph = graph;
 
   Proof getProof(int inputProofNumber) {
     InputProof proof = proofsByNumber.get(inputProofNumber);
- return proof == null ? Proof.NONE : proof.getProof();
+    return proof == null ? Proof.NONE : proof.getProof();
   }
 
   /** Returns the proof of one partial at the last sweep. */

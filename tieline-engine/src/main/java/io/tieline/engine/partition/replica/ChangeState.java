@@ -170,7 +170,9 @@ public final class ChangeState {
     return edit != null && edit.recovery() != null;
   }
 
-  /** Returns whether the prepared edit changes partials, or needs proofs from after its activation. */
+  /**
+   * Returns whether the prepared edit changes partials, or needs proofs from after its activation.
+   */
   public boolean affectsInputs() {
     return edit != null && !(edit.inPlace() && edit.keepsLinks() && edit.unprovenViews().isEmpty());
   }
@@ -456,7 +458,7 @@ public final class ChangeState {
     new RecordedActors(graph).recordEdit(getEdit(), status.version(), siteLinks);
     if (editor == null) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
- siteLinks = getEdit().linkChanges().updateSiteLinks(siteLinks);
+      siteLinks = getEdit().linkChanges().updateSiteLinks(siteLinks);
     } else {
       edited = editor.applyEdit(states, index);
       siteLinks = getEdit().siteLinks();

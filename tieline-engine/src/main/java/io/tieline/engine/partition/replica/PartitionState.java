@@ -110,7 +110,8 @@ public final class PartitionState {
 
   /** Returns the position after the last page of {@link #describeTopology}. */
   public int countTopologyPositions() {
-    return Objects.requireNonNull(graph).getViews().getOrder().length + change.getSiteLinks().size();
+    return Objects.requireNonNull(graph).getViews().getOrder().length
+        + change.getSiteLinks().size();
   }
 
   /**

@@ -14,9 +14,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a {@link PartitionEdit} that lists all views and links: that of a reconciliation, or one that an earlier release has logged. The result is a new graph with a new
- * {@link ViewTable} over the same sources, so view indexes change and handles do not. A view that
- * links only sources, and keeps them, keeps its row, so those sources are not read.
+ * Applies a {@link PartitionEdit} that lists all views and links: that of a reconciliation, or one
+ * that an earlier release has logged. The result is a new graph with a new {@link ViewTable} over
+ * the same sources, so view indexes change and handles do not. A view that links only sources, and
+ * keeps them, keeps its row, so those sources are not read.
  */
 public final class GraphEditor {
   private final ActorGraph graph;
@@ -203,7 +204,7 @@ public final class GraphEditor {
         oldView >= 0 && !replaced
             ? graph.getViews().copyFields(oldView)
             : imported == null ? null : imported.values;
-if (fields != null) {
+    if (fields != null) {
       views.setDerivedFields(view, fields);
     }
   }

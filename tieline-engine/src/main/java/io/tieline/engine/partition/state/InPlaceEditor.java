@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import java.util.Set;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
@@ -8,12 +7,14 @@ import io.tieline.engine.partition.change.ViewEntry;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.IntArrayList;
 
 /**
  * Applies a {@link PartitionEdit} that lists only what changes. View indexes stay valid, so the
- * owner keeps serving, and only the views whose sources, inputs or parameters change are recomputed.
+ * owner keeps serving, and only the views whose sources, inputs or parameters change are
+ * recomputed.
  */
 public final class InPlaceEditor {
   private final ActorGraph graph;
@@ -58,7 +59,7 @@ public final class InPlaceEditor {
     long version = graph.getVersion(index);
     ViewRelinker relinker = new ViewRelinker(graph, edit);
     relinker.removeLinks();
- relinker.addViews(imports);
+    relinker.addViews(imports);
     edit.views().forEach(this::editView);
     editSources(imports, version);
     if (!edit.keepsLinks()) {

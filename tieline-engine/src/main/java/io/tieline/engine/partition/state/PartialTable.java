@@ -1,7 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import java.util.function.Predicate;
-import java.util.Set;
 import io.tieline.engine.partition.state.Partial.Status;
 import io.tieline.protocol.link.PartialAddress;
 import io.tieline.protocol.link.PartialLayout;
@@ -12,7 +10,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -23,7 +23,10 @@ import org.agrona.collections.Int2ObjectHashMap;
  * logged its row.
  */
 public final class PartialTable {
-  /** The remote inputs of one parent that have one partition and type. Its order is that of the partials. */
+  /**
+   * The remote inputs of one parent that have one partition and type. Its order is that of the
+   * partials.
+   */
   record Group(int parent, int partitionId, int typeIndex) implements Comparable<Group> {
     static Group create(int parent, ViewNode input) {
       return new Group(parent, input.remotePartitionId(), input.typeIndex());
@@ -44,6 +47,7 @@ public final class PartialTable {
 
   /** A group has several partials if the ids of its members do not fit into one address. */
   private final Map<Group, List<Partial>> partialsByGroup = new TreeMap<>();
+
   private final List<Partial> partials = new ArrayList<>();
   private final Int2ObjectHashMap<List<Partial>> partialsByParent = new Int2ObjectHashMap<>();
 
@@ -63,7 +67,8 @@ public final class PartialTable {
   void indexLinks() {
     for (int parent : views.getLinks().getAllParents()) {
       groupInputs(parent, group -> true)
-          .forEach((group, inputs) -> partialsByGroup.put(group, createPartials(group.parent, inputs)));
+          .forEach(
+              (group, inputs) -> partialsByGroup.put(group, createPartials(group.parent, inputs)));
     }
     numberPartials();
   }
@@ -80,7 +85,9 @@ public final class PartialTable {
         .mapToInt(Group::parent)
         .distinct()
         .forEach(parent -> inputsByGroup.putAll(groupInputs(parent, groups::contains)));
-    partialsByGroup.keySet().removeIf(group -> groups.contains(group) && !inputsByGroup.containsKey(group));
+    partialsByGroup
+        .keySet()
+        .removeIf(group -> groups.contains(group) && !inputsByGroup.containsKey(group));
     inputsByGroup.forEach((group, inputs) -> {
       List<Partial> chunks = createPartials(group.parent, inputs);
       continueChunks(chunks, partialsByGroup.getOrDefault(group, List.of()), unprovenViews);
@@ -92,13 +99,16 @@ public final class PartialTable {
 
   private Map<Group, List<Integer>> groupInputs(int parent, Predicate<Group> filter) {
     Map<Group, List<Integer>> inputsByGroup = new TreeMap<>();
-    views.getNode(parent).inputs().forEachInt(input -> {
-      ViewNode node = views.getNode(input);
-      Group group = Group.create(parent, node);
-      if (node.isRemote() && filter.test(group)) {
-        inputsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(input);
-      }
-    });
+    views
+        .getNode(parent)
+        .inputs()
+        .forEachInt(input -> {
+          ViewNode node = views.getNode(input);
+          Group group = Group.create(parent, node);
+          if (node.isRemote() && filter.test(group)) {
+            inputsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(input);
+          }
+        });
     return inputsByGroup;
   }
 
@@ -125,7 +135,9 @@ public final class PartialTable {
           start
               + Math.max(
                   1, PartialAddress.countFittingIds(memberType, ids.subList(start, ids.size())));
-      chunks.add(new Partial(0,
+      chunks.add(
+          new Partial(
+              0,
               parent,
               inputs.subList(start, end).stream().mapToInt(input -> input).toArray(),
               first.remotePartitionId(),
@@ -162,13 +174,18 @@ public final class PartialTable {
     partialsByGroup.forEach((group, chunks) -> {
       int formerParent = former.views.findOwnedView(views.getNode(group.parent).address());
       Group formerGroup = new Group(formerParent, group.partitionId, group.typeIndex);
-      continueChunks(chunks, former.partialsByGroup.getOrDefault(formerGroup, List.of()), unprovenViews);
+      continueChunks(
+          chunks, former.partialsByGroup.getOrDefault(formerGroup, List.of()), unprovenViews);
     });
     return unprovenViews;
   }
 
-  /** A partial whose members have changed holds its predecessor's row, which agrees with no topology. */
-  private void continueChunks(List<Partial> chunks, List<Partial> formerChunks, BitSet unprovenViews) {
+  /**
+   * A partial whose members have changed holds its predecessor's row, which agrees with no
+   * topology.
+   */
+  private void continueChunks(
+      List<Partial> chunks, List<Partial> formerChunks, BitSet unprovenViews) {
     for (int position = 0; position < chunks.size(); position++) {
       Partial partial = chunks.get(position);
       Partial predecessor = position < formerChunks.size() ? formerChunks.get(position) : null;

@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import java.util.Arrays;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
@@ -11,6 +10,7 @@ import io.tieline.engine.recording.FormerLinks;
 import io.tieline.engine.recording.FormerLinks.DepartedView;
 import io.tieline.engine.recording.FormerLinks.MovedSource;
 import io.tieline.engine.recording.Recording;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -190,7 +190,9 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
                 .filter(view -> !keptViews.contains(views.getNode(view).address()))
                 .toArray();
     Map<ActorAddress, List<SiteLink>> linksByInput =
-        siteLinks.stream().filter(link -> removedActors.contains(link.input())).collect(Collectors.groupingBy(SiteLink::input));
+        siteLinks.stream()
+            .filter(link -> removedActors.contains(link.input()))
+            .collect(Collectors.groupingBy(SiteLink::input));
     for (int view : droppedViews) {
       ViewNode node = views.getNode(view);
       ActorAddress address = node.address();

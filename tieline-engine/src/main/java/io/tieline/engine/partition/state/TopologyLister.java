@@ -1,10 +1,10 @@
 package io.tieline.engine.partition.state;
 
-import java.util.Comparator;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.ViewEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,10 @@ public final class TopologyLister {
 
   private TopologyLister() {}
 
-  /** Lists the views from {@code firstPosition} of {@link ViewTable#getOrder} on, until they have {@code maxWeight} ids and links. */
+  /**
+   * Lists the views from {@code firstPosition} of {@link ViewTable#getOrder} on, until they have
+   * {@code maxWeight} ids and links.
+   */
   public static List<ViewEntry> listViews(
       ActorGraph graph, TopologyQuery query, int firstPosition, int maxWeight) {
     List<ViewEntry> entries = new ArrayList<>();
@@ -32,7 +35,7 @@ public final class TopologyLister {
       ViewNode node = graph.getViews().getNode(view);
       int sourceCount = Math.min(node.sources().size(), query.getMaxSourceCount(node.address()));
       List<Integer> inputs = node.inputs().intStream().mapToObj(input -> positions[input]).toList();
- entries.add(createEntry(graph, view, inputs, node.sources().subList(0, sourceCount)));
+      entries.add(createEntry(graph, view, inputs, node.sources().subList(0, sourceCount)));
       weight += VIEW_WEIGHT + sourceCount + node.inputs().size();
     }
     return entries;
@@ -45,7 +48,9 @@ public final class TopologyLister {
    */
   public static List<ViewEntry> listAncestors(ActorGraph graph, List<ActorAddress> actors) {
     ViewTable views = graph.getViews();
-    TreeMap<Integer, List<Integer>> handlesByView = new TreeMap<>(Comparator.<Integer>comparingInt(views::getTypeIndex).thenComparingInt(view -> view));
+    TreeMap<Integer, List<Integer>> handlesByView =
+        new TreeMap<>(
+            Comparator.<Integer>comparingInt(views::getTypeIndex).thenComparingInt(view -> view));
     for (ActorAddress actor : actors) {
       int view = views.findView(actor);
       int handle = view >= 0 ? -1 : graph.findHandle(actor);

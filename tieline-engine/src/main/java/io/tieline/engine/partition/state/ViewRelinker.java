@@ -57,13 +57,14 @@ final class ViewRelinker {
       requireCondition(entries.put(address, entry) == null, address, "is listed twice");
       requireCondition(
           !graph.isSourceType(getTypeIndex(address))
-              
               && entry.remotePartitionId() != ViewNode.FREE
               && ViewTable.isWithinParameterLimit(entry.parameters()),
           address,
           "is not a valid view");
       requireCondition(
-          !entry.isRemote() || views.findOwnedView(address) < 0 || departingActors.contains(address),
+          !entry.isRemote()
+              || views.findOwnedView(address) < 0
+              || departingActors.contains(address),
           address,
           "does not depart");
     }
@@ -164,7 +165,7 @@ final class ViewRelinker {
    * @return the views whose rows are outdated, including some that the partition no longer owns
    */
   BitSet relinkViews(Map<ActorAddress, ActorState> imports, long version) {
-    
+
     for (ViewEntry entry : edit.views()) {
       int view = views.findView(entry.address());
       if (views.getNode(view).remotePartitionId() != entry.remotePartitionId()) {

@@ -2,7 +2,6 @@ package io.tieline.engine.partition.state;
 
 import static io.tieline.api.ActorSchema.NULL;
 
-import java.util.stream.IntStream;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ReportIntervals;
 import io.tieline.protocol.link.PartialAddress;
@@ -16,7 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * The views and remote inputs of a partition, by view index. An edit in place changes no view's

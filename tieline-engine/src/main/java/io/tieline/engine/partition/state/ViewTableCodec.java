@@ -69,7 +69,7 @@ record ViewTableCodec(ViewTable views, PartialTable partials, ActorTypes types) 
     stored.readColumn(input, views.topologyVersions);
     views.unprovenViews.or(BitSet.valueOf(input.readBytes()));
     views.arrivingViews.or(BitSet.valueOf(input.readBytes()));
- views.relinkVersion = formatVersion >= 5 ? input.readVarLong() : 0;
+    views.relinkVersion = formatVersion >= 5 ? input.readVarLong() : 0;
     partials.indexLinks();
     for (Partial partial : partials.listPartials()) {
       if (formatVersion == 1) {

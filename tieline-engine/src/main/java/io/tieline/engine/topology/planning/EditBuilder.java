@@ -1,9 +1,9 @@
 package io.tieline.engine.topology.planning;
 
-import io.tieline.engine.partition.change.LinkChanges;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.EditRecovery;
+import io.tieline.engine.partition.change.LinkChanges;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.PartitionTopology;
@@ -149,7 +149,7 @@ public final class EditBuilder {
 
   PartitionEdit createEdit(
       long version, long transferVersion, long minimumVersion, ChangeSchedule schedule) {
-boolean keepsLinks =
+    boolean keepsLinks =
         !rebuilds
             && siteLinks.equals(oldSiteLinks)
             && views.size() == oldViews.size()
@@ -158,7 +158,8 @@ boolean keepsLinks =
     return new PartitionEdit(
         partitionId,
         inPlace ? listChangedViews() : views,
-        inPlace ? List.of() : List.copyOf(siteLinks), inPlace && !keepsLinks ? computeLinkChanges() : LinkChanges.EMPTY,
+        inPlace ? List.of() : List.copyOf(siteLinks),
+        inPlace && !keepsLinks ? computeLinkChanges() : LinkChanges.EMPTY,
         departures,
         arrivals,
         unprovenViews,
@@ -195,11 +196,17 @@ boolean keepsLinks =
     Set<SiteLink> oldLinks = new LinkedHashSet<>(ViewEntry.listLinks(oldViews));
     Set<SiteLink> links = new LinkedHashSet<>(ViewEntry.listLinks(views));
     Set<ActorAddress> gainingViews =
-        views.stream().filter(this::gainsActors).map(ViewEntry::address).collect(Collectors.toSet());
+        views.stream()
+            .filter(this::gainsActors)
+            .map(ViewEntry::address)
+            .collect(Collectors.toSet());
     return new LinkChanges(
         selectLinks(links, oldLinks, gainingViews),
         selectLinks(oldLinks, links, Set.of()),
-        oldViews.stream().map(ViewEntry::address).filter(view -> !positions.containsKey(view)).toList(),
+        oldViews.stream()
+            .map(ViewEntry::address)
+            .filter(view -> !positions.containsKey(view))
+            .toList(),
         selectLinks(siteLinks, oldSiteLinks, gainingViews),
         selectLinks(oldSiteLinks, siteLinks, Set.of()));
   }
@@ -210,7 +217,10 @@ boolean keepsLinks =
     return !view.isRemote() && (old == null || old.isRemote() || !view.sourceIds().isEmpty());
   }
 
-  /** Returns the {@code links} that {@code otherLinks} lacks, or whose input is one of {@code inputs}. */
+  /**
+   * Returns the {@code links} that {@code otherLinks} lacks, or whose input is one of {@code
+   * inputs}.
+   */
   private static List<SiteLink> selectLinks(
       Set<SiteLink> links, Set<SiteLink> otherLinks, Set<ActorAddress> inputs) {
     return links.stream()

@@ -118,7 +118,8 @@ public final class ConflictMerger {
     }
     for (PartitionEdit edit : change) {
       edit.schedule().pinnedViews().forEach(view -> pinnedViews.put(view.address(), view));
-      List<SiteLink> earlierLinks = lostLinksByPartition.getOrDefault(edit.partitionId(), List.of());
+      List<SiteLink> earlierLinks =
+          lostLinksByPartition.getOrDefault(edit.partitionId(), List.of());
       lostLinksByPartition.put(
           edit.partitionId(),
           edit.inPlace()
@@ -134,7 +135,7 @@ public final class ConflictMerger {
   }
 
   private static List<SiteLink> listLinks(List<ViewEntry> views, List<SiteLink> siteLinks) {
-return Stream.concat(ViewEntry.listLinks(views).stream(), siteLinks.stream()).toList();
+    return Stream.concat(ViewEntry.listLinks(views).stream(), siteLinks.stream()).toList();
   }
 
   private void restoreView(ActorAddress address, LostView view) {

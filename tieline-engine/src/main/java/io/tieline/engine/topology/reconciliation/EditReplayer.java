@@ -1,16 +1,16 @@
 package io.tieline.engine.topology.reconciliation;
 
-import io.tieline.engine.partition.change.SiteLink;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.change.ViewEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,7 +36,8 @@ public final class EditReplayer {
       ViewEntry view = edited == null ? linked : edited;
       views.add(
           new ViewEntry(
-                  linked.address(), view.remotePartitionId(),
+                  linked.address(),
+                  view.remotePartitionId(),
                   view.topologyVersion(),
                   view.parameters(),
                   linked.inputs(),
@@ -44,7 +45,11 @@ public final class EditReplayer {
                   List.of())
               .withSources(view.isRemote() ? List.of() : sources));
     }
-    return topology.withViews(views, edit.inPlace() ? edit.linkChanges().updateSiteLinks(topology.siteLinks()) : edit.siteLinks());
+    return topology.withViews(
+        views,
+        edit.inPlace()
+            ? edit.linkChanges().updateSiteLinks(topology.siteLinks())
+            : edit.siteLinks());
   }
 
   /** Returns the entries and links after an edit in place, with each input before its parents. */
@@ -53,13 +58,15 @@ public final class EditReplayer {
       return oldViews;
     }
     Map<ActorAddress, ViewEntry> entries = new LinkedHashMap<>();
-    Stream.concat(oldViews.stream(), edit.views().stream()).forEach(view -> entries.put(view.address(), view));
+    Stream.concat(oldViews.stream(), edit.views().stream())
+        .forEach(view -> entries.put(view.address(), view));
     edit.linkChanges().droppedViews().forEach(entries::remove);
     Map<ActorAddress, List<SiteLink>> linksByParent =
         edit.linkChanges().updateLinks(ViewEntry.listLinks(oldViews)).stream()
             .filter(link -> entries.containsKey(link.input()))
             .collect(Collectors.groupingBy(SiteLink::parent));
-    OrderedViews ordered = new OrderedViews(entries, linksByParent, new HashMap<>(), new ArrayList<>());
+    OrderedViews ordered =
+        new OrderedViews(entries, linksByParent, new HashMap<>(), new ArrayList<>());
     entries.keySet().forEach(ordered::addAfterInputs);
     return ordered.views();
   }
@@ -76,8 +83,10 @@ public final class EditReplayer {
         return position;
       }
       ViewEntry entry = Objects.requireNonNull(entries.get(address));
-      List<SiteLink> links = entry.isRemote() ? List.of() : linksByParent.getOrDefault(address, List.of());
-      views.add(entry.withInputs(links.stream().map(link -> addAfterInputs(link.input())).toList()));
+      List<SiteLink> links =
+          entry.isRemote() ? List.of() : linksByParent.getOrDefault(address, List.of());
+      views.add(
+          entry.withInputs(links.stream().map(link -> addAfterInputs(link.input())).toList()));
       positions.put(address, views.size() - 1);
       return views.size() - 1;
     }
