@@ -2,6 +2,7 @@ package io.tieline.engine.partition;
 
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.history.ReadingHistory;
+import io.tieline.engine.partition.change.EditScope;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.owner.PartitionOwner;
@@ -53,13 +54,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   /** The index of the activation that this leader has proposed and not yet applied; otherwise 0. */
   private long activationIndex;
 
-  private boolean editPending;
-
-  /** Whether the owner logs no remote input until the pending edit is applied. */
-  private boolean inputsPaused;
-
-  /** Whether the pending edit replaces the views. */
-  private boolean rebuildPending;
+  /** The scope of the edit whose activation this leader has proposed and not yet applied. */
+  private EditScope pendingEdit = EditScope.NONE;
 
   private boolean lossEntryPending;
   private boolean deferredJumpPending;
@@ -221,19 +217,17 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
    * so all that uses those pauses until the owner has a successor.
    */
   void activateChange() {
-    if (!serving || owner == null || editPending) {
+    if (!serving || owner == null || pendingEdit != EditScope.NONE) {
       return;
     }
     byte[] command =
         HistoryEntries.encodeActivation(
             createDiscontinuity(), !state.getChange().listDiscardedActors().isEmpty());
-    editPending = replica.propose(command) >= 0;
-    rebuildPending = editPending && !state.getChange().isEditInPlace();
-    inputsPaused = editPending && state.getChange().affectsInputs();
-    if (inputsPaused) {
+    pendingEdit = replica.propose(command) < 0 ? EditScope.NONE : state.getChange().getEditScope();
+    if (pendingEdit.affectsInputs()) {
       owner.onEditProposed();
     }
-    if (rebuildPending) {
+    if (pendingEdit == EditScope.REBUILD) {
       pauseViewReaders();
     }
   }
@@ -246,17 +240,18 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   }
 
   private void onEditApplied() {
-    boolean rebuilt = rebuildPending;
-    editPending = false;
-    rebuildPending = false;
+    EditScope scope = pendingEdit;
+    pendingEdit = EditScope.NONE;
     ActorGraph graph = state.getGraph();
-    if (owner != null && graph != null && (rebuilt || owner.getGraph() != graph)) {
+    if (owner != null
+        && graph != null
+        && (scope == EditScope.REBUILD || owner.getGraph() != graph)) {
       graph.setGuard(runner.guard);
       owner = owner.createSuccessor(graph, host.getRowTables());
       onProgress();
       host.notifyOwnershipListeners(replica.getGroupId());
     } else {
-      if (owner != null && inputsPaused) {
+      if (owner != null && scope.affectsInputs()) {
         owner.onEditApplied();
       }
       if (recorder != null) {
@@ -266,7 +261,6 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
         runner.guard.runTask(rules::onRulesChanged);
       }
     }
-    inputsPaused = false;
     if (leading) {
       host.notifyChangeListener();
     }
@@ -553,7 +547,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       closeOwner();
       return;
     }
-    if (!(inputsPaused ? owner != null : runner.prepareServing()) || graph == null) {
+    if (!(pendingEdit.affectsInputs() ? owner != null : runner.prepareServing()) || graph == null) {
       return;
     }
     if (owner == null) {
@@ -586,7 +580,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     proposeDeferredJump(graph);
     boolean wasServing = serving;
     serving = true;
-    if (!rebuildPending) {
+    if (pendingEdit != EditScope.REBUILD) {
       updateRuleEvaluator(owner);
       updateRecorder(owner);
     }
@@ -680,9 +674,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   private void endOwnership(String reason) {
     activationIndex = 0;
     resuming = false;
-    editPending = false;
-    inputsPaused = false;
-    rebuildPending = false;
+    pendingEdit = EditScope.NONE;
     lossEntryPending = false;
     deferredJumpPending = false;
     heldVersions.endReport();

@@ -7,6 +7,7 @@ import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.change.EditScope;
 import io.tieline.engine.partition.change.EpochState;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
@@ -170,15 +171,13 @@ public final class ChangeState {
     return edit != null && edit.recovery() != null;
   }
 
-  /**
-   * Returns whether the prepared edit changes partials, or needs proofs from after its activation.
-   */
-  public boolean affectsInputs() {
-    return edit != null && !(edit.inPlace() && edit.keepsLinks() && edit.unprovenViews().isEmpty());
-  }
-
-  public boolean isEditInPlace() {
-    return edit != null && edit.inPlace();
+  public EditScope getEditScope() {
+    if (edit == null || !edit.inPlace()) {
+      return EditScope.REBUILD;
+    }
+    return edit.keepsLinks() && edit.unprovenViews().isEmpty()
+        ? EditScope.SOURCES
+        : EditScope.LINKS;
   }
 
   /** Returns whether the activation is too short to delay a heartbeat. */
