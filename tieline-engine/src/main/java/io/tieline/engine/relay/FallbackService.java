@@ -293,7 +293,7 @@ public final class FallbackService implements FallbackSource {
     SiteMap site = findOwnSite();
     if (site == null
         || holders.isEmpty()
-        || site.nodes().size() > RelayLayout.MAX_FULL_MESH_NODES
+        || RelayLayout.isLarge(site)
         || views.stream().noneMatch(this::isSource)) {
       return holders;
     }

@@ -8,6 +8,7 @@ import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.LinkCache;
 import io.tieline.protocol.link.LinkServer;
 import io.tieline.protocol.link.OwnedTables;
+import io.tieline.protocol.link.RelayLayout;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Service;
 import java.util.function.ObjIntConsumer;
@@ -35,8 +36,8 @@ public final class LinkService extends LinkCache {
   /** Accepts subscribers and opens the links of pinned views. */
   public void start() {
     loop.listen(Service.LINK, server);
-    directory.addMapListener(this::updatePins);
-    updatePins();
+    directory.addMapListener(this::applyMap);
+    applyMap();
   }
 
   /** Passes the copy and the partition id of each pinned view that this node holds for its site. */
@@ -48,11 +49,12 @@ public final class LinkService extends LinkCache {
     return server;
   }
 
-  private void updatePins() {
+  private void applyMap() {
     ClusterMap map = directory.getMap();
     SiteMap site = map == null ? null : routes.findOwnSite(map);
     if (map != null && site != null) {
       pinnedCopies.updatePins(map, site);
+      server.setDedicatedRelay(routes.isAmong(RelayLayout.listDedicatedRelays(map, site)));
     }
   }
 }

@@ -14,15 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a node subscribes. In the home site it goes to the owner. Elsewhere it goes to the
- * partition's first relay; a relay crosses to the home site only if no earlier relay can.
+ * partition's first relay; a relay crosses to the home site only if no earlier relay can. In a home
+ * site with dedicated relays, only the partition's replicas bypass those.
  *
- * <p>The nodes of a large site form a square grid, and a node reaches any other through the one in
+ * <p>Unless its dedicated relays can serve them all, the nodes of a large site form a square grid, and a node reaches any other through the one in
  * its own row and the target's column. That makes a two-level tree for every wide fan-in and
  * fan-out, and limits a node's peers in a site of 250 to the 30 in its row and column. Only the
  * target's row and column ever contact it, because while the owner is cut off every node probes all
  * of its routes.
  */
 final class NodeRoutes implements RoutePolicy {
+  /** The largest site in which every node connects to the dedicated relays directly. */
+  private static final int MAX_RELAY_PEER_COUNT = 64;
+
   private final NodeInfo self;
 
   NodeRoutes(NodeInfo self) {
@@ -40,6 +44,10 @@ final class NodeRoutes implements RoutePolicy {
         : site.withNodes(site.epoch().idleNodes(), List.of());
   }
 
+  boolean isAmong(List<NodeInfo> nodes) {
+    return nodes.stream().anyMatch(node -> node.name().equals(self.name()));
+  }
+
   /** Returns whether {@code ownSite} has the partition, on its own nodes. */
   static boolean isHomeSite(SiteMap ownSite, int partitionId) {
     return !ownSite.isHosted() && PartitionInfo.getSiteIndex(partitionId) == ownSite.getIndex();
@@ -54,14 +62,18 @@ final class NodeRoutes implements RoutePolicy {
     RouteList routes = new RouteList(self.name());
     List<String> relays = RelayLayout.listRelays(map, partition, site);
     int relayIndex = relays.indexOf(self.name());
-    boolean home = isHomeSite(site, partition.id());
-    if (relayIndex < 0 && !partition.replicas().contains(self.name())) {
+    boolean replica = partition.replicas().contains(self.name());
+    List<NodeInfo> dedicatedRelays = RelayLayout.listDedicatedRelays(map, site);
+    boolean skipsGrid =
+        !dedicatedRelays.isEmpty()
+            && (site.nodes().size() <= MAX_RELAY_PEER_COUNT || isAmong(dedicatedRelays));
+    if (relayIndex < 0 && !replica && !skipsGrid) {
       List<String> intermediates = listIntermediates(site, relays.getFirst());
       if (!intermediates.isEmpty()) {
         return routes.addRelays(intermediates).toList();
       }
     }
-    if (home) {
+    if (isHomeSite(site, partition.id()) && (replica || dedicatedRelays.isEmpty())) {
       routes.addReplicas(partition.replicas());
     } else if (relayIndex >= 0) {
       routes.addRelays(relays.subList(0, relayIndex)).addReplicas(partition.replicas());
@@ -78,7 +90,7 @@ final class NodeRoutes implements RoutePolicy {
     int width = (int) Math.ceil(Math.sqrt(nodes.size()));
     int selfIndex = site.findNodeIndex(self.name());
     int targetIndex = site.findNodeIndex(target);
-    if (nodes.size() <= RelayLayout.MAX_FULL_MESH_NODES
+    if (!RelayLayout.isLarge(site)
         || selfIndex < 0
         || selfIndex % width == targetIndex % width
         || selfIndex / width == targetIndex / width) {

@@ -1,12 +1,7 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
-import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
-import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,41 +32,8 @@ public final class LinkClient extends LinkCache {
     this(loop, directory, site, loop.getRandom().nextInt());
   }
 
-  /** The same, with the index of its preferred node in the site, modulo the number of nodes. */
+  /** The same, with the number that selects its entry node: its index, unless the site has dedicated relays. */
   public LinkClient(EventLoop loop, Directory directory, String site, int entryNodeHash) {
-    super(loop, directory, "", createPolicy(site, entryNodeHash), NO_OWNED_TABLES);
-  }
-
-  private static RoutePolicy createPolicy(String siteName, int entryNodeHash) {
-    return (map, partition) -> {
-      SiteMap ownSite = map.findSite(siteName);
-      if (ownSite != null) {
-        return listSiteRoutes(map, partition, ownSite, entryNodeHash);
-      }
-      RouteList routes = new RouteList("").addReplicas(partition.replicas());
-      map.getSites()
-          .forEach(site -> routes.addRelays(RelayLayout.listRelays(map, partition, site)));
-      return routes.toList();
-    };
-  }
-
-  /**
-   * All of a client's links share one connection to a random node, however many nodes own their
-   * actors. A frame costs far more than its rows, and the nodes of the site share the clients.
-   */
-  private static List<Route> listSiteRoutes(
-      ClusterMap map, PartitionInfo partition, SiteMap site, int entryNodeHash) {
-    int nodeCount = site.nodes().size();
-    RouteList routes =
-        new RouteList("")
-            .addRelays(
-                RelayLayout.selectNodes(site, Math.floorMod(entryNodeHash, Math.max(1, nodeCount)))
-                    .stream()
-                    .map(NodeInfo::name)
-                    .toList());
-    // During a cut, every client of a large site would otherwise probe the same three relays.
-    return nodeCount > RelayLayout.MAX_FULL_MESH_NODES
-        ? routes.toList()
-        : routes.addRelays(RelayLayout.listRelays(map, partition, site)).toList();
+    super(loop, directory, "", new ClientRoutes(site, entryNodeHash), NO_OWNED_TABLES);
   }
 }

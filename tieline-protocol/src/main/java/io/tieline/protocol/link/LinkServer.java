@@ -13,6 +13,9 @@ public final class LinkServer implements ConnectionAcceptor {
   /** Credit keeps the output far below this, unless a peer answers requests that it never read. */
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
+  /** A dedicated relay has the frames for clients that others spend on rounds and readings. */
+  private static final int DEDICATED_CLIENT_FRAMES_PER_SECOND = 2_000;
+
   private final LinkCache cache;
   private final PublisherPool nodePool;
   private final PublisherPool clientPool;
@@ -24,6 +27,12 @@ public final class LinkServer implements ConnectionAcceptor {
     budget = new LinkBudget(cache.loop);
     nodePool = new PublisherPool(cache.loop, PublisherLimits.NODES);
     clientPool = new PublisherPool(cache.loop, PublisherLimits.CLIENTS);
+  }
+
+  /** Selects the budget of frames for clients. */
+  public void setDedicatedRelay(boolean dedicated) {
+    clientPool.setFramesPerSecond(
+        dedicated ? DEDICATED_CLIENT_FRAMES_PER_SECOND : PublisherLimits.CLIENTS.framesPerSecond());
   }
 
   /** A client must be refused otherwise, so that it tries another node. */

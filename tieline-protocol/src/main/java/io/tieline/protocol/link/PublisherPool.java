@@ -31,14 +31,21 @@ final class PublisherPool {
   private final Timer tickTimer;
   private long sentRowCount;
   private long tickDueNs;
+  private int framesPerSecond;
 
   PublisherPool(EventLoop loop, PublisherLimits limits) {
     this.loop = loop;
     this.limits = limits;
+    framesPerSecond = limits.framesPerSecond();
     responsiveQueue = new FlushQueue(loop, this::flushPublisher, this::computeFrameIntervalNs);
     overdueQueue =
         new FlushQueue(loop, this::flushPublisher, () -> 1_000_000_000L / limits.framesPerSecond());
     tickTimer = loop.createTimer(this::runTick);
+  }
+
+  /** Replaces the budget of {@link #limits} for the subscribers whose credit is not overdue. */
+  void setFramesPerSecond(int newFramesPerSecond) {
+    framesPerSecond = newFramesPerSecond;
   }
 
   int getPublisherCount() {
@@ -81,9 +88,7 @@ final class PublisherPool {
   private long computeFrameIntervalNs() {
     int publisherCount = Math.max(1, publishers.size());
     long budgetedNs =
-        Math.min(
-            1_000_000_000L / limits.framesPerSecond(),
-            limits.maxFlushIntervalNs() / publisherCount);
+        Math.min(1_000_000_000L / framesPerSecond, limits.maxFlushIntervalNs() / publisherCount);
     double slowdown = Math.min(MAX_SLOWDOWN, Math.max(1, overloadDetector.getLatenessFactor()));
     return Math.min((long) (budgetedNs * slowdown), MAX_WAIT_NS / publisherCount);
   }

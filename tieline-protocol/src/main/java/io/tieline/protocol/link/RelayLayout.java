@@ -5,12 +5,22 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 
 /**
- * Assigns each partition its relays in each site. The first relay has the same index in its site as
- * the partition's preferred owner has in the home site, so a node exchanges rows with about one
- * node of every other site, however many partitions there are.
+ * Assigns each partition its relays in each site.
+ *
+ * <p>A large site's nodes without replicas are its <em>dedicated relays</em>, if it has enough of
+ * them. They relay every partition and serve the clients, so an owner sends its rows to one node
+ * per site and forwards none. See journal/frames-at-scale.md.
+ *
+ * <p>Otherwise the first relay has the same index in its site as the partition's preferred owner
+ * has in the home site, so a node exchanges rows with about one node of every other site, however
+ * many partitions there are.
  */
 public final class RelayLayout {
   /** The number of nodes per site that may subscribe to a partition in another site. */
@@ -28,7 +38,38 @@ public final class RelayLayout {
   /** In a larger site, the number of nodes through which a subscriber can reach the relays. */
   public static final int INTERMEDIATE_COUNT = 3;
 
+  /** With more nodes per dedicated relay, each would get too many partitions and clients. */
+  private static final int MAX_NODES_PER_DEDICATED_RELAY = 10;
+
   private RelayLayout() {}
+
+  /** Returns whether {@code site} has more than {@link #MAX_FULL_MESH_NODES} nodes. */
+  public static boolean isLarge(SiteMap site) {
+    return site.nodes().size() > MAX_FULL_MESH_NODES;
+  }
+
+  /** Returns the dedicated relays of {@code site}, or an empty list if all of its nodes relay. */
+  public static List<NodeInfo> listDedicatedRelays(ClusterMap map, SiteMap site) {
+    if (!isLarge(site)) {
+      return List.of();
+    }
+    Set<String> excludedNames = new HashSet<>();
+    for (SiteMap other : map.getSites()) {
+      if (other.getHostName().equals(site.getHostName())) {
+        excludedNames.addAll(other.drainingNodes());
+        other.partitions().forEach(partition -> excludedNames.addAll(partition.replicas()));
+      }
+    }
+    List<NodeInfo> nodes =
+        site.nodes().stream()
+            .filter(node -> !excludedNames.contains(node.name()))
+            .limit(MAX_FULL_MESH_NODES)
+            .toList();
+    return nodes.size() >= RELAY_COUNT
+            && nodes.size() * MAX_NODES_PER_DEDICATED_RELAY >= site.nodes().size()
+        ? nodes
+        : List.of();
+  }
 
   /** Returns the number of relays in {@code site}, from the first, that hold pinned views. */
   public static int countPinnedViewHolders(SiteMap site) {
@@ -40,6 +81,10 @@ public final class RelayLayout {
    * another rack or, without racks, on another host, as far as the site has them.
    */
   public static List<String> listRelays(ClusterMap map, PartitionInfo partition, SiteMap site) {
+    List<NodeInfo> dedicatedRelays = listDedicatedRelays(map, site);
+    if (!dedicatedRelays.isEmpty()) {
+      return selectByHash(dedicatedRelays, site, partition.id()).stream().map(NodeInfo::name).toList();
+    }
     String preferredOwner = partition.replicas().isEmpty() ? "" : partition.replicas().get(0);
     int ownerIndex = map.getHomeSite(partition.id()).findNodeIndex(preferredOwner);
     return selectNodes(site, ownerIndex).stream().map(NodeInfo::name).toList();
@@ -47,8 +92,25 @@ public final class RelayLayout {
 
   /** Returns the counterparts in {@code site} of the node that has {@code nodeIndex} in its own. */
   public static List<NodeInfo> selectNodes(SiteMap site, int nodeIndex) {
-    int firstIndex = Math.max(0, nodeIndex);
-    List<NodeInfo> nodes = site.nodes();
+    return selectNodes(site.nodes(), Math.max(0, nodeIndex));
+  }
+
+  /**
+   * Selects {@code candidates} by rendezvous hashing, and other nodes of {@code site} if they have
+   * too few racks. A new candidate takes only its share of the keys, and the keys of one that fails
+   * spread over all others.
+   */
+  static List<NodeInfo> selectByHash(List<NodeInfo> candidates, SiteMap site, int key) {
+    List<NodeInfo> nodes = new ArrayList<>(candidates);
+    nodes.sort(
+        Comparator.comparingLong(node ->
+            new SplittableRandom((long) key << Integer.SIZE ^ node.name().hashCode()).nextLong()));
+    nodes.addAll(site.nodes());
+    return selectNodes(nodes, 0);
+  }
+
+  /** Returns the first nodes from {@code firstIndex} on that are in different racks. */
+  private static List<NodeInfo> selectNodes(List<NodeInfo> nodes, int firstIndex) {
     List<NodeInfo> relays = new ArrayList<>();
     // The second pass over the nodes ignores their racks.
     for (int offset = 0; offset < 2 * nodes.size() && relays.size() < RELAY_COUNT; offset++) {
