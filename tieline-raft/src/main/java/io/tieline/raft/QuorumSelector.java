@@ -16,8 +16,8 @@ import java.util.Map;
 final class QuorumSelector {
   private static final int MAX_VOTERS_WITHOUT_DELAY = 3;
 
-  /** Below the period of rounds, so that the next round finds a late one. */
-  private static final long LATE_ROUND_NS = 8_000_000;
+  /** A round is late this long before its period ends, so that the next round finds it late. */
+  private static final long LATE_ROUND_LEAD_NS = 2_000_000;
 
   private final RaftGroup group;
   private final Leader leader;
@@ -54,7 +54,9 @@ final class QuorumSelector {
   /** Returns whether {@link #hedging} has changed. */
   private boolean checkTimedRound() {
     long nowNs = group.context.loop.getNowNs();
-    boolean late = timedIndex > group.log.getCommitIndex() && nowNs - timedRoundNs > LATE_ROUND_NS;
+    boolean late =
+        timedIndex > group.log.getCommitIndex()
+            && nowNs - timedRoundNs > group.getRoundPeriodNs() - LATE_ROUND_LEAD_NS;
     if (late == hedging) {
       return false;
     }

@@ -555,6 +555,11 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public long getRoundPeriodNs() {
+    return context.pacer.getPeriodNs();
+  }
+
+  @Override
   public boolean hasBacklog() {
     return getPendingBytes() >= context.limits.backlogBytes();
   }

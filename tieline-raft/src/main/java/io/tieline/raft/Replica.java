@@ -1,5 +1,6 @@
 package io.tieline.raft;
 
+import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -94,6 +95,11 @@ public interface Replica {
    * replication. It runs even if this replica no longer leads.
    */
   void runBeforeNextRound(Runnable task);
+
+  /** Returns the period of rounds. While a node is busy, they start at its multiples. */
+  default long getRoundPeriodNs() {
+    return EventLoop.ROUND_PERIOD_NS;
+  }
 
   /** Returns the bytes that are proposed and not yet applied. */
   long getPendingBytes();

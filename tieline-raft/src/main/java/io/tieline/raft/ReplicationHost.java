@@ -252,6 +252,11 @@ public final class ReplicationHost {
     context.replicaAssignment = assignment;
   }
 
+  /** {@code periodNs} must be a multiple of {@link EventLoop#ROUND_PERIOD_NS}. */
+  public void setRoundPeriodNs(long periodNs) {
+    context.pacer.setPeriodNs(periodNs);
+  }
+
   public DeposedHistories getDeposedHistories() {
     return context.store.getDeposedHistories();
   }

@@ -1,7 +1,5 @@
 package io.tieline.raft;
 
-import static io.tieline.runtime.EventLoop.ROUND_PERIOD_NS;
-
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
@@ -21,6 +19,7 @@ final class RoundPacer {
   private final Timer timer;
   private final List<Leader> waitingLeaders = new ArrayList<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private long periodNs = EventLoop.ROUND_PERIOD_NS;
   private long waitingBytes;
   private long lastRoundNs = Long.MIN_VALUE / 2;
   private long lastTaskNs = Long.MIN_VALUE / 2;
@@ -28,6 +27,14 @@ final class RoundPacer {
   RoundPacer(EventLoop loop) {
     this.loop = loop;
     timer = loop.createTimer(this::startRound);
+  }
+
+  long getPeriodNs() {
+    return periodNs;
+  }
+
+  void setPeriodNs(long newPeriodNs) {
+    periodNs = newPeriodNs;
   }
 
   /** Calls {@link Leader#releaseEntries} in the next round. */
@@ -48,12 +55,12 @@ final class RoundPacer {
   }
 
   private boolean isInEarlierPeriod(long timeNs) {
-    return timeNs / ROUND_PERIOD_NS < loop.getNowNs() / ROUND_PERIOD_NS;
+    return timeNs / periodNs < loop.getNowNs() / periodNs;
   }
 
   private void scheduleRound(boolean immediate) {
     long nowNs = loop.getNowNs();
-    timer.scheduleBy(immediate ? nowNs : (nowNs / ROUND_PERIOD_NS + 1) * ROUND_PERIOD_NS);
+    timer.scheduleBy(immediate ? nowNs : (nowNs / periodNs + 1) * periodNs);
   }
 
   private void startRound() {

@@ -28,6 +28,8 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.RelayLayout;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.raft.ReplicationLimits;
@@ -47,6 +49,12 @@ import java.util.Objects;
  * init} or from a peer.
  */
 public final class Node {
+  /**
+   * In a large site a round holds few readings, and its frames are most of a node's work. See
+   * journal/frames-at-scale.md.
+   */
+  private static final long LARGE_SITE_ROUND_PERIOD_NS = 2 * EventLoop.ROUND_PERIOD_NS;
+
   private final ControlServer controlServer;
   private final DetourRouter detourRouter;
   private final ControlClient controlClient;
@@ -81,6 +89,7 @@ public final class Node {
     directory = new NodeDirectory(loop, disk, self, application, controlServer, controlClient);
     epochFence = new EpochFence(loop, disk, directory);
     directory.addMapListener(() -> detourRouter.setMap(Objects.requireNonNull(directory.getMap())));
+    directory.addMapListener(this::updateRoundPeriod);
     directory.addMapListener(this::startReplication);
     // With its own connections, no chunk of a segment queues in front of another request.
     HistoryService historyService =
@@ -177,6 +186,14 @@ public final class Node {
             logStore.getDeposedHistories(),
             new SalvageTarget(salvageAdmin, directory, application))
         .registerControlMethods(controlServer, partitionHost, ingestService);
+  }
+
+  private void updateRoundPeriod() {
+    SiteMap site = Objects.requireNonNull(directory.getMap()).findSite(directory.getSelf().site());
+    replicationHost.setRoundPeriodNs(
+        site != null && RelayLayout.isLarge(site)
+            ? LARGE_SITE_ROUND_PERIOD_NS
+            : EventLoop.ROUND_PERIOD_NS);
   }
 
   private void startReplication() {

@@ -42,7 +42,8 @@ final class PendingConfirmations {
     long nowNs = loop.getNowNs();
     if (confirmations.size() < MAX_COUNT) {
       confirmations.add(new Confirmation(key, tokenTimeNs, nowNs));
-      proofTimer.scheduleBy((nowNs / EventLoop.ROUND_PERIOD_NS + 1) * EventLoop.ROUND_PERIOD_NS);
+      long periodNs = replica.getRoundPeriodNs();
+      proofTimer.scheduleBy((nowNs / periodNs + 1) * periodNs);
     }
   }
 
