@@ -43,7 +43,7 @@ final class HopMonitor {
 
   private static final long MIN_SLOW_PERIOD_NS = 10_000_000_000L;
 
-  private final Backoff slowPeriod = new Backoff(MIN_SLOW_PERIOD_NS, 600_000_000_000L);
+  private final Backoff slowPeriod = createSlowPeriod();
 
   /** Follows a comparison that found nothing faster, so that an overload adds few probes. */
   private final Backoff retryPeriod = new Backoff(2_000_000_000L, 16_000_000_000L);
@@ -54,6 +54,11 @@ final class HopMonitor {
   private int score;
   private boolean stalled;
   private boolean leftWhileSilent;
+
+  /** Creates the period for which a relay is the last choice. */
+  static Backoff createSlowPeriod() {
+    return new Backoff(MIN_SLOW_PERIOD_NS, 600_000_000_000L);
+  }
 
   void setDrainTimeNs(long timeNs) {
     drainTimeNs = timeNs;

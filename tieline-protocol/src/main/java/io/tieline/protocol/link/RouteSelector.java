@@ -1,5 +1,6 @@
 package io.tieline.protocol.link;
 
+import io.tieline.runtime.Backoff;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -48,9 +49,14 @@ final class RouteSelector {
   private final Timer updateTimer;
   private final Map<String, Route> routes = new LinkedHashMap<>();
   private final Map<String, SubscriberChannel> probes = new LinkedHashMap<>();
+  private final Backoff lostPathPeriod = HopMonitor.createSlowPeriod();
   private @Nullable ClusterMap routedMap;
   private @Nullable OwnerUpstream owner;
   private @Nullable SubscriberChannel active;
+
+  /** The relay that last lost this table's path while another route had one. */
+  private String lostPathNodeName = "";
+
   private long unusableSinceNs;
   private long nextCheckNs;
 
@@ -146,7 +152,7 @@ final class RouteSelector {
         && !table.getPath().isEmpty()
         && cache.directory.getMap() == routedMap
         && active.connection.isHealthy(cache.loop.getNowNs())
-        && !cache.isNodeSlow(active.connection.nodeName);
+        && !isPenalized(active.connection.nodeName);
   }
 
   void updateUpstream() {
@@ -247,7 +253,7 @@ final class RouteSelector {
       return presumedOwner.nodeName();
     }
     return routes.keySet().stream()
-        .filter(nodeName -> !cache.isNodeSlow(nodeName))
+        .filter(nodeName -> !isPenalized(nodeName))
         .findFirst()
         .orElse(routes.keySet().iterator().next());
   }
@@ -290,7 +296,7 @@ final class RouteSelector {
   }
 
   private int getPenalty(SubscriberChannel channel) {
-    return cache.isNodeSlow(channel.connection.nodeName) ? SLOW_RELAY_PENALTY : 0;
+    return isPenalized(channel.connection.nodeName) ? SLOW_RELAY_PENALTY : 0;
   }
 
   private void selectChannel(SubscriberChannel current) {
@@ -323,22 +329,10 @@ final class RouteSelector {
     }
     if (best != current) {
       if (current.getPath().size() > 1 && getPenalty(current) > getPenalty(best)) {
-        cache
-            .loop
-            .getLog()
-            .logInfo(
-                "links to partition "
-                    + table.partitionId
-                    + " leave the slow relay "
-                    + current.connection.nodeName);
+        current.connection.logSlowRelay();
       }
       if (bestRank != UNUSABLE && bypassesFault(best, current)) {
-        // A node that is short of bandwidth recovers as soon as its links have left.
-        if (current.isResponsive()) {
-          current.connection.hopMonitor.markSlow(nowNs);
-        } else if (current.connection.dialer.hasFailed()) {
-          current.connection.hopMonitor.markSilent();
-        }
+        penalizeRelay(current, nowNs);
       }
       activateChannel(best);
       if (bestRank == UNUSABLE) {
@@ -346,6 +340,27 @@ final class RouteSelector {
         unusableSinceNs = nowNs - PROBE_DELAY_NS;
       }
     }
+  }
+
+  /**
+   * A node that is short of bandwidth recovers as soon as its links have left, so they must stay
+   * away for a time. A lost path says nothing about the node's other partitions.
+   */
+  private void penalizeRelay(SubscriberChannel channel, long nowNs) {
+    SubscriberConnection connection = channel.connection;
+    if (connection.dialer.hasFailed()) {
+      connection.hopMonitor.markSilent();
+    } else if (channel.isResponsive() && channel.hasLostPath()) {
+      lostPathNodeName = connection.nodeName;
+      lostPathPeriod.startPeriod(nowNs);
+    } else if (channel.isResponsive()) {
+      connection.hopMonitor.markSlow(nowNs);
+    }
+  }
+
+  private boolean isPenalized(String nodeName) {
+    return cache.isNodeSlow(nodeName)
+        || (nodeName.equals(lostPathNodeName) && lostPathPeriod.isActive(cache.loop.getNowNs()));
   }
 
   /** Returns whether the node of {@code current} has a fault, and {@code other} avoids it. */

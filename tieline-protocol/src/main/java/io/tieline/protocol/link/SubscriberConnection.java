@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The subscribing end of the connection to one node, with one channel per partition. */
 final class SubscriberConnection implements Dialer.Listener {
   private static final long IDLE_TIMEOUT_NS = 5_000_000_000L;
+  private static final long SLOW_LOG_INTERVAL_NS = 10_000_000_000L;
   private static final int MAX_FRAME_BYTES = 4 << 10;
 
   /** Subscriptions that the publisher has not yet read; tokens wait behind them. */
@@ -35,6 +36,7 @@ final class SubscriberConnection implements Dialer.Listener {
 
   private int nextChannelId;
   private long idleSinceNs;
+  private long nextSlowLogNs;
   private long sentBytes;
   private long readBytes;
   private boolean sendBlocked;
@@ -93,6 +95,14 @@ final class SubscriberConnection implements Dialer.Listener {
         && !hopMonitor.isSuspected()
         && !hopMonitor.isCongested(dialer.getRoundTripNs())
         && !hopMonitor.isSlow(nowNs);
+  }
+
+  /** Logs that links leave this node, once for all of their partitions. */
+  void logSlowRelay() {
+    if (cache.loop.getNowNs() >= nextSlowLogNs) {
+      nextSlowLogNs = cache.loop.getNowNs() + SLOW_LOG_INTERVAL_NS;
+      cache.loop.getLog().logInfo("links leave the slow relay " + nodeName);
+    }
   }
 
   boolean isExpired(long nowNs) {
