@@ -13,9 +13,6 @@ public final class LinkServer implements ConnectionAcceptor {
   /** Credit keeps the output far below this, unless a peer answers requests that it never read. */
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
-  /** A dedicated relay has the frames for clients that others spend on rounds and readings. */
-  private static final int DEDICATED_CLIENT_FRAMES_PER_SECOND = 2_000;
-
   private final LinkCache cache;
   private final PublisherPool nodePool;
   private final PublisherPool clientPool;
@@ -29,10 +26,10 @@ public final class LinkServer implements ConnectionAcceptor {
     clientPool = new PublisherPool(cache.loop, PublisherLimits.CLIENTS);
   }
 
-  /** Selects the budget of frames for clients. */
+  /** Selects the frame budgets; see {@link RelayLayout#listDedicatedRelays}. */
   public void setDedicatedRelay(boolean dedicated) {
-    clientPool.setFramesPerSecond(
-        dedicated ? DEDICATED_CLIENT_FRAMES_PER_SECOND : PublisherLimits.CLIENTS.framesPerSecond());
+    nodePool.dedicated = dedicated;
+    clientPool.dedicated = dedicated;
   }
 
   /** A client must be refused otherwise, so that it tries another node. */

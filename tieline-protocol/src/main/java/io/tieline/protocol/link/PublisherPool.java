@@ -18,6 +18,9 @@ final class PublisherPool {
 
   private static final int MAX_SLOWDOWN = 3;
 
+  /** A dedicated relay's frames delay no commit, so it slows down only if it is this much later. */
+  private static final int DEDICATED_LATENESS_TOLERANCE = 4;
+
   /** No slowdown extends a wait beyond this, which is well inside the silence timeouts. */
   private static final long MAX_WAIT_NS = 80_000_000;
 
@@ -25,27 +28,23 @@ final class PublisherPool {
   final PublisherLimits limits;
   final OverloadDetector overloadDetector = new OverloadDetector();
 
+  /** Whether the node is a dedicated relay. */
+  boolean dedicated;
+
   private final Set<Publisher> publishers = new LinkedHashSet<>();
   private final FlushQueue responsiveQueue;
   private final FlushQueue overdueQueue;
   private final Timer tickTimer;
   private long sentRowCount;
   private long tickDueNs;
-  private int framesPerSecond;
 
   PublisherPool(EventLoop loop, PublisherLimits limits) {
     this.loop = loop;
     this.limits = limits;
-    framesPerSecond = limits.framesPerSecond();
     responsiveQueue = new FlushQueue(loop, this::flushPublisher, this::computeFrameIntervalNs);
     overdueQueue =
         new FlushQueue(loop, this::flushPublisher, () -> 1_000_000_000L / limits.framesPerSecond());
     tickTimer = loop.createTimer(this::runTick);
-  }
-
-  /** Replaces the budget of {@link #limits} for the subscribers whose credit is not overdue. */
-  void setFramesPerSecond(int newFramesPerSecond) {
-    framesPerSecond = newFramesPerSecond;
   }
 
   int getPublisherCount() {
@@ -87,9 +86,12 @@ final class PublisherPool {
 
   private long computeFrameIntervalNs() {
     int publisherCount = Math.max(1, publishers.size());
+    int framesPerSecond = dedicated ? limits.dedicatedFramesPerSecond() : limits.framesPerSecond();
     long budgetedNs =
         Math.min(1_000_000_000L / framesPerSecond, limits.maxFlushIntervalNs() / publisherCount);
-    double slowdown = Math.min(MAX_SLOWDOWN, Math.max(1, overloadDetector.getLatenessFactor()));
+    double lateness =
+        overloadDetector.getLatenessFactor() / (dedicated ? DEDICATED_LATENESS_TOLERANCE : 1);
+    double slowdown = Math.min(MAX_SLOWDOWN, Math.max(1, lateness));
     return Math.min((long) (budgetedNs * slowdown), MAX_WAIT_NS / publisherCount);
   }
 

@@ -49,7 +49,8 @@ final class LoadedGrid {
   /** A region's marker N alternates between 0 W and 2^N W. All other meters report 0 W. */
   private static final int MARKER_COUNT = 16;
 
-  private static final int SENDS_PER_MARKER_CHANGE = 10;
+  private static final int SENDS_PER_MARKER_CHANGE = 5;
+  private static final int LINKED_METER_COUNT = 20;
 
   /** The one-way delays between sites. */
   private static final int[][] DELAYS_MS = {
@@ -174,7 +175,9 @@ final class LoadedGrid {
           random.nextBoolean()
               ? GridGraph.createLocalRegionAddress(member.regionId(), site)
               : GridGraph.createGlobalRegionAddress(member.regionId(), site));
-      addresses.add(new ActorAddress("meter", member.meterIds().getFirst()));
+      // The subscribers of a site share a directory, which would need seconds for more meters.
+      int meterIndex = random.nextInt(LINKED_METER_COUNT) * transformers.size() / LINKED_METER_COUNT;
+      addresses.add(new ActorAddress("meter", transformers.get(meterIndex).meterIds().getFirst()));
       for (int link = 0; link < 16; link++) {
         addresses.add(
             link < 4
