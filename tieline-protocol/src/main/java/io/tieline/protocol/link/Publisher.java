@@ -153,6 +153,11 @@ final class Publisher {
     }
   }
 
+  /** Returns whether the subscriber expects frames. */
+  boolean isActive() {
+    return !channels.isEmpty() || hasAddressedLinks;
+  }
+
   boolean isCreditOverdue() {
     return window.isOverdue(loop.getNowNs());
   }
@@ -161,7 +166,7 @@ final class Publisher {
   void runTick(long nowNs) {
     if ((hasToken ? window.getUnansweredNs(nowNs) : nowNs - lastFrameNs) > limits.timeoutNs()) {
       timeoutListener.run();
-    } else if ((!channels.isEmpty() || hasAddressedLinks) && window.hasCredit(nowNs)) {
+    } else if (isActive() && window.hasCredit(nowNs)) {
       channels.forEach(PublisherChannel::scheduleDueStreams);
       if (nowNs - lastFrameNs >= HEARTBEAT_AFTER_NS) {
         requireFrame();

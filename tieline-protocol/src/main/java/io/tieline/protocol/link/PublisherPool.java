@@ -38,6 +38,9 @@ final class PublisherPool {
   private long sentRowCount;
   private long tickDueNs;
 
+  /** As of the last tick, and those added since. An idle connection gets no frames, so it must not raise the budget. */
+  private int activePublisherCount;
+
   PublisherPool(EventLoop loop, PublisherLimits limits) {
     this.loop = loop;
     this.limits = limits;
@@ -57,6 +60,7 @@ final class PublisherPool {
 
   void addPublisher(Publisher publisher) {
     publishers.add(publisher);
+    activePublisherCount++;
     scheduleTick();
   }
 
@@ -85,7 +89,7 @@ final class PublisherPool {
   }
 
   private long computeFrameIntervalNs() {
-    int publisherCount = Math.max(1, publishers.size());
+    int publisherCount = Math.max(1, activePublisherCount);
     int framesPerSecond = dedicated ? limits.dedicatedFramesPerSecond() : limits.framesPerSecond();
     long budgetedNs =
         Math.min(1_000_000_000L / framesPerSecond, limits.maxFlushIntervalNs() / publisherCount);
@@ -106,7 +110,9 @@ final class PublisherPool {
     overloadDetector.recordTick(loop.getNowNs(), loop.getNowNs() - tickDueNs);
 
     tickDueNs = 0;
+    activePublisherCount = 0;
     for (Publisher publisher : List.copyOf(publishers)) {
+      activePublisherCount += publisher.isActive() ? 1 : 0;
       publisher.runTick(loop.getNowNs());
     }
     if (!publishers.isEmpty()) {
