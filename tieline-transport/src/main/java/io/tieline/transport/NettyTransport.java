@@ -1,5 +1,6 @@
 package io.tieline.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -26,6 +27,16 @@ public final class NettyTransport {
 
   static IoHandlerFactory createHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /**
+   * Makes Linux acknowledge only every second frame, or in the next frame that is sent. It leaves
+   * that mode after any pause of 40 ms, and then sends a packet for each frame that is read.
+   */
+  static void delayAcknowledgements(Channel socket) {
+    if (socket instanceof EpollSocketChannel epollSocket) {
+      epollSocket.config().setTcpQuickAck(false);
+    }
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {

@@ -193,7 +193,11 @@ final class SocketConnection extends AbstractConnection {
 
   void onReadComplete() {
     Channel socket = channel;
-    if (allowsDeferredReads && socket != null && socket.isActive()) {
+    if (socket == null || !socket.isActive()) {
+      return;
+    }
+    NettyTransport.delayAcknowledgements(socket);
+    if (allowsDeferredReads) {
       loop.runCallback(() ->
           loop.getDeferredSockets()
               .recordRead(socket, decoder.getIncompleteFrameBytes() > 0, loop.getNowNs()));

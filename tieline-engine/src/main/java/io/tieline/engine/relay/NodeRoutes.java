@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * partition's first relay; a relay crosses to the home site only if no earlier relay can. In a home
  * site with dedicated relays, only the partition's replicas bypass those.
  *
- * <p>Unless its dedicated relays can serve them all, the nodes of a large site form a square grid, and a node reaches any other through the one in
- * its own row and the target's column. That makes a two-level tree for every wide fan-in and
- * fan-out, and limits a node's peers in a site of 250 to the 30 in its row and column. Only the
- * target's row and column ever contact it, because while the owner is cut off every node probes all
- * of its routes.
+ * <p>Unless its dedicated relays can serve them all, the nodes of a large site form a square grid,
+ * and a node reaches any other through the one in its own row and the target's column. That makes a
+ * two-level tree for every wide fan-in and fan-out, and limits a node's peers in a site of 250 to
+ * the 30 in its row and column. Only the target's row and column ever contact it, because while the
+ * owner is cut off every node probes all of its routes.
  */
 final class NodeRoutes implements RoutePolicy {
   /** The largest site in which every node connects to the dedicated relays directly. */

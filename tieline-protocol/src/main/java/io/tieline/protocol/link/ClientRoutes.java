@@ -46,7 +46,8 @@ final class ClientRoutes implements RoutePolicy {
   private List<NodeInfo> selectEntryNodes(ClusterMap map, SiteMap site) {
     List<NodeInfo> dedicatedRelays = RelayLayout.listDedicatedRelays(map, site);
     return dedicatedRelays.isEmpty()
-        ? RelayLayout.selectNodes(site, Math.floorMod(entryNodeHash, Math.max(1, site.nodes().size())))
+        ? RelayLayout.selectNodes(
+            site, Math.floorMod(entryNodeHash, Math.max(1, site.nodes().size())))
         : RelayLayout.selectByHash(dedicatedRelays, site, entryNodeHash);
   }
 }

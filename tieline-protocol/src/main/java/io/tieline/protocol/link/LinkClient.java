@@ -32,7 +32,10 @@ public final class LinkClient extends LinkCache {
     this(loop, directory, site, loop.getRandom().nextInt());
   }
 
-  /** The same, with the number that selects its entry node: its index, unless the site has dedicated relays. */
+  /**
+   * The same, with the number that selects its entry node: its index, unless the site has dedicated
+   * relays.
+   */
   public LinkClient(EventLoop loop, Directory directory, String site, int entryNodeHash) {
     super(loop, directory, "", new ClientRoutes(site, entryNodeHash), NO_OWNED_TABLES);
   }

@@ -19,7 +19,9 @@ record PublisherLimits(
     long timeoutNs,
     int maxWindowBytes) {
   static final PublisherLimits NODES =
-      new PublisherLimits(1_000, 1_000, 20_000_000L, 20_000_000L, 100_000_000L, 10_000_000_000L, 4 << 20);
+      new PublisherLimits(
+          1_000, 1_000, 20_000_000L, 20_000_000L, 100_000_000L, 10_000_000_000L, 4 << 20);
   static final PublisherLimits CLIENTS =
-      new PublisherLimits(400, 1_500, 40_000_000L, 40_000_000L, 500_000_000L, 120_000_000_000L, 192 << 10);
+      new PublisherLimits(
+          400, 1_500, 40_000_000L, 40_000_000L, 500_000_000L, 120_000_000_000L, 192 << 10);
 }

@@ -38,7 +38,10 @@ final class PublisherPool {
   private long sentRowCount;
   private long tickDueNs;
 
-  /** As of the last tick, and those added since. An idle connection gets no frames, so it must not raise the budget. */
+  /**
+   * As of the last tick, and those added since. An idle connection gets no frames, so it must not
+   * raise the budget.
+   */
   private int activePublisherCount;
 
   PublisherPool(EventLoop loop, PublisherLimits limits) {

@@ -83,7 +83,9 @@ public final class RelayLayout {
   public static List<String> listRelays(ClusterMap map, PartitionInfo partition, SiteMap site) {
     List<NodeInfo> dedicatedRelays = listDedicatedRelays(map, site);
     if (!dedicatedRelays.isEmpty()) {
-      return selectByHash(dedicatedRelays, site, partition.id()).stream().map(NodeInfo::name).toList();
+      return selectByHash(dedicatedRelays, site, partition.id()).stream()
+          .map(NodeInfo::name)
+          .toList();
     }
     String preferredOwner = partition.replicas().isEmpty() ? "" : partition.replicas().get(0);
     int ownerIndex = map.getHomeSite(partition.id()).findNodeIndex(preferredOwner);

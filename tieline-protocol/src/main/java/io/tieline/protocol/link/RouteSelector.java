@@ -1,9 +1,9 @@
 package io.tieline.protocol.link;
 
-import io.tieline.runtime.Backoff;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.runtime.Backoff;
 import io.tieline.runtime.Timer;
 import java.util.ArrayList;
 import java.util.Collections;

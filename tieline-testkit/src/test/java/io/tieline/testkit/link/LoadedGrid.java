@@ -95,7 +95,8 @@ final class LoadedGrid {
 
   LoadedGrid(int siteCount, int nodesPerSite, int gatewayCount) {
     int meterCount = gatewayCount * METERS_PER_GATEWAY;
-    GridShape shape = new GridShape(meterCount, meterCount, gatewayCount * 9 / 20, 6, siteCount, 77);
+    GridShape shape =
+        new GridShape(meterCount, meterCount, gatewayCount * 9 / 20, 6, siteCount, 77);
     Topology topology = TopologyGenerator.generate(shape);
     sites = shape.listSites();
     transformers = topology.transformers();
@@ -107,7 +108,9 @@ final class LoadedGrid {
       long delayNs = getDelayNs(from.getPeer().site(), to.getPeer().site());
       // Without delays, the operator's process loads the partitions sooner.
       boolean hasOperator = from.getHost().startsWith("admin") || to.getHost().startsWith("admin");
-      return delayNs == 0 || hasOperator ? PathConditions.LOCAL : new PathConditions(delayNs, MS / 5, 0, 0);
+      return delayNs == 0 || hasOperator
+          ? PathConditions.LOCAL
+          : new PathConditions(delayNs, MS / 5, 0, 0);
     });
     cluster.initialize(
         GridGraph.build(topology, sites, Map.of()),
@@ -118,7 +121,8 @@ final class LoadedGrid {
     }
     for (String site : sites) {
       SimulatedClient client = cluster.addClient(site);
-      cluster.waitUntil("a client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
+      cluster.waitUntil(
+          "a client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
       clientsBySite.put(site, client);
     }
     List<SimulatedNode> owners = regionIds.stream().map(this::findRegionOwner).toList();
@@ -176,7 +180,8 @@ final class LoadedGrid {
               ? GridGraph.createLocalRegionAddress(member.regionId(), site)
               : GridGraph.createGlobalRegionAddress(member.regionId(), site));
       // The subscribers of a site share a directory, which would need seconds for more meters.
-      int meterIndex = random.nextInt(LINKED_METER_COUNT) * transformers.size() / LINKED_METER_COUNT;
+      int meterIndex =
+          random.nextInt(LINKED_METER_COUNT) * transformers.size() / LINKED_METER_COUNT;
       addresses.add(new ActorAddress("meter", transformers.get(meterIndex).meterIds().getFirst()));
       for (int link = 0; link < 16; link++) {
         addresses.add(
@@ -202,7 +207,8 @@ final class LoadedGrid {
             Marker marker = markers.get(index);
             if (((power ^ seenPower[0]) >> index & 1) != 0
                 && (power >> index & 1) == (marker.isSet ? 1 : 0)) {
-              recordLag(step, marker, getDelayNs(marker.site, homeSite) + getDelayNs(homeSite, site));
+              recordLag(
+                  step, marker, getDelayNs(marker.site, homeSite) + getDelayNs(homeSite, site));
             }
           }
           seenPower[0] = power;
@@ -211,7 +217,8 @@ final class LoadedGrid {
 
   private void recordLag(Step step, Marker marker, long networkDelayNs) {
     long lagNs = world.getTimeNs() - marker.changeTimeNs;
-    Objects.requireNonNull(waits.get(step)).recordValue(Math.max(0, lagNs - networkDelayNs) / 1_000);
+    Objects.requireNonNull(waits.get(step))
+        .recordValue(Math.max(0, lagNs - networkDelayNs) / 1_000);
     if (step == Step.SUBSCRIBER) {
       lags.recordValue(lagNs / 1_000);
     }
