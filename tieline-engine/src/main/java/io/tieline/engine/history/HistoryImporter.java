@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Completes an owner's {@link PendingImports}, newest readings first. A step has the origin's owner
@@ -38,7 +37,6 @@ final class HistoryImporter {
 
   /** The imports from one partition. */
   private static final class Origin {
-    @Nullable Endpoint owner;
     boolean running;
     long retryNs = Long.MIN_VALUE;
     long pauseEndNs = Long.MIN_VALUE;
@@ -102,7 +100,7 @@ final class HistoryImporter {
       }
       boolean urgent = newest.range.throughMs() >= service.getRecentFromMs();
       if (urgent || loop.getNowNs() >= origin.pauseEndNs) {
-        runJob(origin, runStep(origin, newest, urgent), urgent);
+        runJob(origin, runStep(newest, urgent), urgent);
       }
     });
     scheduleSteps();
@@ -115,7 +113,6 @@ final class HistoryImporter {
     job.whenComplete((ignored, failure) -> {
       origin.running = false;
       if (failure != null) {
-        origin.owner = null;
         origin.retryNs = loop.getNowNs() + RETRY_DELAY_NS;
       } else if (!urgent) {
         origin.pauseEndNs = loop.getNowNs() + PAUSE_PER_STEP_DURATION * (loop.getNowNs() - startNs);
@@ -132,10 +129,12 @@ final class HistoryImporter {
     int originId = lostImports.getFirst().range.partitionId();
     WireWriter request = new WireWriter().writeVarLong(originId);
     CompletableFuture<?> job =
-        findOwner(origin, originId)
-            .thenCompose(owner ->
-                service.admin.call(
-                    owner, HistoryExporter.LOSSES_METHOD, request, WireReader::readLong))
+        service
+            .runAtOwner(
+                originId,
+                owner ->
+                    service.admin.call(
+                        owner, HistoryExporter.LOSSES_METHOD, request, WireReader::readLong))
             .thenCompose(digest ->
                 AdminClient.runForEach(
                     lostImports.stream()
@@ -154,8 +153,7 @@ final class HistoryImporter {
     return pending.sources.keySet().stream().anyMatch(history::ownsSeries);
   }
 
-  private CompletableFuture<Boolean> runStep(
-      Origin origin, PendingImports.Import pending, boolean urgent) {
+  private CompletableFuture<Boolean> runStep(PendingImports.Import pending, boolean urgent) {
     int sourceCount = pending.sources.size();
     // A source that has moved on has taken its part of this import along.
     List<MovedSeries> sources =
@@ -165,29 +163,25 @@ final class HistoryImporter {
     return (sources.isEmpty()
             ? CompletableFuture.completedFuture(
                 Extraction.Result.createEmpty(pending.range.withoutRemainder()))
-            : importSegments(
-                origin, new Extraction.Request(partitionId, pending.range, sources), urgent))
+            : importSegments(new Extraction.Request(partitionId, pending.range, sources), urgent))
         .thenCompose(result -> logProgress(pending.id, sourceCount, result));
   }
 
-  private CompletableFuture<Endpoint> findOwner(Origin origin, int originId) {
-    return origin.owner != null
-        ? CompletableFuture.completedFuture(origin.owner)
-        : service.findOwner(originId).thenApply(owner -> origin.owner = owner);
-  }
-
   private CompletableFuture<Extraction.Result> importSegments(
-      Origin origin, Extraction.Request request, boolean urgent) {
-    return findOwner(origin, request.range().partitionId())
-        .thenCompose(owner ->
-            requestExtraction(
-                    owner, request.write(new WireWriter().writeLong(loop.getRandom().nextLong())))
-                .thenCompose(result ->
-                    AdminClient.runForEach(
-                            result.segments(), segment -> fetchSegment(owner, segment, urgent))
-                        .thenCompose(ignored -> listSegments(result.segments(), request))
-                        .thenApply(HistoryImporter::requireSuccess)
-                        .thenApply(ignored -> result)));
+      Extraction.Request request, boolean urgent) {
+    WireWriter body = request.write(new WireWriter().writeLong(loop.getRandom().nextLong()));
+    return service
+        .runAtOwner(
+            request.range().partitionId(),
+            owner -> requestExtraction(owner, body).thenApply(result -> Map.entry(owner, result)))
+        .thenCompose(extraction -> {
+          Extraction.Result result = extraction.getValue();
+          return AdminClient.runForEach(
+                  result.segments(), segment -> fetchSegment(extraction.getKey(), segment, urgent))
+              .thenCompose(ignored -> listSegments(result.segments(), request))
+              .thenApply(HistoryImporter::requireSuccess)
+              .thenApply(ignored -> result);
+        });
   }
 
   private CompletableFuture<Extraction.Result> requestExtraction(

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -220,13 +221,15 @@ public final class HistoryService {
     return histories.get(partitionId);
   }
 
-  CompletableFuture<Endpoint> findOwner(int partitionId) {
+  /** See {@link AdminClient#runAtOwner}. */
+  <T> CompletableFuture<T> runAtOwner(
+      int partitionId, Function<Endpoint, CompletableFuture<T>> request) {
     ClusterMap map = mapSupplier.get();
     PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
     return map == null || partition == null
         ? CompletableFuture.failedFuture(
             new AdminException("the map lacks partition " + partitionId))
-        : admin.findOwner(map, partition).thenApply(NodeInfo::endpoint);
+        : admin.runAtOwner(map, partition, owner -> request.apply(owner.endpoint()));
   }
 
   /**

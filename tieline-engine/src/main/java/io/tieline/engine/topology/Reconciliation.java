@@ -127,12 +127,12 @@ final class Reconciliation {
   private CompletableFuture<Set<Integer>> planAndCommit() {
     return archive
         .listRecords(listAnsweringSites())
-        .thenCompose(
-            ignored -> archive.listRetainedExports(partitions, List.copyOf(progress.keySet())))
         .thenCompose(ignored -> {
+          // An attempt during a change that is only slow ends here.
           brokenChanges = UnfinishedChanges.listBrokenChanges(progress, archive);
-          return readTopology(false);
+          return archive.listRetainedExports(partitions, List.copyOf(progress.keySet()));
         })
+        .thenCompose(ignored -> readTopology(false))
         .thenCompose(this::requireEverySite)
         .thenCompose(current ->
             MaskedEdits.findEdits(admin, current)

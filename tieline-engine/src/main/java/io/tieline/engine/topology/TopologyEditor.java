@@ -370,9 +370,14 @@ public final class TopologyEditor {
         .getAdmin()
         .computeInBackground(() -> ChangeCommands.encodeEdit(change, edit))
         .thenCompose(commands ->
+            // The last chunk and the validation share a round trip.
             AdminClient.runInLanes(
-                commands.iterator(),
-                1,
-                command -> preparer.submitCommand(edit.partitionId(), command)));
+                    commands.subList(0, commands.size() - 2).iterator(),
+                    1,
+                    command -> preparer.submitCommand(edit.partitionId(), command))
+                .thenCompose(ignored ->
+                    preparer.submitCommands(
+                        edit.partitionId(),
+                        commands.subList(commands.size() - 2, commands.size()))));
   }
 }

@@ -5,9 +5,7 @@ import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
-import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
-import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.replica.ExportedStates;
 import io.tieline.engine.partition.replica.PartitionState;
@@ -16,20 +14,17 @@ import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.engine.topology.client.SiteProbe;
 import io.tieline.engine.topology.client.TopologyMethods;
 import io.tieline.engine.topology.commit.ArchiveCopier;
-import io.tieline.engine.topology.commit.ChangeCoordinator;
-import io.tieline.engine.topology.commit.ChangeSteps;
+import io.tieline.engine.topology.commit.CoordinatorHost;
 import io.tieline.engine.topology.commit.ExportReleaser;
 import io.tieline.engine.topology.commit.MapSizeLimiter;
 import io.tieline.engine.topology.commit.PhaseWaiter;
 import io.tieline.engine.topology.commit.ProofTransfer;
-import io.tieline.engine.topology.commit.SiteCoordinator;
 import io.tieline.engine.topology.commit.StandbyLagMonitor;
 import io.tieline.engine.topology.commit.StateExporter;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ActorRemoval;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
-import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.Timer;
@@ -40,31 +35,20 @@ import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 
 /**
  * A node's part in topology changes. For each partition that it owns, it answers reads and exports,
- * activates a sealed edit when the site's map has its version, coordinates a committed change, and
- * repairs links after a cut.
+ * coordinates a committed change, and repairs links after a cut.
  */
 public final class TopologyService {
 
   /** A page with this many source ids takes a few milliseconds. */
   private static final int MAX_PAGE_WEIGHT = 16_384;
-
-  private static final long RETRY_DELAY_NS = 100_000_000;
-
-  /**
-   * A large edit removes and adds many sources on the event loop. This is longer than its commit,
-   * so that a node's other partitions are served between two of them.
-   */
-  private static final long ACTIVATION_INTERVAL_NS = 30_000_000;
 
   private interface OwnerHandler {
     void writeReply(int partitionId, PartitionState state, WireReader request, WireWriter reply);
@@ -92,11 +76,7 @@ public final class TopologyService {
   private final StandbyLagMonitor standbyLags;
   private final StateExporter exporter;
 
-  // The ids of the changes for which a coordinator is running.
-  private final Set<Long> coordinatedChangeIds = new HashSet<>();
-  private final Set<Long> delegatedChangeIds = new HashSet<>();
-
-  private long nextActivationNs = Long.MIN_VALUE;
+  private final CoordinatorHost coordinators;
   private boolean splitting;
 
   public TopologyService(
@@ -141,6 +121,16 @@ public final class TopologyService {
         arrivalNs ->
             (partitionId, state, request) ->
                 exporter.exportChunk(partitionId, state, request, arrivalNs));
+    coordinators = new CoordinatorHost(host, partitions, phaseWaiter);
+    registerWaitingMethod(
+        server, CoordinatorHost.COMPLETE_SITE_METHOD, _ -> coordinators::completeSite);
+    registerAsyncMethod(server, CoordinatorHost.ACTIVATE_METHOD, coordinators::activateEdit);
+    server.register(
+        TopologyMethods.SUBMIT_ALL_METHOD,
+        Role.ADMIN,
+        (request, reply) ->
+            submitCommands(
+                request.readVarInt(), request.readList(WireReader::readBytes).iterator(), reply));
     registerWaitingMethod(server, StateExporter.PREFETCH_METHOD, _ -> exporter::prefetchReadings);
     registerWaitingMethod(server, StateExporter.CHECK_METHOD, _ -> exporter::checkExport);
     registerMethod(
@@ -250,20 +240,35 @@ public final class TopologyService {
         });
   }
 
+  private void submitCommands(int partitionId, Iterator<byte[]> commands, ControlCallback reply) {
+    if (!commands.hasNext()) {
+      reply.onSuccess(new WireWriter(0));
+      return;
+    }
+    // A command completes inside the apply of its entry, which must not propose another.
+    Timer next = loop.createTimer(() -> submitCommands(partitionId, commands, reply));
+    host.submitCommand(
+        partitionId,
+        commands.next(),
+        ControlCallback.of(ignored -> next.scheduleBy(loop.getNowNs()), reply::onFailure));
+  }
+
   private void registerMethod(ControlServer server, String method, OwnerHandler handler) {
+    registerAsyncMethod(
+        server,
+        method,
+        (partitionId, state, arguments) -> {
+          WireWriter body = new WireWriter();
+          handler.writeReply(partitionId, state, arguments, body);
+          return CompletableFuture.completedFuture(body);
+        });
+  }
+
+  private void registerAsyncMethod(ControlServer server, String method, AsyncOwnerHandler handler) {
     server.register(
         method,
         Role.ADMIN,
-        (request, reply) ->
-            handleRequest(
-                request.readVarInt(),
-                request,
-                reply,
-                (partitionId, state, arguments) -> {
-                  WireWriter body = new WireWriter();
-                  handler.writeReply(partitionId, state, arguments, body);
-                  return CompletableFuture.completedFuture(body);
-                }));
+        (request, reply) -> handleRequest(request.readVarInt(), request, reply, handler));
   }
 
   /**
@@ -364,70 +369,6 @@ public final class TopologyService {
     mapSizeLimiter.checkMap();
     phaseWaiter.checkRequests();
 
-    for (int partitionId : host.listPartitionIds()) {
-      PartitionState state = host.findOwnedState(partitionId);
-      if (state == null || !state.getChange().getStatus().isInProgress()) {
-        continue;
-      }
-      checkTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS);
-      ChangeStatus status = state.getChange().getStatus();
-      SiteMap site = getMap().getHomeSite(partitionId);
-      ChangeSchedule schedule = state.getChange().getSchedule();
-      if (status.coordinatorId() == partitionId) {
-        startCoordinator(
-            status,
-            coordinatedChangeIds,
-            steps -> new ChangeCoordinator(steps, schedule).completeChange());
-      }
-      if (!schedule.partitionIds().isEmpty()
-          && !status.phase().isBefore(Phase.DELEGATED)
-          && status.phase().isBefore(Phase.SITE_RELEASED)) {
-        startCoordinator(
-            status,
-            delegatedChangeIds,
-            steps -> new SiteCoordinator(steps, schedule, site.getIndex()).completeSite());
-      }
-      if (status.phase() == Phase.SEALED && site.topologyVersion() >= status.version()) {
-        activateChange(partitionId, state.getChange().isEditSmall());
-      }
-    }
-  }
-
-  private void activateChange(int partitionId, boolean small) {
-    if (small) {
-      host.activateChange(partitionId);
-    } else if (loop.getNowNs() >= nextActivationNs) {
-      nextActivationNs = loop.getNowNs() + ACTIVATION_INTERVAL_NS;
-      host.activateChange(partitionId);
-    } else {
-      checkTimer.scheduleBy(nextActivationNs);
-    }
-  }
-
-  /** After a failure, the next check starts another coordinator. */
-  private void startCoordinator(
-      ChangeStatus status,
-      Set<Long> runningIds,
-      Function<ChangeSteps, CompletableFuture<?>> coordinator) {
-    // A coordinator from before a takeover may be waiting for nodes that are lost.
-    long runId =
-        status.changeId()
-            + getMap().getSites().stream().mapToLong(site -> site.epoch().number()).sum();
-    if (!runningIds.add(runId)) {
-      return;
-    }
-    coordinator
-        .apply(new ChangeSteps(admin, this::getMap, partitions, status))
-        .whenComplete((result, failure) -> {
-          runningIds.remove(runId);
-          if (failure != null) {
-            loop.getLog()
-                .logWarning(
-                    "topology change "
-                        + status.version()
-                        + " is delayed: "
-                        + AdminClient.unwrapFailure(failure).getMessage());
-          }
-        });
+    coordinators.checkPartitions();
   }
 }

@@ -15,9 +15,7 @@ import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps that administrative operations are composed of. Futures complete on the event loop, and
@@ -55,20 +54,22 @@ public final class AdminClient {
   private final long retryTimeoutNs;
   private final BooleanSupplier cancelled;
 
+  private final OwnerTracker owners;
   private final CatalogCaller catalogs;
 
   public AdminClient(EventLoop loop, ControlClient control, long retryTimeoutNs) {
-    this(loop, control, retryTimeoutNs, new HashMap<>(), () -> false);
+    this(loop, control, retryTimeoutNs, null, () -> false);
   }
 
   private AdminClient(
       EventLoop loop,
       ControlClient control,
       long retryTimeoutNs,
-      Map<String, NodeInfo> catalogLeaders,
+      @Nullable OwnerTracker sharedOwners,
       BooleanSupplier cancelled) {
     this.cancelled = cancelled;
-    catalogs = new CatalogCaller(this, catalogLeaders);
+    owners = sharedOwners == null ? new OwnerTracker(loop, this::getStatus) : sharedOwners;
+    catalogs = new CatalogCaller(this, owners);
     this.loop = loop;
     this.control = control;
     this.retryTimeoutNs = retryTimeoutNs;
@@ -76,8 +77,7 @@ public final class AdminClient {
 
   /** Returns a client on the same connections that retries for at most {@code timeoutNs}. */
   public AdminClient withRetryTimeout(long timeoutNs) {
-    return new AdminClient(
-        loop, control, Math.min(retryTimeoutNs, timeoutNs), catalogs.catalogLeaders, cancelled);
+    return new AdminClient(loop, control, Math.min(retryTimeoutNs, timeoutNs), owners, cancelled);
   }
 
   /**
@@ -93,7 +93,7 @@ public final class AdminClient {
                 loop,
                 control,
                 retryTimeoutNs,
-                catalogs.catalogLeaders,
+                owners,
                 () -> ended.get() || cancelled.getAsBoolean()))
         .whenComplete((result, failure) -> ended.set(true));
   }
@@ -274,7 +274,8 @@ public final class AdminClient {
    * does.
    */
   public CompletableFuture<NodeInfo> findOwner(ClusterMap map, PartitionInfo group) {
-    return askReplicasForOwner(map, group)
+    return owners
+        .askReplicas(map.getHomeSite(group.id()), group)
         .exceptionallyCompose(failure -> {
           // The group may have moved since the map was read. After a takeover, only the standby
           // and the other sites know where.
@@ -290,38 +291,34 @@ public final class AdminClient {
                 PartitionInfo moved = newer.findPartition(group.id());
                 return moved == null || group.replicas().containsAll(moved.replicas())
                     ? CompletableFuture.failedFuture(failure)
-                    : askReplicasForOwner(newer, moved);
+                    : owners.askReplicas(newer.getHomeSite(moved.id()), moved);
               });
         });
   }
 
-  private CompletableFuture<NodeInfo> askReplicasForOwner(ClusterMap map, PartitionInfo group) {
-    CompletableFuture<NodeInfo> result = new CompletableFuture<>();
-    List<String> reasons = new ArrayList<>();
-    for (String name : group.replicas()) {
-      NodeInfo node = Objects.requireNonNull(map.findNode(name));
-      getStatus(node.endpoint())
-          .whenComplete((status, failure) -> {
-            ReplicaStatus replica =
-                failure == null
-                    ? status.findCurrentReplica(map.getHomeSite(group.id()), group.id())
-                    : null;
-            if (replica != null && replica.owner()) {
-              result.complete(node);
-            }
-            reasons.add(
-                name
-                    + ": "
-                    + (failure != null
-                        ? failure.getMessage()
-                        : replica == null ? "no replica" : replica.waitReason()));
-            if (reasons.size() == group.replicas().size()) {
-              result.completeExceptionally(
-                  new AdminException("group " + group.id() + " has no owner " + reasons));
-            }
-          });
-    }
-    return result;
+  /**
+   * Runs {@code request} once, for the last known owner of {@code group}. Fails with {@link
+   * AdminException} as soon as another replica is the owner; {@code request} may still take effect.
+   */
+  public <T> CompletableFuture<T> runAtOwner(
+      ClusterMap map, PartitionInfo group, Function<NodeInfo, CompletableFuture<T>> request) {
+    return owners.callOwner(
+        map.getHomeSite(group.id()), group, () -> findOwner(map, group), request);
+  }
+
+  /** Sends one request as {@link #runAtOwner} does. {@code decoder} never gets a late reply. */
+  public <T> CompletableFuture<T> callOwner(
+      ClusterMap map,
+      PartitionInfo group,
+      String method,
+      WireWriter body,
+      Function<WireReader, T> decoder) {
+    return runAtOwner(
+            map,
+            group,
+            owner ->
+                call(owner.endpoint(), method, body, reply -> reply.readRaw(reply.getRemaining())))
+        .thenApply(bytes -> decoder.apply(new WireReader(bytes)));
   }
 
   /** Offers the whole map to a node. */
@@ -390,19 +387,18 @@ public final class AdminClient {
     return retryStep(
         "reach the catalog of site " + site.name(),
         attempt ->
-            findOwner(map, site.catalog())
-                .thenCompose(leader ->
-                    call(
-                        leader.endpoint(),
-                        site.qualifyMethod(AdminMethods.CHANGE_SETTINGS),
-                        body,
-                        reply -> {
-                          String refusal = reply.readString();
-                          if (!refusal.isEmpty()) {
-                            throw new IllegalArgumentException(refusal);
-                          }
-                          return MapCodec.readSite(reply);
-                        })));
+            callOwner(
+                map,
+                site.catalog(),
+                site.qualifyMethod(AdminMethods.CHANGE_SETTINGS),
+                body,
+                reply -> {
+                  String refusal = reply.readString();
+                  if (!refusal.isEmpty()) {
+                    throw new IllegalArgumentException(refusal);
+                  }
+                  return MapCodec.readSite(reply);
+                }));
   }
 
   private <T> void runAttempt(

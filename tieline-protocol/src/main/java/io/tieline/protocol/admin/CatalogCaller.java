@@ -5,12 +5,13 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -20,12 +21,11 @@ import java.util.function.UnaryOperator;
 final class CatalogCaller {
   private final AdminClient admin;
 
-  /** By site: the node whose catalog answered last. */
-  final Map<String, NodeInfo> catalogLeaders;
+  private final OwnerTracker owners;
 
-  CatalogCaller(AdminClient admin, Map<String, NodeInfo> catalogLeaders) {
+  CatalogCaller(AdminClient admin, OwnerTracker owners) {
     this.admin = admin;
-    this.catalogLeaders = catalogLeaders;
+    this.owners = owners;
   }
 
   CompletableFuture<SiteMap> updateSite(SiteMap known, UnaryOperator<SiteMap> change) {
@@ -33,17 +33,18 @@ final class CatalogCaller {
   }
 
   CompletableFuture<SiteMap> updateKnownSite(SiteMap known, UnaryOperator<SiteMap> change) {
-    NodeInfo leader = catalogLeaders.get(known.name());
+    NodeInfo leader = owners.catalogLeaders.get(known.name());
     SiteMap changed = change.apply(known);
     return leader == null || changed.equals(known)
         ? updateSite(known, change)
-        : sendUpdate(leader, known, changed)
+        : watchRequest(known, leader, sendUpdate(leader, known, changed), successor -> {})
             .exceptionallyCompose(failure -> updateSite(known, change));
   }
 
   <T> CompletableFuture<T> retryAtCatalog(
       SiteMap known, BiFunction<SiteMap, NodeInfo, CompletableFuture<T>> request) {
-    NodeInfo lastLeader = catalogLeaders.get(known.name());
+    NodeInfo lastLeader = owners.catalogLeaders.get(known.name());
+    ArrayDeque<NodeInfo> successors = new ArrayDeque<>();
     AtomicReference<SiteMap> newest = new AtomicReference<>(known);
     return admin.retryStep(
         "reach the catalog of site " + known.name(),
@@ -58,7 +59,7 @@ final class CatalogCaller {
               position < replicas.size()
                   ? site.findNodeIndex(replicas.get((firstPosition + position) % replicas.size()))
                   : attempt / (replicas.size() + 1) % site.nodes().size();
-          NodeInfo node = site.nodes().get(nodeIndex);
+          NodeInfo node = successors.isEmpty() ? site.nodes().get(nodeIndex) : successors.remove();
           if (position == replicas.size()) {
             // Its leader may also be a node that was added since.
             admin
@@ -69,8 +70,21 @@ final class CatalogCaller {
                         (held, fetched) ->
                             fetched != null && fetched.isNewerThan(held) ? fetched : held));
           }
-          return request.apply(site, node);
+          return watchRequest(site, node, request.apply(site, node), successors::add);
         });
+  }
+
+  private <T> CompletableFuture<T> watchRequest(
+      SiteMap site,
+      NodeInfo target,
+      CompletableFuture<T> request,
+      Consumer<NodeInfo> successorListener) {
+    return owners.watchRequest(
+        site,
+        site.catalog(),
+        target,
+        request,
+        successorListener.andThen(successor -> owners.catalogLeaders.put(site.name(), successor)));
   }
 
   /**
@@ -97,7 +111,7 @@ final class CatalogCaller {
             new WireWriter(0),
             MapCodec::readSite)
         .thenCompose(site -> {
-          catalogLeaders.put(site.name(), leader);
+          owners.catalogLeaders.put(site.name(), leader);
           SiteMap changed = change.apply(site);
           return changed.equals(site)
               ? CompletableFuture.completedFuture(site)

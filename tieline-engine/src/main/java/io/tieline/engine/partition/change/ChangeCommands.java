@@ -48,7 +48,13 @@ public final class ChangeCommands {
      */
     IMPORT_WITH_TIME,
     /** Drops retained exports that the destinations' standbys have. It belongs to no change. */
-    RELEASE_EXPORTS
+    RELEASE_EXPORTS,
+
+    /**
+     * Like {@link #ADVANCE}, and may omit {@link Phase#SITE_RELEASED}, or {@link Phase#DELEGATED}
+     * if no actor leaves for another partition of the site.
+     */
+    SKIP
   }
 
   private ChangeCommands() {}
@@ -129,6 +135,11 @@ public final class ChangeCommands {
   /** Enters {@code phase}, which is not {@link Phase#ACTIVATED}: only the owner proposes that. */
   public static byte[] encodeAdvance(ChangeStatus change, Phase phase) {
     return startCommand(Operation.ADVANCE, change.withPhase(phase)).toByteArray();
+  }
+
+  /** Like {@link #encodeAdvance}, with {@link Operation#SKIP}. */
+  public static byte[] encodeSkip(ChangeStatus change, Phase phase) {
+    return startCommand(Operation.SKIP, change.withPhase(phase)).toByteArray();
   }
 
   private static WireWriter startCommand(Operation operation, ChangeStatus change) {

@@ -8,19 +8,20 @@ import io.tieline.runtime.wire.WireWriter;
  * How far a partition has followed the topology changes.
  *
  * @param lacksRemoteImports whether its edit still waits for an actor from another site
- * @param lacksImports whether its edit still waits for any actor
+ * @param lacksTransfers whether its edit still waits for any actor, or for the freeze of one that
+ *     moves within the site
  */
 public record ChangeProgress(
     ChangeStatus status,
     EditVersions versions,
     boolean lacksRemoteImports,
-    boolean lacksImports,
+    boolean lacksTransfers,
     Verification verification) {
   public WireWriter write(WireWriter output) {
     return versions
         .write(status.write(output))
         .writeBoolean(lacksRemoteImports)
-        .writeBoolean(lacksImports)
+        .writeBoolean(lacksTransfers)
         .writeVarLong(verification.ordinal());
   }
 

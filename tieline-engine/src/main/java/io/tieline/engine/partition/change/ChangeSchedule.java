@@ -42,6 +42,20 @@ public record ChangeSchedule(
     return partitionIds.stream().filter(id -> PartitionInfo.getSiteIndex(id) == siteIndex).toList();
   }
 
+  /** Returns the first edited partition of each site. */
+  public List<Integer> listFirstPartitionIds() {
+    return listSiteIndexes().stream().map(index -> listPartitionIds(index).getFirst()).toList();
+  }
+
+  /** Returns the transfers between two partitions of the site {@code siteIndex}. */
+  public List<Transfer> listLocalTransfers(int siteIndex) {
+    return transfers.stream()
+        .filter(transfer ->
+            !transfer.crossesSites()
+                && PartitionInfo.getSiteIndex(transfer.originId()) == siteIndex)
+        .toList();
+  }
+
   WireWriter write(WireWriter output) {
     return summary.write(
         output

@@ -31,7 +31,10 @@ public record ChangeStatus(
     COMMITTED,
     /** The sources that leave the site refuse events, and their state can be exported. */
     FROZEN,
-    /** The site's transfers with other sites are done. The sources that move in it are frozen. */
+    /**
+     * The site's transfers with other sites are done. The sources that move in it are frozen; a
+     * site without any omits this phase.
+     */
     DELEGATED,
     /** Every import of and from this partition is committed. */
     SEALED,

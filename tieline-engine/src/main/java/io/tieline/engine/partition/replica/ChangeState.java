@@ -125,8 +125,15 @@ public final class ChangeState {
         status,
         versions,
         !imports.containsAll(edit.selectActors(edit.arrivals(), true)),
-        imports.getCount() < edit.arrivals().size(),
+        imports.getCount() < edit.arrivals().size() || lacksLocalFreeze(),
         verification);
+  }
+
+  /** Returns whether an actor that moves within the site has yet to be frozen. */
+  private boolean lacksLocalFreeze() {
+    return status.phase().isBefore(Phase.DELEGATED)
+        && edit != null
+        && !edit.selectActors(edit.departures(), false).isEmpty();
   }
 
   /** Returns a time before the last change froze any source; 0 if that is unknown. */
@@ -284,10 +291,11 @@ public final class ChangeState {
     } else if (operation == ChangeCommands.Operation.PREPARE && status.phase() == Phase.LOCKED) {
       prepareEdit(graph, rules, PartitionEdit::listDeletedActors);
     } else if ((operation == ChangeCommands.Operation.ADVANCE
-            || operation == ChangeCommands.Operation.ADVANCE_V1)
+            || operation == ChangeCommands.Operation.ADVANCE_V1
+            || operation == ChangeCommands.Operation.SKIP)
         && status.phase().isBefore(change.phase())) {
 
-      enterPhase(change.phase(), graph, rules, operation == ChangeCommands.Operation.ADVANCE);
+      enterPhase(change.phase(), graph, rules, operation);
       if (!status.phase().isBefore(Phase.FROZEN)) {
         rules.freezeRules(listFrozenActors());
       }
@@ -369,7 +377,10 @@ public final class ChangeState {
     return imports.containsFeedName(name);
   }
 
-  private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules, boolean startsTransit) {
+  private void enterPhase(
+      Phase phase, ActorGraph graph, RuleBook rules, ChangeCommands.Operation operation) {
+    boolean startsTransit = operation != ChangeCommands.Operation.ADVANCE_V1;
+    boolean maySkip = operation == ChangeCommands.Operation.SKIP;
     switch (phase) {
       case PREPARED -> {
         try {
@@ -398,7 +409,8 @@ public final class ChangeState {
             graph, getEdit().selectActors(getEdit().departures(), false), startsTransit);
       }
       case SEALED -> {
-        requirePhase(Phase.DELEGATED, Phase.DELEGATED);
+        requirePhase(
+            maySkip && !lacksLocalFreeze() ? Phase.FROZEN : Phase.DELEGATED, Phase.DELEGATED);
         if (imports.getCount() < getEdit().arrivals().size()) {
           throw new IllegalArgumentException(
               "the partition has "
@@ -414,7 +426,7 @@ public final class ChangeState {
             graph, new HashSet<>(getEdit().selectActors(getEdit().arrivals(), true)));
       }
       case RELEASED, FINISHED -> {
-        requirePhase(Phase.SITE_RELEASED, Phase.RELEASED);
+        requirePhase(maySkip ? Phase.ACTIVATED : Phase.SITE_RELEASED, Phase.RELEASED);
         SourceEditor.releaseSources(graph, Set.of());
         if (phase == Phase.FINISHED) {
           discardEdit();

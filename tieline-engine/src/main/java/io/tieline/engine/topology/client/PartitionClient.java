@@ -7,14 +7,11 @@ import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -31,25 +28,13 @@ public final class PartitionClient {
   private final AdminClient admin;
   private final Supplier<ClusterMap> maps;
 
-  /** Concurrent calls share one search. A failed call removes its entry. */
-  private final Map<Integer, CompletableFuture<NodeInfo>> owners;
-
   public PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
-    this(admin, maps, new HashMap<>());
-  }
-
-  private PartitionClient(
-      AdminClient admin,
-      Supplier<ClusterMap> maps,
-      Map<Integer, CompletableFuture<NodeInfo>> owners) {
     this.admin = admin;
     this.maps = maps;
-    this.owners = owners;
   }
 
-  /** Returns a client that shares the owners which this one finds. */
   public PartitionClient withAdmin(AdminClient otherAdmin) {
-    return new PartitionClient(otherAdmin, maps, owners);
+    return new PartitionClient(otherAdmin, maps);
   }
 
   public ClusterMap getMap() {
@@ -64,6 +49,15 @@ public final class PartitionClient {
   public CompletableFuture<Boolean> submitCommand(int partitionId, byte[] command) {
     return admin.retryStep(
         describeStep(partitionId), attempt -> submitCommandOnce(partitionId, command));
+  }
+
+  /** Like {@link #submitCommand} for each of the idempotent {@code commands}, in one request. */
+  public CompletableFuture<Boolean> submitCommands(int partitionId, List<byte[]> commands) {
+    return callOwner(
+        partitionId,
+        TopologyMethods.SUBMIT_ALL_METHOD,
+        new WireWriter().writeList(commands, WireWriter::writeBytes),
+        reply -> true);
   }
 
   public CompletableFuture<Boolean> submitCommandOnce(int partitionId, byte[] command) {
@@ -149,24 +143,15 @@ public final class PartitionClient {
         new WireWriter(arguments.getLength() + 16)
             .writeVarLong(partitionId)
             .writeRaw(arguments.getArray(), 0, arguments.getLength());
-    CompletableFuture<NodeInfo> search = owners.computeIfAbsent(partitionId, this::findOwner);
-    AtomicBoolean answered = new AtomicBoolean();
-    return search
-        .thenCompose(owner ->
-            admin.call(
-                owner.endpoint(),
-                method,
-                body,
-                reply -> {
-                  answered.set(true);
-                  return decoder.apply(reply);
-                }))
-        .exceptionallyCompose(failure -> {
-          if (!answered.get()) {
-            owners.remove(partitionId, search);
-          }
-          return CompletableFuture.failedFuture(convertFailure(partitionId, failure));
-        });
+    ClusterMap map = maps.get();
+    PartitionInfo partition = map.findPartition(partitionId);
+    return partition == null
+        ? CompletableFuture.failedFuture(
+            new AdminException("the map lacks partition " + partitionId))
+        : admin
+            .callOwner(map, partition, method, body, decoder)
+            .exceptionallyCompose(
+                failure -> CompletableFuture.failedFuture(convertFailure(partitionId, failure)));
   }
 
   private String describeStep(int partitionId) {
@@ -185,14 +170,5 @@ public final class PartitionClient {
                 + ": "
                 + message.substring(PartitionState.REFUSAL_PREFIX.length()))
         : failure;
-  }
-
-  private CompletableFuture<NodeInfo> findOwner(int partitionId) {
-    ClusterMap map = maps.get();
-    PartitionInfo partition = map.findPartition(partitionId);
-    return partition == null
-        ? CompletableFuture.failedFuture(
-            new AdminException("the map lacks partition " + partitionId))
-        : admin.findOwner(map, partition);
   }
 }

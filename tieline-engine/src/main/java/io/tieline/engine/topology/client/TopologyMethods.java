@@ -36,5 +36,8 @@ public final class TopologyMethods {
   /** Request: a partition id, a site index. Succeeds if this node reaches that site. */
   public static final String PROBE_METHOD = "topology.probe";
 
+  /** Request: a partition id, commands. Each is submitted once the previous one has succeeded. */
+  public static final String SUBMIT_ALL_METHOD = "topology.submit-all";
+
   private TopologyMethods() {}
 }

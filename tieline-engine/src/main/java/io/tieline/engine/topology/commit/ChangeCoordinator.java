@@ -4,6 +4,7 @@ import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,25 +22,23 @@ import java.util.concurrent.CompletableFuture;
  *   <li>When all have done so, the actors that have changed their site are released.
  * </ol>
  */
-public final class ChangeCoordinator {
+final class ChangeCoordinator {
   private final ChangeSteps steps;
   private final ChangeSchedule schedule;
 
-  public ChangeCoordinator(ChangeSteps steps, ChangeSchedule schedule) {
+  ChangeCoordinator(ChangeSteps steps, ChangeSchedule schedule) {
     this.steps = steps;
     this.schedule = schedule;
   }
 
-  public CompletableFuture<?> completeChange() {
+  CompletableFuture<?> completeChange() {
     List<Integer> ids = schedule.partitionIds();
     List<Integer> siteIndexes = schedule.listSiteIndexes();
     List<Transfer> transfers =
         schedule.transfers().stream().filter(Transfer::crossesSites).toList();
-    List<Integer> firstIds =
-        siteIndexes.stream().map(index -> schedule.listPartitionIds(index).getFirst()).toList();
     return ChangeSteps.waitForAll(
             AdminClient.runForEach(
-                siteIndexes, index -> steps.updateSite(index, this::markUnstable)),
+                siteIndexes, index -> steps.updateSite("unstable", index, this::markUnstable)),
             steps.waitForPhase(ids, Phase.PREPARED),
             steps.prefetchReadings(schedule.transfers()))
         .thenCompose(ignored ->
@@ -47,15 +46,30 @@ public final class ChangeCoordinator {
                 steps.enterPhase(ids, Phase.FROZEN), steps.transferStates(transfers)))
         .thenCompose(ignored ->
             ChangeSteps.waitForAll(
-                steps.enterPhase(firstIds, Phase.DELEGATED),
-                steps.waitForPhase(ids, Phase.SITE_RELEASED)))
+                delegateSites(),
+                steps.waitForPhase(schedule.listFirstPartitionIds(), Phase.SITE_RELEASED)))
         .thenCompose(ignored ->
             ChangeSteps.waitForAll(
                 steps.enterPhase(ids.subList(0, 1), Phase.RELEASED),
                 steps.enterPhase(ids.subList(1, ids.size()), Phase.FINISHED),
                 AdminClient.runForEach(
-                    siteIndexes, index -> steps.updateSite(index, this::markStable))))
+                    siteIndexes, index -> steps.updateSite("stable", index, this::markStable))))
         .thenCompose(ignored -> steps.enterPhase(ids.subList(0, 1), Phase.FINISHED));
+  }
+
+  /**
+   * A site that freezes sources of its own must finish without this coordinator, also after a
+   * failover, so its delegation is logged first.
+   */
+  private CompletableFuture<?> delegateSites() {
+    List<Integer> loggingIds =
+        schedule.listFirstPartitionIds().stream()
+            .filter(id -> !schedule.listLocalTransfers(PartitionInfo.getSiteIndex(id)).isEmpty())
+            .toList();
+    return ChangeSteps.waitForAll(
+        steps.enterPhase(loggingIds, Phase.DELEGATED),
+        steps.waitForSites(
+            schedule, schedule.listFirstPartitionIds(), SiteCoordinator.Milestone.ACTIVATED));
   }
 
   /**

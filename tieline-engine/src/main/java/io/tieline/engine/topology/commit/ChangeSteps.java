@@ -2,6 +2,7 @@ package io.tieline.engine.topology.commit;
 
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -9,31 +10,39 @@ import io.tieline.engine.partition.owner.TransitAge;
 import io.tieline.engine.topology.client.ArchiveClient;
 import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** The idempotent steps of one committed change. Each is retried until its timeout. */
 public final class ChangeSteps {
+  private record StepEnd(long elapsedMs, String lastParticipant) {}
+
   private final AdminClient admin;
-  private final Supplier<ClusterMap> maps;
   private final PartitionClient partitions;
   private final ChangeStatus change;
+  private final long startNs;
+  private final Map<String, StepEnd> endsByStep = new LinkedHashMap<>();
 
-  public ChangeSteps(
-      AdminClient admin,
-      Supplier<ClusterMap> maps,
-      PartitionClient partitions,
-      ChangeStatus change) {
-    this.admin = admin;
-    this.maps = maps;
+  ChangeSteps(PartitionClient partitions, ChangeStatus change) {
     this.change = change;
     this.partitions = partitions;
+    admin = partitions.getAdmin();
+    startNs = admin.getLoop().getNowNs();
   }
 
   /** Fails as soon as one of {@code steps} does. */
@@ -45,27 +54,154 @@ public final class ChangeSteps {
     return change.version();
   }
 
-  CompletableFuture<?> enterPhase(List<Integer> partitionIds, Phase phase) {
-    return AdminClient.runForEach(
-        partitionIds,
-        id -> partitions.submitCommand(id, ChangeCommands.encodeAdvance(change, phase)));
+  long getNowNs() {
+    return admin.getLoop().getNowNs();
   }
 
-  /** Advances the first partition last, because its owner repeats the steps until then. */
-  CompletableFuture<?> enterLastPhase(List<Integer> partitionIds, Phase phase) {
-    return enterPhase(partitionIds.subList(1, partitionIds.size()), phase)
-        .thenCompose(ignored -> enterPhase(partitionIds.subList(0, 1), phase));
+  /** Completes once some replica of each partition has answered, and otherwise never. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  CompletableFuture<?> probeReplicas(List<Integer> partitionIds) {
+    ClusterMap map = partitions.getMap();
+    return AdminClient.runForEach(
+        partitionIds,
+        id -> {
+          CompletableFuture<Boolean> answered = new CompletableFuture<>();
+          PartitionInfo partition = map.findPartition(id);
+          for (String name : partition == null ? List.<String>of() : partition.replicas()) {
+            admin
+                .call(
+                    Objects.requireNonNull(map.findNode(name)).endpoint(),
+                    ControlServer.ROLE_METHOD,
+                    new WireWriter(0))
+                .thenAccept(answered::complete);
+          }
+          return answered;
+        });
+  }
+
+  /** Lists when each step ended, and who answered last. */
+  String describeTimes() {
+    return endsByStep.entrySet().stream()
+        .map(entry ->
+            entry.getKey()
+                + " "
+                + entry.getValue().elapsedMs()
+                + " ms ("
+                + entry.getValue().lastParticipant()
+                + ")")
+        .collect(Collectors.joining(", "));
+  }
+
+  private <T> CompletableFuture<T> recordEnd(
+      String step, Object participant, CompletableFuture<T> result) {
+    return result.thenApply(value -> {
+      long elapsedMs = (getNowNs() - startNs) / 1_000_000;
+      endsByStep.put(step, new StepEnd(elapsedMs, participant.toString()));
+      return value;
+    });
+  }
+
+  private CompletableFuture<?> runStep(
+      String step, List<Integer> partitionIds, IntFunction<CompletableFuture<Boolean>> call) {
+    return AdminClient.runForEach(partitionIds, id -> recordEnd(step, id, call.apply(id)));
+  }
+
+  private static String formatName(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  CompletableFuture<?> enterPhase(List<Integer> partitionIds, Phase phase) {
+    byte[] command = ChangeCommands.encodeAdvance(change, phase);
+    return runStep(formatName(phase), partitionIds, id -> partitions.submitCommand(id, command));
+  }
+
+  /** Like {@link #enterPhase}, with {@link ChangeCommands.Operation#SKIP}. */
+  CompletableFuture<?> skipToPhase(List<Integer> partitionIds, Phase phase) {
+    byte[] command = ChangeCommands.encodeSkip(change, phase);
+    return runStep(formatName(phase), partitionIds, id -> partitions.submitCommand(id, command));
   }
 
   CompletableFuture<?> waitForPhase(List<Integer> partitionIds, Phase phase) {
-    return AdminClient.runForEach(partitionIds, id -> partitions.waitForPhase(id, change, phase));
+    return runStep(
+        formatName(phase), partitionIds, id -> partitions.waitForPhase(id, change, phase));
+  }
+
+  /** Returns whether {@code step} succeeds within {@code timeoutNs}, or else false by then. */
+  CompletableFuture<Boolean> waitAtMost(long timeoutNs, CompletableFuture<?> step) {
+    return step.handle((result, failure) -> failure == null)
+        .applyToEither(admin.waitForDuration(timeoutNs).thenApply(ignored -> false), done -> done);
+  }
+
+  /**
+   * Waits until the sites of {@code firstIds} have reached {@code milestone}. The requests start
+   * their coordinators, so all transfers between sites must be committed.
+   */
+  CompletableFuture<?> waitForSites(
+      ChangeSchedule schedule, List<Integer> firstIds, SiteCoordinator.Milestone milestone) {
+    return runStep(
+        "sites " + formatName(milestone),
+        firstIds,
+        id -> {
+          Phase startPhase =
+              schedule.listLocalTransfers(PartitionInfo.getSiteIndex(id)).isEmpty()
+                  ? Phase.FROZEN
+                  : Phase.DELEGATED;
+          return partitions.callOwner(
+              id,
+              CoordinatorHost.COMPLETE_SITE_METHOD,
+              change
+                  .withPhase(startPhase)
+                  .write(new WireWriter())
+                  .writeVarLong(milestone.ordinal()),
+              reply -> {
+                ChangeStatus status = readStatus(id, reply, Phase.FROZEN);
+                return requireProgress(reply.readBoolean(), status);
+              });
+        });
+  }
+
+  /** {@code site} is a map from the catalog that has the change's version. */
+  CompletableFuture<?> activateEdits(List<Integer> partitionIds, SiteMap site) {
+    WireWriter request = change.write(new WireWriter()).writeVarLong(site.epoch().number());
+    return runStep(
+        formatName(Phase.ACTIVATED),
+        partitionIds,
+        id ->
+            partitions.callOwner(
+                id,
+                CoordinatorHost.ACTIVATE_METHOD,
+                request,
+                reply -> {
+                  ChangeStatus status = readStatus(id, reply, Phase.SEALED);
+                  return requireProgress(
+                      status.hasReached(change.withPhase(Phase.ACTIVATED)), status);
+                }));
+  }
+
+  /** Ends this coordinator if a rollback has undone {@code confirmedPhase}; the next repeats it. */
+  private ChangeStatus readStatus(int partitionId, WireReader reply, Phase confirmedPhase) {
+    ChangeStatus status = ChangeStatus.read(reply);
+    if (!status.hasReached(change.withPhase(confirmedPhase))) {
+      throw new IllegalArgumentException(
+          "partition " + partitionId + " has lost the phase " + confirmedPhase);
+    }
+    return status;
+  }
+
+  private boolean requireProgress(boolean isDone, ChangeStatus status) {
+    if (!isDone) {
+      throw new AdminException(
+          "topology change " + change.version() + " is in the phase " + status.phase());
+    }
+    return true;
   }
 
   CompletableFuture<?> prefetchReadings(List<Transfer> transfers) {
     List<Integer> originIds = listOriginIds(transfers);
     WireWriter request =
         change.withPhase(Phase.PREPARED).write(new WireWriter()).writeVarLong(originIds.size());
-    return AdminClient.runForEach(
+    return runStep(
+        "prefetched",
         originIds,
         id -> partitions.callOwner(id, StateExporter.PREFETCH_METHOD, request, reply -> true));
   }
@@ -79,8 +215,9 @@ public final class ChangeSteps {
     return transfers.stream().map(Transfer::originId).distinct().toList();
   }
 
-  CompletableFuture<SiteMap> updateSite(int siteIndex, UnaryOperator<SiteMap> update) {
-    return admin.updateKnownSite(maps.get().getSites().get(siteIndex), update);
+  CompletableFuture<SiteMap> updateSite(String step, int siteIndex, UnaryOperator<SiteMap> update) {
+    SiteMap site = partitions.getMap().getSites().get(siteIndex);
+    return recordEnd(step, site.name(), admin.updateKnownSite(site, update));
   }
 
   private CompletableFuture<Boolean> transferChunks(
@@ -100,8 +237,8 @@ public final class ChangeSteps {
             attempt -> {
               ProofTransfer proofs =
                   new ProofTransfer(admin.getLoop(), partitions, change, transfer);
-              return partitions
-                  .callOwnerOnce(
+              CompletableFuture<ExportChunk> export =
+                  partitions.callOwnerOnce(
                       transfer.originId(),
                       StateExporter.EXPORT_METHOD,
                       request,
@@ -112,11 +249,19 @@ public final class ChangeSteps {
                               reply.readBytes(),
                               reply.readBytes(),
                               reply.readList(TransitAge::read),
-                              proofs.convertExportTime(reply)))
+                              proofs.convertExportTime(reply)));
+              return recordEnd("exported", transfer.originId(), export)
                   .thenCompose(chunk ->
-                      importChunk(transfer.destinationId(), frozen, chunk)
+                      recordEnd(
+                              "imported",
+                              transfer.destinationId(),
+                              importChunk(transfer.destinationId(), frozen, chunk))
                           .thenCombine(
-                              archiveChunk(transfer, position, chunk), (next, archived) -> next)
+                              recordEnd(
+                                  "archived",
+                                  transfer.originId(),
+                                  archiveChunk(transfer, position, chunk)),
+                              (next, archived) -> next)
                           .thenCombine(
                               // Without states, the origin may no longer have the transit feeds.
                               chunk.states().length == 0
@@ -147,7 +292,7 @@ public final class ChangeSteps {
             : List.<ArchiveKey.Kind>of(),
         kind ->
             archive.writeExport(
-                maps.get().getHomeSite(transfer.originId()),
+                partitions.getMap().getHomeSite(transfer.originId()),
                 new ArchiveKey(
                     change.version(),
                     change.changeId(),

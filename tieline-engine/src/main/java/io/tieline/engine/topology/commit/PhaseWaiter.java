@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Delays requests until a partition reaches a phase, so that no coordinator polls across sites. */
 public final class PhaseWaiter {
-  private static final long TIMEOUT_NS = 500_000_000;
+  static final long TIMEOUT_NS = 500_000_000;
 
   private record Request(int partitionId, ChangeStatus change, long deadlineNs, Runnable task) {}
 

@@ -3,63 +3,136 @@ package io.tieline.engine.topology.commit;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Completes one site's part of a change, on the node that owns the site's first edited partition,
- * once {@link ChangeCoordinator} has delegated it. No step leaves the site, so no cut between sites
- * can keep its sources frozen or leave it half activated.
+ * once the transfers between sites are committed. No step needs another site, so no cut between
+ * sites can keep its sources frozen or leave it half activated.
  *
  * <ol>
- *   <li>Each partition freezes the sources that move within the site.
- *   <li>Their states are exported, and committed in the destinations' logs.
- *   <li>The partitions are sealed, and the catalog gets the new topology version. The owners
- *       activate their edits when they see it.
+ *   <li>If sources move within the site, they are frozen, and their states are committed in the
+ *       destinations' logs.
+ *   <li>The partitions are sealed, and the catalog gets the new topology version.
+ *   <li>When every site has got that far, or one is unreachable, the owners activate their edits. A
+ *       view that spans sites is stale from the first activation to the last.
  *   <li>When all have activated, they release the actors that have moved within the site.
  * </ol>
  *
- * <p>It then releases the actors from other sites as soon as it sees that those have activated,
- * which is a round trip before {@link ChangeCoordinator} would.
+ * <p>It releases the actors from other sites as soon as those report their activation, which is one
+ * crossing before {@link ChangeCoordinator} would.
  */
-public final class SiteCoordinator {
+final class SiteCoordinator {
+  /** Another site that takes longer to publish the change has lost a quorum. */
+  private static final long BARRIER_TIMEOUT_NS = 10_000_000_000L;
+
+  /** The wait before each test of whether the other sites are reachable. */
+  private static final long BARRIER_INTERVAL_NS = 100_000_000;
+
+  /** After a cut, the site must activate before the feeds of its frozen sources expire. */
+  private static final long PROBE_TIMEOUT_NS = 300_000_000;
+
+  /** What the other coordinators wait for. Ordinals are sent. */
+  enum Milestone {
+    PUBLISHED,
+    ACTIVATED
+  }
+
   private final ChangeSteps steps;
   private final ChangeSchedule schedule;
   private final int siteIndex;
+  private final List<Integer> ids;
+  private final CompletableFuture<SiteMap> publication;
+  private final CompletableFuture<?> activation;
+  private final CompletableFuture<?> completion;
+  private final CompletableFuture<?> arrivalRelease;
 
-  public SiteCoordinator(ChangeSteps steps, ChangeSchedule schedule, int siteIndex) {
+  /** Starts the first step. */
+  SiteCoordinator(ChangeSteps steps, ChangeSchedule schedule, int siteIndex) {
     this.steps = steps;
     this.schedule = schedule;
     this.siteIndex = siteIndex;
+    ids = schedule.listPartitionIds(siteIndex);
+    CompletableFuture<?> otherPublications = waitForOtherSites(Milestone.PUBLISHED);
+    publication =
+        transferStates()
+            .thenCompose(ignored -> steps.skipToPhase(ids, Phase.SEALED))
+            .thenCompose(ignored -> steps.updateSite("published", siteIndex, this::publishVersion));
+    activation =
+        publication.thenCompose(site ->
+            waitAtBarrier(otherPublications, steps.getNowNs() + BARRIER_TIMEOUT_NS)
+                .thenCompose(ignored -> steps.activateEdits(ids, site)));
+    CompletableFuture<?> followerRelease =
+        activation.thenCompose(
+            ignored -> steps.enterPhase(ids.subList(1, ids.size()), Phase.SITE_RELEASED));
+    // The first partition is last, because its owner repeats the steps until then.
+    completion =
+        followerRelease.thenCompose(
+            ignored -> steps.enterPhase(ids.subList(0, 1), Phase.SITE_RELEASED));
+    arrivalRelease = releaseArrivals(followerRelease);
   }
 
-  public CompletableFuture<?> completeSite() {
-    List<Integer> ids = schedule.listPartitionIds(siteIndex);
-    // A partition without an owner must delay the change before any source is frozen.
-    return steps
-        .waitForPhase(ids, Phase.FROZEN)
-        .thenCompose(ignored -> steps.enterPhase(ids, Phase.DELEGATED))
-        .thenCompose(ignored ->
-            steps.transferStates(
-                schedule.transfers().stream()
-                    .filter(transfer -> !transfer.crossesSites() && transfer.hasEndIn(ids))
-                    .toList()))
-        .thenCompose(ignored -> steps.enterPhase(ids, Phase.SEALED))
-        .thenCompose(ignored -> steps.updateSite(siteIndex, this::publishVersion))
-        .thenCompose(ignored -> {
-          CompletableFuture<?> siteRelease =
-              steps
-                  .waitForPhase(ids, Phase.ACTIVATED)
-                  .thenCompose(activated -> steps.enterLastPhase(ids, Phase.SITE_RELEASED));
-          releaseArrivals(ids, siteRelease);
-          return siteRelease;
-        });
+  /** Returns whether this coordinator reaches {@code milestone} within {@code timeoutNs}. */
+  CompletableFuture<Boolean> waitForMilestone(Milestone milestone, long timeoutNs) {
+    return steps.waitAtMost(timeoutNs, milestone == Milestone.PUBLISHED ? publication : activation);
   }
 
   /** A failure needs no handling, because {@link ChangeCoordinator} repeats the step. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void releaseArrivals(List<Integer> ids, CompletableFuture<?> siteRelease) {
+  CompletableFuture<?> getArrivalRelease() {
+    return arrivalRelease;
+  }
+
+  CompletableFuture<?> getCompletion() {
+    return completion;
+  }
+
+  private CompletableFuture<?> transferStates() {
+    List<Transfer> transfers = schedule.listLocalTransfers(siteIndex);
+    // A partition without an owner must delay the change before any source is frozen.
+    return transfers.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : steps
+            .waitForPhase(ids, Phase.FROZEN)
+            .thenCompose(ignored ->
+                ChangeSteps.waitForAll(
+                    steps.enterPhase(ids, Phase.DELEGATED), steps.transferStates(transfers)));
+  }
+
+  /** A site whose own sources are frozen waits for only one interval. */
+  private CompletableFuture<Boolean> waitAtBarrier(
+      CompletableFuture<?> otherPublications, long deadlineNs) {
+    return steps
+        .waitAtMost(BARRIER_INTERVAL_NS, otherPublications)
+        .thenCompose(ignored -> {
+          if (otherPublications.isDone()
+              || steps.getNowNs() >= deadlineNs
+              || !schedule.listLocalTransfers(siteIndex).isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+          }
+          return steps
+              .waitAtMost(
+                  PROBE_TIMEOUT_NS,
+                  CompletableFuture.anyOf(
+                      otherPublications, steps.probeReplicas(listOtherFirstIds())))
+              .thenCompose(reachable ->
+                  reachable
+                      ? waitAtBarrier(otherPublications, deadlineNs)
+                      : CompletableFuture.completedFuture(true));
+        });
+  }
+
+  private CompletableFuture<?> waitForOtherSites(Milestone milestone) {
+    return steps.waitForSites(schedule, listOtherFirstIds(), milestone);
+  }
+
+  private List<Integer> listOtherFirstIds() {
+    return schedule.listFirstPartitionIds().stream().filter(id -> !ids.contains(id)).toList();
+  }
+
+  private CompletableFuture<?> releaseArrivals(CompletableFuture<?> followerRelease) {
     List<Integer> destinationIds =
         schedule.transfers().stream()
             .filter(Transfer::crossesSites)
@@ -67,11 +140,17 @@ public final class SiteCoordinator {
             .filter(ids::contains)
             .distinct()
             .toList();
-    if (!destinationIds.isEmpty()) {
-      ChangeSteps.waitForAll(
-              siteRelease, steps.waitForPhase(schedule.partitionIds(), Phase.ACTIVATED))
-          .thenCompose(ignored -> steps.enterPhase(destinationIds, Phase.RELEASED));
+    if (destinationIds.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
     }
+    CompletableFuture<?> otherActivations = waitForOtherSites(Milestone.ACTIVATED);
+    return AdminClient.runForEach(
+        destinationIds,
+        id ->
+            ChangeSteps.waitForAll(
+                    id.equals(ids.getFirst()) ? followerRelease : activation, otherActivations)
+                .thenCompose(ignored -> steps.skipToPhase(List.of(id), Phase.RELEASED))
+                .thenApply(ignored -> true));
   }
 
   private SiteMap publishVersion(SiteMap site) {

@@ -81,7 +81,7 @@ public final class UnfinishedChanges {
               && partition.versions().editVersion() < change.version())
           || (delegated
               && (!hasReached(id, change, Phase.FROZEN) || partition.lacksRemoteImports()))
-          || (sealed && (!hasReached(id, change, Phase.DELEGATED) || partition.lacksImports()))
+          || (sealed && partition.lacksTransfers())
           || (hasReached(siteIds.getFirst(), change, Phase.SITE_RELEASED)
               && !hasReached(id, change, Phase.SITE_RELEASED))) {
         return true;

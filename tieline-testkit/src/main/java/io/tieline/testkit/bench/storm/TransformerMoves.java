@@ -7,6 +7,7 @@ import io.tieline.grid.topology.MeterChanges;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyWriter;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.bench.storm.StormOptions.Part;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The topology changes of a storm. Each moves transformers within their regions: half to the
@@ -133,6 +135,8 @@ final class TransformerMoves {
       TopologyChanges change = createChanges(changes.get(index).values(), map);
       clock.sleepUntil((long) index * StormSchedule.MOVE_INTERVAL_MS);
       long startMs = clock.getNowMs();
+      List<String> stepEnds = new CopyOnWriteArrayList<>();
+      Consumer<String> recordEnd = step -> stepEnds.add(step + " " + (clock.getNowMs() - startMs));
       try {
         session.runOperation(admin ->
             admin.retryStep(
@@ -140,9 +144,13 @@ final class TransformerMoves {
                 _ ->
                     editor
                         .planChangesOnce(change)
+                        .whenComplete(
+                            (_, failure) -> recordEnd.accept(describeEnd("plan", failure)))
                         .thenCompose(edits ->
                             editor
                                 .commitPlanOnce(edits)
+                                .whenComplete((_, failure) ->
+                                    recordEnd.accept(describeEnd("commit", failure)))
                                 .thenCompose(status -> editor.waitUntilFinished(edits, status)))));
       } catch (IOException exception) {
         errors.addError("a topology change failed", exception::toString);
@@ -150,8 +158,19 @@ final class TransformerMoves {
       }
       durationsMs.add(clock.getNowMs() - startMs);
       progress.accept(
-          "the topology change at " + startMs + " ms took " + durationsMs.getLast() + " ms");
+          "the topology change at "
+              + startMs
+              + " ms took "
+              + durationsMs.getLast()
+              + " ms "
+              + stepEnds);
     }
+  }
+
+  private static String describeEnd(String step, @Nullable Throwable failure) {
+    return failure == null
+        ? step
+        : step + " failed (" + AdminClient.unwrapFailure(failure).getMessage() + ")";
   }
 
   /** Returns the durations of the changes that have finished. */
