@@ -66,6 +66,7 @@ public final class IngestRouter {
   /** The start times of the look-ups that have outlived their request without any answer. */
   final Map<Object, Long> overdueLookups = new LinkedHashMap<>();
 
+  final DiscoverySchedule discoverySchedule = new DiscoverySchedule();
   final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
   private final Timer flushTimer;

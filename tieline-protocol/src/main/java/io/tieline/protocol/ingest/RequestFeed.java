@@ -73,13 +73,17 @@ final class RequestFeed implements PartitionQueue.TokenListener {
             ? FeedKey.createInstanceId(stream.router.loop.getRandom())
             : previous.instanceId();
     key = FeedKey.createKey(request.feed(), instanceId);
-    topologySum = map.sumTopologyVersions();
-    if (previous == null || previous.topologySum() < topologySum) {
+    long tokenSum = previous == null ? 0 : previous.topologySum();
+    long mapSum = map.sumTopologyVersions();
+    queuesComplete =
+        stream.router.discoverySchedule.isDue(
+                tokenSum, mapSum, instanceId, stream.router.loop.getNowNs())
+            || previous == null;
+    topologySum = queuesComplete ? mapSum : tokenSum;
+    if (queuesComplete) {
       queues.addAll(stream.router.listQueues(map));
-      queuesComplete = true;
     }
     if (previous != null) {
-      topologySum = Math.max(topologySum, previous.topologySum());
       previous
           .ownerTokens()
           .forEach((partitionId, token) -> addPreviousToken(map, partitionId, token));

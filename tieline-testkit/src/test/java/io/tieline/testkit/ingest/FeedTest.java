@@ -319,6 +319,22 @@ class FeedTest {
   }
 
   @Test
+  void requestsAskEveryPartitionOnlyAfterTheCutOverOfATopologyChange() {
+    IngestRouter router = createRouter();
+    FeedToken token = postEvents(router, postEvents(router, null, "a1"), "a1");
+    remote.feeds.add("gateway");
+    publishGain("b", remote);
+    long changeNs = cluster.world.getTimeNs();
+
+    while (!token.ownerTokens().containsKey(remote.id)) {
+      assertThat(cluster.world.getTimeNs() - changeNs).isLessThan(3_500 * MS);
+      token = postEvents(router, token, "a1");
+    }
+
+    assertThat(cluster.world.getTimeNs() - changeNs).isGreaterThan(1_000 * MS);
+  }
+
+  @Test
   void confirmsRequestsThroughAnyNode() {
     List<IngestRouter> routers = List.of(createRouter(), createRouter());
     FeedToken token = postEvents(routers.get(0), null, "a1", "b1");
