@@ -69,6 +69,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private long nowNs = readClockNs();
   private final TimeSlice timerSlice = new TimeSlice();
   private @Nullable TaskTimer taskTimer;
+  private final long[] sentFrameCounts = new long[Service.values().length];
   private final FrameBufferPool frameBuffers = new FrameBufferPool();
 
   @SuppressWarnings("NullAway.Init") // The constructor of the group calls createIoHandler.
@@ -301,6 +302,15 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   /** Returns the number of open connections from clients. */
   public int getClientConnectionCount() {
     return clientConnections.getCount();
+  }
+
+  /** Returns the number of frames of {@code service} that were sent on sockets. */
+  public long getSentFrameCount(Service service) {
+    return sentFrameCounts[service.ordinal()];
+  }
+
+  void countSentFrame(Service service) {
+    sentFrameCounts[service.ordinal()]++;
   }
 
   ClientConnections getClientConnections() {

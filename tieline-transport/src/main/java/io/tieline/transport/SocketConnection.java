@@ -37,6 +37,9 @@ final class SocketConnection extends AbstractConnection {
   private @Nullable Channel channel;
   private @Nullable Peer peer;
 
+  /** Null until the handshake is complete. */
+  private @Nullable Service service;
+
   /** Null unless the peer is an admitted client. */
   private ClientConnections.@Nullable Client client;
 
@@ -166,7 +169,11 @@ final class SocketConnection extends AbstractConnection {
     requestFlush();
   }
 
+  /** Call it after each frame. */
   private void requestFlush() {
+    if (service != null) {
+      loop.countSentFrame(service);
+    }
     updateBufferedBytes();
     if (!flushRequested) {
       flushRequested = true;
@@ -313,6 +320,7 @@ final class SocketConnection extends AbstractConnection {
             ? loop.getClientConnections().getAdmission().authenticator().findName(handshake.token())
             : "";
     peer = new Peer(handshake.nodeName(), handshake.site(), role, tokenName);
+    service = handshake.service();
     peerClusterId = handshake.clusterId();
     loop.getOpenConnections().add(this);
     if (fromClient) {

@@ -50,6 +50,14 @@ public final class LinkServer implements ConnectionAcceptor {
     return nodePool.getSentRowCount() + clientPool.getSentRowCount();
   }
 
+  public FlushTotals getNodeFlushTotals() {
+    return nodePool.getFlushTotals();
+  }
+
+  public FlushTotals getClientFlushTotals() {
+    return clientPool.getFlushTotals();
+  }
+
   @Override
   public ConnectionListener accept(Connection inbound) {
     return new ConnectionListener() {

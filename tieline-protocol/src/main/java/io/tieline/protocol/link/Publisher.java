@@ -38,6 +38,7 @@ final class Publisher {
   /** Whether the pool has the publisher in its queue. */
   boolean flushRequested;
 
+  long flushRequestNs;
   long sentRowCount;
 
   /** The shortest time between two sweeps of a stream, if the subscriber has asked for one. */

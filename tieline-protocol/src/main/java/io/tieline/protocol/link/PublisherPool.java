@@ -36,6 +36,8 @@ final class PublisherPool {
   private final FlushQueue overdueQueue;
   private final Timer tickTimer;
   private long sentRowCount;
+  private long flushCount;
+  private long flushWaitNs;
   private long tickDueNs;
 
   /**
@@ -61,6 +63,10 @@ final class PublisherPool {
     return sentRowCount;
   }
 
+  FlushTotals getFlushTotals() {
+    return new FlushTotals(flushCount, flushWaitNs);
+  }
+
   void addPublisher(Publisher publisher) {
     publishers.add(publisher);
     activePublisherCount++;
@@ -73,6 +79,7 @@ final class PublisherPool {
 
   void requestFlush(Publisher publisher) {
     publisher.flushRequested = true;
+    publisher.flushRequestNs = loop.getNowNs();
     (publisher.isCreditOverdue() ? overdueQueue : responsiveQueue).addPublisher(publisher);
   }
 
@@ -85,7 +92,12 @@ final class PublisherPool {
 
   private boolean flushPublisher(Publisher publisher) {
     publisher.flushRequested = false;
+    long waitNs = loop.getNowNs() - publisher.flushRequestNs;
     boolean sent = publisher.flush();
+    if (sent) {
+      flushCount++;
+      flushWaitNs += waitNs;
+    }
     sentRowCount += publisher.sentRowCount;
     publisher.sentRowCount = 0;
     return sent;

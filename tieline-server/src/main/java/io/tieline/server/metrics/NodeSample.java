@@ -5,10 +5,12 @@ import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.link.FlushTotals;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.raft.GroupStatus;
+import io.tieline.runtime.Service;
 import io.tieline.transport.NettyLoop;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
  * The node's state at one moment, for other threads to read.
  *
  * @param eventCounts by {@link EventResult} ordinal, the results that this node gave as an owner
+ * @param sentFrameCounts by {@link Service} ordinal
  * @param pinnedViews by owner site, this node's copies of pinned views
  */
 record NodeSample(
@@ -32,6 +35,9 @@ record NodeSample(
     int detourCount,
     long divergenceCount,
     long sentRowCount,
+    List<Long> sentFrameCounts,
+    FlushTotals nodeFlushes,
+    FlushTotals clientFlushes,
     int clientConnectionCount,
     Map<String, ViewCounts> pinnedViews,
     Map<String, Long> standbyLagsMs,
@@ -83,6 +89,9 @@ record NodeSample(
         node.getDetourRouter().countDetours(),
         node.getPartitionHost().getDivergenceCount(),
         node.getLinkService().getServer().getSentRowCount(),
+        Arrays.stream(Service.values()).map(loop::getSentFrameCount).toList(),
+        node.getLinkService().getServer().getNodeFlushTotals(),
+        node.getLinkService().getServer().getClientFlushTotals(),
         loop.getClientConnectionCount(),
         pinnedViews,
         node.getStandbyService().listLagsMs(),

@@ -13,7 +13,9 @@ import io.tieline.api.ActorSchema;
 import io.tieline.engine.node.Node;
 import io.tieline.formats.EventErrors;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.link.FlushTotals;
 import io.tieline.raft.GroupStatus;
+import io.tieline.runtime.Service;
 import io.tieline.server.configuration.ServerConfiguration;
 import io.tieline.server.metrics.NodeSample.ViewCounts;
 import io.tieline.server.security.NodeSecurity;
@@ -210,6 +212,7 @@ public final class ServerMetrics {
         "Rows sent to subscribers",
         Tags.empty(),
         NodeSample::sentRowCount);
+    addFrameCounters();
     int notShownIndex = EventResult.SAVED_NOT_SHOWN.ordinal();
     for (EventResult result : EnumSet.complementOf(EnumSet.of(EventResult.SAVED_NOT_SHOWN))) {
       addCounter(
@@ -333,6 +336,32 @@ public final class ServerMetrics {
         .description("Replicas on this node, by state")
         .tag("state", state)
         .register(registry);
+  }
+
+  private void addFrameCounters() {
+    for (Service service : Service.values()) {
+      addCounter(
+          "tieline.sent.frames",
+          "Frames sent on the binary port's connections and to other nodes, by service",
+          Tags.of("service", service.name().toLowerCase(Locale.ROOT)),
+          state -> state.sentFrameCounts().get(service.ordinal()));
+    }
+    addFlushCounters("node", NodeSample::nodeFlushes);
+    addFlushCounters("client", NodeSample::clientFlushes);
+  }
+
+  private void addFlushCounters(String subscriber, Function<NodeSample, FlushTotals> reader) {
+    Tags tags = Tags.of("subscriber", subscriber);
+    addCounter(
+        "tieline.link.flushes",
+        "Times that a subscriber was sent what had changed",
+        tags,
+        state -> reader.apply(state).flushCount());
+    addCounter(
+        "tieline.link.flush.wait.seconds",
+        "Time from the first change of each flush until it was sent",
+        tags,
+        state -> reader.apply(state).waitNs() / 1e9);
   }
 
   private void addCounter(
