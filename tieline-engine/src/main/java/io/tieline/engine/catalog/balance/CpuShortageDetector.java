@@ -1,11 +1,13 @@
 package io.tieline.engine.catalog.balance;
 
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -22,15 +24,14 @@ final class CpuShortageDetector {
   /** On cores that all nodes share, a node also waits longer just because it has more work. */
   private static final double MIN_RELATIVE_SLOWDOWN = 1.4;
 
-  /** One in this many of the nodes with replicas may be slow. The others must carry their load. */
-  private static final int NODES_PER_SLOW_NODE = 5;
-
+  private final SiteMap site;
   private final SiteObserver observer;
   private final List<String> replicaNodes;
   private final double medianWaitShare;
   private final double medianSlowdown;
 
   CpuShortageDetector(SiteMap site, SiteObserver observer) {
+    this.site = site;
     this.observer = observer;
     replicaNodes =
         site.listGroups().stream()
@@ -50,16 +51,13 @@ final class CpuShortageDetector {
 
   /** Returns the nodes that should own nothing, each with the reason. */
   Map<String, String> findSlowNodes() {
-    long freeCount =
-        Math.max(1, replicaNodes.size() / NODES_PER_SLOW_NODE)
-            - replicaNodes.stream().filter(observer::isSlow).count();
     Map<String, String> reasons = new LinkedHashMap<>();
     for (String name :
         replicaNodes.stream()
             .filter(this::isShortOfCpu)
             .sorted(Comparator.comparingDouble(name -> -getWaitShare(name)))
             .toList()) {
-      if (observer.isSlow(name) || (!isCompiling(name) && freeCount-- > 0)) {
+      if (observer.isSlow(name) || (!isCompiling(name) && canPeersTakeOver(name, reasons.keySet()))) {
         reasons.put(
             name,
             String.format(
@@ -72,9 +70,22 @@ final class CpuShortageDetector {
     return reasons;
   }
 
+  /**
+   * A replica set takes over the partitions of one slow member at most. If most members are short
+   * of CPU, the set's own load is the likely cause.
+   */
+  private boolean canPeersTakeOver(String nodeName, Set<String> newSlowNodes) {
+    return site.listGroups().stream()
+        .map(PartitionInfo::replicas)
+        .filter(replicas -> replicas.contains(nodeName))
+        .allMatch(replicas ->
+            replicas.stream().noneMatch(name -> observer.isSlow(name) || newSlowNodes.contains(name))
+                && 2 * replicas.stream().filter(this::isShortOfCpu).count() < replicas.size());
+  }
+
   /** The loop then competes with its own process's compiler, as it would on any other machine. */
   private boolean isCompiling(String nodeName) {
-    return !observer.getUtilization(nodeName).isWarm() || observer.hasRecentTakeover(nodeName);
+    return !observer.getUtilization(nodeName).hasWorkedThroughWarmUp() || observer.hasRecentTakeover(nodeName);
   }
 
   private double getWaitShare(String nodeName) {

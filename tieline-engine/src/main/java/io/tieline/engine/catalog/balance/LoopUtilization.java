@@ -21,7 +21,7 @@ final class LoopUtilization {
   private static final double MIN_CPU_SHARE = 0.1;
 
   /** Until a loop has run for this long, look-ups and uncompiled code saturate it at any load. */
-  private static final long WARM_UP_BUSY_NS = 25_000_000_000L;
+  private static final long WARM_UP_NS = 25_000_000_000L;
 
   /** Newest first. */
   private final double[] busyShares = new double[SAMPLE_COUNT];
@@ -46,12 +46,18 @@ final class LoopUtilization {
     lastReportNs = nowNs;
   }
 
-  boolean isWarm() {
-    return lastBusyNs >= WARM_UP_BUSY_NS;
+  /** Returns whether the loop has had work for long enough to judge its wait for a core. */
+  boolean hasWorkedThroughWarmUp() {
+    return lastBusyNs >= WARM_UP_NS;
   }
 
   boolean isNearSaturation() {
-    return isWarm() && computeMean(0) > NEAR_SATURATION;
+    return lastCpuNs >= WARM_UP_NS && computeMean(busyShares, 0) > NEAR_SATURATION;
+  }
+
+  /** Returns whether the loop's work would also saturate a core that it had to itself. */
+  boolean isSaturatedByWork() {
+    return isNearSaturation() && computeMean(cpuShares, 0) > NEAR_SATURATION;
   }
 
   boolean wasNearSaturation() {
@@ -79,13 +85,13 @@ final class LoopUtilization {
   private double getPeak() {
     double peak = 0;
     for (int start = 0; start + RECENT_SAMPLE_COUNT <= busyShares.length; start++) {
-      peak = Math.max(peak, computeMean(start));
+      peak = Math.max(peak, computeMean(busyShares, start));
     }
     return peak;
   }
 
-  private double computeMean(int startIndex) {
-    return Arrays.stream(busyShares, startIndex, startIndex + RECENT_SAMPLE_COUNT).sum()
+  private static double computeMean(double[] samples, int startIndex) {
+    return Arrays.stream(samples, startIndex, startIndex + RECENT_SAMPLE_COUNT).sum()
         / RECENT_SAMPLE_COUNT;
   }
 

@@ -68,7 +68,7 @@ final class MovePlanner {
       return plan.moves;
     }
     List<String> overloadedNodes = plan.usableNodes.stream().filter(this::isOverloaded).toList();
-    overloadedNodes.stream().filter(this::isSaturated).forEach(this::spreadLeadership);
+    plan.usableNodes.stream().filter(this::isSaturated).forEach(this::spreadLeadership);
     if (!overloadedNodes.isEmpty()
         && site.topologyStable()
         && isSettled()
@@ -81,7 +81,7 @@ final class MovePlanner {
           planBalancing(
               step,
               overloadedNodes.stream()
-                  .filter(name -> step != Step.REPLICA || isSaturated(name))
+                  .filter(name -> step != Step.REPLICA || isSaturatedByWork(name))
                   .toList());
         }
       }
@@ -93,8 +93,13 @@ final class MovePlanner {
     return observer.getUtilization(nodeName).isNearSaturation();
   }
 
+  /** Copying replicas costs more than it gains where the machines only lack cores for a while. */
+  private boolean isSaturatedByWork(String nodeName) {
+    return observer.getUtilization(nodeName).isSaturatedByWork();
+  }
+
   private boolean isOverloaded(String nodeName) {
-    return isSaturated(nodeName)
+    return isSaturatedByWork(nodeName)
         || (plan.countOwnedSources(nodeName) > MAX_OWNER_SOURCE_COUNT && !observer.isAtPeak());
   }
 
@@ -111,7 +116,7 @@ final class MovePlanner {
         plan.usableNodes.stream()
             .filter(name -> 2 * getLoad(loads, name) < getLoad(loads, source))
             .filter(name -> observer.isStable(name) && !observer.isSlow(name))
-            .filter(name -> !isOverloaded(name) && !plan.isBusy(name))
+            .filter(name -> !isSaturated(name) && !isOverloaded(name) && !plan.isBusy(name))
             .toList();
     List<PartitionInfo> groups =
         site.partitions().stream()

@@ -130,7 +130,6 @@ final class SiteObserver {
   }
 
   private void updateSlowNodes(SiteMap site, Set<String> nodeNames) {
-    // A node that this leader has only just marked keeps its share of the slow nodes.
     cpuShortages = new CpuShortageDetector(site, this).findSlowNodes();
     slowStartsNs
         .keySet()
