@@ -304,6 +304,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
             || type == EntryType.HISTORY_EDIT
             || type == EntryType.IMPORT_PROGRESS
             || type == EntryType.RECORDING
+            || RuleBook.isHoldEntry(type)
             || PartitionState.isRuleEntry(type))
         && runner.checkpoints.deferCommand();
   }

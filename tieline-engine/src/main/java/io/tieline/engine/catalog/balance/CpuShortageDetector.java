@@ -57,7 +57,8 @@ final class CpuShortageDetector {
             .filter(this::isShortOfCpu)
             .sorted(Comparator.comparingDouble(name -> -getWaitShare(name)))
             .toList()) {
-      if (observer.isSlow(name) || (!isCompiling(name) && canPeersTakeOver(name, reasons.keySet()))) {
+      if (observer.isSlow(name)
+          || (!isCompiling(name) && canPeersTakeOver(name, reasons.keySet()))) {
         reasons.put(
             name,
             String.format(
@@ -79,13 +80,15 @@ final class CpuShortageDetector {
         .map(PartitionInfo::replicas)
         .filter(replicas -> replicas.contains(nodeName))
         .allMatch(replicas ->
-            replicas.stream().noneMatch(name -> observer.isSlow(name) || newSlowNodes.contains(name))
+            replicas.stream()
+                    .noneMatch(name -> observer.isSlow(name) || newSlowNodes.contains(name))
                 && 2 * replicas.stream().filter(this::isShortOfCpu).count() < replicas.size());
   }
 
   /** The loop then competes with its own process's compiler, as it would on any other machine. */
   private boolean isCompiling(String nodeName) {
-    return !observer.getUtilization(nodeName).hasWorkedThroughWarmUp() || observer.hasRecentTakeover(nodeName);
+    return !observer.getUtilization(nodeName).hasWorkedThroughWarmUp()
+        || observer.hasRecentTakeover(nodeName);
   }
 
   private double getWaitShare(String nodeName) {
