@@ -8,6 +8,23 @@ public interface TopologyChanges {
   /** {@code source} belongs to {@code view} afterward, or is removed if that is null. */
   record Link(ActorAddress source, @Nullable ActorAddress view) {}
 
+  /**
+   * The views of {@code type} divide the views with sources into groups. Which views are above a
+   * member of a group depends only on the member, the group, and the sites of the group's members.
+   *
+   * @param namedIds the groups that the file names
+   */
+  record Grouping(String type, List<String> namedIds) {}
+
+  /**
+   * Returns null, or a grouping that lets {@link #applyTo} first get a sample: the named views, their
+   * groups and the named ones, another member of each from each site, and the views above all those.
+   * If the result adds or removes a view, or relinks such a member, the call is repeated.
+   */
+  default @Nullable Grouping getGrouping() {
+    return null;
+  }
+
   /** Returns one link for each listed source. */
   List<Link> listLinks();
 

@@ -1,5 +1,8 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.engine.partition.change.AncestorQuery;
+import io.tieline.api.TopologyChanges;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.engine.topology.client.SiteProbe;
@@ -24,37 +27,68 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One attempt to read the part of the topology that a change of some sources affects: their views
- * and all views above those. A view's partition does not know its parents, so every partition is
- * asked, and asked again until no reply names another view.
+ * One attempt to read the part of the topology that a file of changes affects: the views that it
+ * names or takes sources from, a sample of their groups, and all views above those. A view's
+ * partition does not know its parents, so every partition is asked, and asked again until no reply
+ * names another view.
  */
 final class AncestorReader {
+  /** Every partition gets each address, so a larger change reads the whole topology instead. */
+  static final int MAX_ADDRESS_COUNT = 2_000;
+
   private final AdminClient admin;
   private final PartitionClient partitions;
   private final List<Integer> partitionIds;
-  private final Set<ActorAddress> actors;
+  private final Set<ActorAddress> actors = new LinkedHashSet<>();
+  private final Set<ActorAddress> completeViews;
+  private final String groupType;
+
+  /** The linked sources that no reply has listed. */
+  private final Set<ActorAddress> missingSources = new LinkedHashSet<>();
+
   private final Map<Integer, Part> parts = new TreeMap<>();
   private ClusterMap map;
   private boolean changed;
+  private boolean isTooLarge;
 
+  /** {@code namedViews} are the views of the links of {@code changes}. */
   AncestorReader(
-      AdminClient admin,
       PartitionClient partitions,
       ClusterMap map,
-      Collection<ActorAddress> actors) {
-    this.admin = admin;
+      TopologyChanges changes,
+      Set<ActorAddress> namedViews) {
+    admin = partitions.getAdmin();
     this.partitions = partitions;
     this.map = map;
-    this.actors = new LinkedHashSet<>(actors);
     partitionIds = listPartitionIds();
+    TopologyChanges.Grouping grouping = changes.getGrouping();
+    groupType = grouping == null ? "" : grouping.type();
+    completeViews = grouping == null ? Set.of() : namedViews;
+    actors.addAll(namedViews);
+    changes.listLinks().forEach(link -> missingSources.add(link.source()));
+    isTooLarge = namedViews.size() > MAX_ADDRESS_COUNT;
+    if (grouping == null) {
+      requestMissingSources();
+    } else {
+      // The complete views probably have the sources, so the first round omits those.
+      grouping.namedIds().forEach(id -> actors.add(new ActorAddress(groupType, id)));
+    }
+  }
+
+  private void requestMissingSources() {
+    isTooLarge |= missingSources.size() > MAX_ADDRESS_COUNT;
+    actors.addAll(missingSources);
   }
 
   /**
-   * The result is empty if the change needs the whole topology: a site is unreachable or cut from
+   * The result is empty if the change needs the whole topology: it is too large, or a site is unreachable or cut from
    * another, has other partitions than the map, or has links to repair. Fails with {@link
    * AdminException} while another change is in progress.
    */
   CompletableFuture<Optional<ClusterTopology>> readAncestors() {
+    if (isTooLarge) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
     // A change that ended before the first round has updated the catalogs.
     return SiteProbe.convertToReachability(
             readRound()
@@ -70,6 +104,7 @@ final class AncestorReader {
                                     .thenApply(site -> map = map.withSite(site))))))
         .thenApply(reachable -> {
           if (!reachable
+|| isTooLarge
               || !partitionIds.equals(listPartitionIds())
               || map.getSites().stream()
                   .anyMatch(site -> !site.isLoaded() || !site.summary().skippedSites().isEmpty())) {
@@ -102,6 +137,10 @@ final class AncestorReader {
   }
 
   private CompletableFuture<Boolean> readRemainingRounds() {
+    requestMissingSources();
+    if (isTooLarge) {
+      return CompletableFuture.completedFuture(true);
+    }
     int actorCount = actors.size();
     return readRound()
         .thenCompose(ignored ->
@@ -111,7 +150,7 @@ final class AncestorReader {
   }
 
   private CompletableFuture<?> readRound() {
-    WireWriter request = new WireWriter().writeList(actors, MapCodec::writeAddress);
+    WireWriter request = new AncestorQuery(actors, completeViews, groupType).write(new WireWriter());
     return AdminClient.runForEach(
         partitionIds,
         id ->
@@ -120,12 +159,19 @@ final class AncestorReader {
                 TopologyMethods.ANCESTORS_METHOD,
                 request,
                 reply -> {
+                  if (!reply.hasRemaining()) {
+                    isTooLarge = true;
+                    return false;
+                  }
                   Part part = Part.read(reply);
                   Part previous = parts.put(id, part);
                   changed |=
                       part.status().isInProgress()
                           || (previous != null && !previous.status().equals(part.status()));
-                  part.topology().views().forEach(view -> actors.add(view.address()));
+                  for (ViewEntry view : part.topology().views()) {
+actors.add(view.address());
+view.listSources().forEach(missingSources::remove);
+}
                   return true;
                 }));
   }

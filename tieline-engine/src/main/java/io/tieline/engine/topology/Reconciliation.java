@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.AncestorQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ArchiveKey;
@@ -301,7 +302,7 @@ final class Reconciliation {
     CompletableFuture<?> result = CompletableFuture.completedFuture(true);
     for (List<ActorAddress> batch :
         actors.stream().gather(Gatherers.windowFixed(QUERY_ACTOR_COUNT)).toList()) {
-      WireWriter request = new WireWriter().writeList(batch, MapCodec::writeAddress);
+      WireWriter request = AncestorQuery.forActors(new LinkedHashSet<>(batch)).write(new WireWriter());
       result =
           result.thenCompose(ignored ->
               AdminClient.runForEach(

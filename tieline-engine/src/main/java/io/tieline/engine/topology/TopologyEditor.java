@@ -45,12 +45,6 @@ public final class TopologyEditor {
   /** The limit on the random delay that keeps two initiators from taking each other's locks. */
   static final long MAX_BACKOFF_NS = 1_000_000_000L;
 
-  /** Every partition gets each listed id, so a larger change reads the whole topology instead. */
-  private static final int MAX_ANCESTOR_LINK_COUNT = 2_000;
-
-  /** The same for the views whose sources are read. */
-  private static final int MAX_NAMED_VIEW_COUNT = 2_000;
-
   private final AdminClient admin;
   private final AdminClient probingAdmin;
   private final PartitionClient partitions;
@@ -138,46 +132,42 @@ public final class TopologyEditor {
    * {@link AdminException} while another change is in progress, or they need an unreachable site.
    */
   public CompletableFuture<TopologyPlan> planChangesOnce(TopologyChanges changes) {
-    return readAncestors(changes.listLinks())
-        .thenCompose(ancestors ->
-            ancestors
-                .map(current -> TopologyPlanner.planLinks(current, changes))
-                .filter(plan -> plan.edits().values().stream().allMatch(PartitionEdit::inPlace))
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> planFromViews(changes)));
-  }
-
-  /**
-   * Reads every view, but only the sources of those that {@code changes} name, if that suffices.
-   */
-  private CompletableFuture<TopologyPlan> planFromViews(TopologyChanges changes) {
     Set<ActorAddress> namedViews =
         changes.listLinks().stream()
             .flatMap(link -> Stream.ofNullable(link.view()))
             .collect(Collectors.toCollection(LinkedHashSet::new));
+    return new AncestorReader(probedPartitions, map, changes, namedViews)
+        .readAncestors()
+        .thenCompose(ancestors ->
+            ancestors
+                .flatMap(current -> planFromAncestors(current, changes, namedViews))
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> planFromViews(changes, namedViews)));
+  }
+
+  private static Optional<TopologyPlan> planFromAncestors(
+      ClusterTopology current, TopologyChanges changes, Set<ActorAddress> namedViews) {
+    return Optional.ofNullable(TopologyPlanner.planLinks(current, changes))
+        .or(() ->
+            changes.getGrouping() == null
+                ? Optional.empty()
+                : TopologyPlanner.planNamedViews(current, changes, namedViews, true))
+        .filter(plan -> plan.edits().values().stream().allMatch(PartitionEdit::inPlace));
+  }
+
+  /** Reads every view, but only the sources of {@code namedViews}, if that suffices. */
+  private CompletableFuture<TopologyPlan> planFromViews(
+      TopologyChanges changes, Set<ActorAddress> namedViews) {
     CompletableFuture<Optional<TopologyPlan>> plan =
-        namedViews.size() > MAX_NAMED_VIEW_COUNT
+        namedViews.size() > AncestorReader.MAX_ADDRESS_COUNT
             ? CompletableFuture.completedFuture(Optional.empty())
             : queryTopology(_ -> new TopologyQuery(1, namedViews))
-                .thenApply(current -> TopologyPlanner.planNamedViews(current, changes, namedViews));
+                .thenApply(current -> TopologyPlanner.planNamedViews(current, changes, namedViews, false));
     return plan.thenCompose(result ->
         result
             .map(CompletableFuture::completedFuture)
             .orElseGet(() ->
                 readTopologyOnce(_ -> true).thenApply(current -> planChanges(current, changes))));
-  }
-
-  private CompletableFuture<Optional<ClusterTopology>> readAncestors(
-      List<TopologyChanges.Link> links) {
-    if (links.size() > MAX_ANCESTOR_LINK_COUNT) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    List<ActorAddress> actors =
-        links.stream()
-            .flatMap(
-                link -> Stream.concat(Stream.of(link.source()), Stream.ofNullable(link.view())))
-            .toList();
-    return new AncestorReader(probingAdmin, probedPartitions, map, actors).readAncestors();
   }
 
   private static TopologyPlan planChanges(ClusterTopology current, TopologyChanges changes) {

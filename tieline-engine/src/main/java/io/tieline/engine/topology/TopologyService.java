@@ -1,5 +1,8 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.state.AncestorSelector;
+import io.tieline.engine.partition.change.AncestorQuery;
+import java.util.List;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
@@ -322,8 +325,12 @@ public final class TopologyService {
   private static void writeAncestors(
       int partitionId, PartitionState state, WireReader request, WireWriter reply) {
     ActorGraph graph = Objects.requireNonNull(state.getGraph());
-    state.getChange().getStatus().write(reply).writeVarLong(graph.getNewestVersion());
-    state.describeAncestors(request.readList(MapCodec::readAddress)).write(reply);
+    List<ActorAddress> actors =
+        AncestorSelector.selectActors(graph, partitionId, AncestorQuery.read(request));
+    if (actors != null) {
+      state.getChange().getStatus().write(reply).writeVarLong(graph.getNewestVersion());
+      state.describeAncestors(actors).write(reply);
+    }
   }
 
   private static void writeReferences(

@@ -6,6 +6,7 @@ import static io.tieline.grid.topology.TopologyReader.REGION;
 import static io.tieline.grid.topology.TopologyReader.SITE;
 import static io.tieline.grid.topology.TopologyReader.SUBSTATION;
 
+import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.TopologyChanges;
@@ -138,6 +139,20 @@ public final class MeterChanges implements TopologyChanges {
   @Override
   public List<Link> listLinks() {
     return List.copyOf(links.values());
+  }
+
+  @Override
+  public @Nullable Grouping getGrouping() {
+    return values.isEmpty() && statedIntervalsS.isEmpty()
+        ? null
+        : new Grouping(
+            GridTypes.SUBSTATION,
+            values.entrySet().stream()
+                .filter(entry -> entry.getKey().columnIndex() == SUBSTATION)
+                .map(Map.Entry::getValue)
+                .distinct()
+                .sorted()
+                .toList());
   }
 
   @Override

@@ -121,10 +121,14 @@ public final class PartitionState {
     List<ViewEntry> views = TopologyLister.listAncestors(Objects.requireNonNull(graph), actors);
     Set<ActorAddress> addresses =
         views.stream().map(ViewEntry::address).collect(Collectors.toSet());
+    Set<ActorAddress> ownedActors =
+        views.stream().flatMap(view -> view.listOwnedActors().stream()).collect(Collectors.toSet());
+    Map<String, ActorAddress> ruleActors = new TreeMap<>(rules.listRuleActors());
+    ruleActors.values().retainAll(ownedActors);
     return createTopology(
         views,
         change.getSiteLinks().stream().filter(link -> addresses.contains(link.input())).toList(),
-        rules.listRuleActors());
+        ruleActors);
   }
 
   private PartitionTopology createTopology(

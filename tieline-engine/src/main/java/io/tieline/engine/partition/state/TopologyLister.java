@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.state;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.ViewEntry;
@@ -70,8 +72,9 @@ public final class TopologyLister {
         entry = handlesByView.pollFirstEntry()) {
       int view = entry.getKey();
       List<Integer> handles = entry.getValue();
+      Set<Integer> listedHandles = new HashSet<>(handles);
       views.getNode(view).sources().stream()
-          .filter(handle -> !handles.contains(handle))
+          .filter(handle -> !listedHandles.contains(handle))
           .findFirst()
           .ifPresent(handles::add);
       views

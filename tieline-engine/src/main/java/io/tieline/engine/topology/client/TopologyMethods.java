@@ -16,8 +16,8 @@ public final class TopologyMethods {
   public static final String READ_METHOD = "topology.read";
 
   /**
-   * Request: a partition id, addresses. Reply: status, newest version, their ancestors, source
-   * count.
+   * Request: a partition id, an {@code AncestorQuery}. Reply: status, newest version, the selected
+   * topology; empty if that exceeds a page.
    */
   public static final String ANCESTORS_METHOD = "topology.ancestors";
 

@@ -60,10 +60,14 @@ public final class EditBuilder {
 
   /** Returns whether {@code view}, a present entry, links exactly {@code inputs}. */
   boolean hasInputs(ViewEntry view, List<ActorAddress> inputs) {
+    return listInputs(view).equals(new HashSet<>(inputs));
+  }
+
+  /** {@code view} is a present entry. */
+  Set<ActorAddress> listInputs(ViewEntry view) {
     return view.inputs().stream()
         .map(input -> oldViews.get(input).address())
-        .collect(Collectors.toSet())
-        .equals(new HashSet<>(inputs));
+        .collect(Collectors.toSet());
   }
 
   /** Returns the position of an input, which is added as a remote input unless it is there. */

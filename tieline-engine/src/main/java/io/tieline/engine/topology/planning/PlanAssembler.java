@@ -36,6 +36,7 @@ public final class PlanAssembler {
   private final List<PinnedView> pinnedViews = new ArrayList<>();
   private final Map<Integer, Long> abandonedVersions = new TreeMap<>();
   private boolean needsRelinking;
+  private boolean keepsPinnedViews;
 
   public PlanAssembler(ClusterTopology current, long version) {
     this.current = current;
@@ -108,14 +109,16 @@ public final class PlanAssembler {
         : Math.max(appliedVersion, publishedVersion);
   }
 
-  /** For a plan that moves no view, and may not list them all. */
+  /** For a plan that moves no pinned view, and may not list them all. Call it before any is added. */
   void keepPinnedViews() {
-    pinnedViews.clear();
+    keepsPinnedViews = true;
     current.listReachableSites().forEach(site -> pinnedViews.addAll(site.pinnedViews()));
   }
 
   public void addPinnedView(PinnedView view) {
-    pinnedViews.add(view);
+    if (!keepsPinnedViews) {
+      pinnedViews.add(view);
+    }
   }
 
   /** {@code digests} gives the digests that the target has for a site. */

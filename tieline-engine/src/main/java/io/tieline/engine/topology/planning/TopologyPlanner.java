@@ -185,9 +185,9 @@ public final class TopologyPlanner {
     }
     Map<ActorAddress, Integer> partitionIds = current.locateViews();
     TopologyPlanner planner = new TopologyPlanner(current, partitionIds, target);
+    planner.assembler.keepPinnedViews();
     planner.planViews(target.views(), planner.cutChecker.listCutLinks());
     planner.diff.setSourceCounts(current.countSources(), planner.sources.countUnlisted());
-    planner.assembler.keepPinnedViews();
     List<SiteMap> sites = current.map().getSites();
     // The links of unreachable inputs are equal in both graphs, so their site does not matter.
     ToIntFunction<ActorAddress> siteIndexes =
@@ -201,9 +201,11 @@ public final class TopologyPlanner {
   /**
    * Plans {@code changes} if they affect no source outside {@code namedViews}, and add or move no
    * other view. {@code current} lists one source of each other view.
+   *
+   * @param isSample whether {@code current} has only the views of {@link SampledGraphs}
    */
   public static Optional<TopologyPlan> planNamedViews(
-      ClusterTopology current, TopologyChanges changes, Set<ActorAddress> namedViews) {
+      ClusterTopology current, TopologyChanges changes, Set<ActorAddress> namedViews, boolean isSample) {
     Set<ActorAddress> namedSources =
         current.partitions().values().stream()
             .flatMap(part -> part.topology().views().stream())
@@ -218,8 +220,9 @@ public final class TopologyPlanner {
       return Optional.empty();
     }
     Graph graph = current.toGraph();
-    Graph target = changes.applyTo(graph);
-    if (!collectUnnamedLeaves(graph, namedViews).equals(collectUnnamedLeaves(target, namedViews))) {
+    Graph target =
+        isSample ? SampledGraphs.applyChanges(graph, changes, namedViews) : changes.applyTo(graph);
+    if (target == null || !collectUnnamedLeaves(graph, namedViews).equals(collectUnnamedLeaves(target, namedViews))) {
       return Optional.empty();
     }
     GraphValidator.validateGraph(
@@ -230,9 +233,13 @@ public final class TopologyPlanner {
     if (planner.sources.hasDuplicates()
         || planner.partitionIds.entrySet().stream()
             .anyMatch(entry ->
-                !namedViews.contains(entry.getKey())
+                (!namedViews.contains(entry.getKey())
+                    || (isSample && current.map().findPinnedView(entry.getKey()) != null))
                     && !entry.getValue().equals(planner.oldPartitionIds.get(entry.getKey())))) {
       return Optional.empty();
+    }
+    if (isSample) {
+      planner.assembler.keepPinnedViews();
     }
     SiteDigests former =
         new SiteDigests(
@@ -350,7 +357,7 @@ public final class TopologyPlanner {
             TopologyDiff.Kind.CHANGED,
             sameInputs
                 ? describeParameterChange(old.parameters(), parameters)
-                : "from " + old.inputs().size() + " to " + view.inputs().size() + " inputs");
+                : describeInputChange(builder.listInputs(old), view.inputs()));
         builder.markChanged();
       }
       relinked =
@@ -507,6 +514,11 @@ public final class TopologyPlanner {
 
   private String describePartition(int partitionId) {
     return getSiteName(partitionId) + " (partition " + partitionId + ")";
+  }
+
+  private static String describeInputChange(Set<ActorAddress> oldInputs, List<ActorAddress> inputs) {
+    long keptCount = inputs.stream().filter(oldInputs::contains).count();
+    return "gains " + (inputs.size() - keptCount) + " and loses " + (oldInputs.size() - keptCount) + " inputs";
   }
 
   private static String describeParameterChange(List<Long> oldValues, List<Long> newValues) {
