@@ -1,5 +1,8 @@
 package io.tieline.engine.history;
 
+import java.util.List;
+import io.tieline.store.RowBatch;
+import io.tieline.store.BatchIndex;
 import io.tieline.store.RowSource;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Caches the recent sealed readings of all sources that one change takes from a partition. Each
- * segment is read once, and most before the sources are frozen. Disk jobs may use it concurrently.
+ * segment is read once, and most before the sources are frozen. Only the jobs of {@code SegmentFiles.runExport} read rows.
  */
 public final class DepartingReadings {
   /** Further segments are read for each source. */
@@ -26,6 +29,7 @@ public final class DepartingReadings {
   private final long[] series;
   private final long afterMs;
   private final Map<Long, Extract> extractsBySegmentId = new HashMap<>();
+  private final BatchIndex batchIndex = new BatchIndex();
   private final ExportBudget budget;
   private int freeRowCount;
 
@@ -82,6 +86,12 @@ public final class DepartingReadings {
     return segment.kind() == Segment.Kind.ROWS && segment.maxSavedMs() > afterMs;
   }
 
+  /** Returns an index of the unsealed {@code batches}, of which only the new ones are read. */
+  BatchIndex indexBatches(List<RowBatch> batches) {
+    batchIndex.updateBatches(batches);
+    return batchIndex;
+  }
+
   void loadSegment(Segment segment, SegmentOpener opener) {
     getExtract(segment, opener);
   }
@@ -106,7 +116,7 @@ public final class DepartingReadings {
     };
   }
 
-  private synchronized Extract getExtract(Segment segment, SegmentOpener opener) {
+  private Extract getExtract(Segment segment, SegmentOpener opener) {
     return extractsBySegmentId.computeIfAbsent(segment.id(), _ -> readExtract(segment, opener));
   }
 

@@ -207,7 +207,7 @@ final class Extraction {
     CompletableFuture<List<Segment>> result = new CompletableFuture<>();
     service
         .getFiles()
-        .buildSegment(
+        .extractSegment(
             Segment.Origin.createUnnumbered(request.destinationId(), kind),
             job,
             segment -> {

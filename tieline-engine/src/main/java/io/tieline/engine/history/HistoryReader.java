@@ -56,10 +56,6 @@ final class HistoryReader {
     files.runSearch(opener -> index.updateBatches(batches), succeeded -> {});
   }
 
-  BatchIndex getBatchIndex() {
-    return batchIndex;
-  }
-
   boolean lookUpReadings(ReadingLookup lookup, Runnable startListener, Runnable callback) {
     return service.lookupQueue.submitLookup(
         lookup.getProbeCount(),

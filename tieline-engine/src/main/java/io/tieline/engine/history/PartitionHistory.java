@@ -1,5 +1,6 @@
 package io.tieline.engine.history;
 
+import io.tieline.store.RowBatch;
 import io.tieline.engine.recording.Recording;
 import io.tieline.raft.Replica;
 import io.tieline.store.CatalogEdit;
@@ -152,7 +153,7 @@ public final class PartitionHistory {
   public CompletableFuture<List<HistoryReference>> includeRecentReadings(
       List<HistoryReference> references, ExportTiming timing, DepartingReadings departing) {
     return new RecentReadingExport(service, this, timing, departing)
-        .readReadings(references, reader.getBatchIndex());
+        .readReadings(references);
   }
 
   /**
@@ -177,9 +178,15 @@ public final class PartitionHistory {
         originCount);
   }
 
-  /** Reads one segment at a time, so that look-ups pass. The export meets any problem again. */
+  /** Reads one segment at a time, so that other exports pass. The export meets any problem again. */
   public CompletableFuture<Boolean> prefetchReadings(DepartingReadings departing) {
-    return departing.joinPrefetch(() -> loadRecentSegments(departing));
+    return departing.joinPrefetch(() -> {
+      if (departing.getSourceCount() > 0) {
+        List<RowBatch> batches = getState().listUnsealedBatches();
+        service.getFiles().runExport(_ -> departing.indexBatches(batches), _ -> {});
+      }
+      return loadRecentSegments(departing);
+    });
   }
 
   private CompletableFuture<Boolean> loadRecentSegments(DepartingReadings departing) {
@@ -192,7 +199,7 @@ public final class PartitionHistory {
               if (service.getFiles().hasFile(segment)) {
                 service
                     .getFiles()
-                    .runSearch(opener -> departing.loadSegment(segment, opener), loaded::complete);
+                    .runExport(opener -> departing.loadSegment(segment, opener), loaded::complete);
               } else {
                 loaded.complete(false);
               }

@@ -119,7 +119,7 @@ final class RecentReadingExport {
 
   /** Implements {@link PartitionHistory#includeRecentReadings}. */
   CompletableFuture<List<HistoryReference>> readReadings(
-      List<HistoryReference> references, BatchIndex index) {
+      List<HistoryReference> references) {
     long readableAfterMs = 0;
     for (Segment segment : segments) {
       if (segment.kind() == Segment.Kind.ROWS && !isReadable(segment)) {
@@ -156,10 +156,9 @@ final class RecentReadingExport {
     CompletableFuture<List<HistoryReference>> future = new CompletableFuture<>();
     service
         .getFiles()
-        .runSearch(
+        .runExport(
             opener -> {
-              index.updateBatches(batches);
-              new Packer(index, opener).packSources(sources, results);
+              new Packer(departing.indexBatches(batches), opener).packSources(sources, results);
             },
             succeeded -> {
               if (succeeded && !results.isEmpty()) {

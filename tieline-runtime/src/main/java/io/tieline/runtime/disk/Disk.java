@@ -17,7 +17,11 @@ public interface Disk {
     /** Short writes, transfers and deletions of history segments. */
     HISTORY_WRITE,
     /** Long jobs on history segments, such as merges. */
-    HISTORY_MERGE
+    HISTORY_MERGE,
+    /** Reads of the recent readings of moving sources, which refuse events meanwhile. */
+    HISTORY_EXPORT,
+    /** Copies of the older readings of moved sources, whose late events wait for those. */
+    HISTORY_EXTRACT
   }
 
   /**

@@ -149,6 +149,8 @@ public final class FileDisk implements Disk, AutoCloseable {
           case HISTORY_READ -> "tieline-history-read";
           case HISTORY_WRITE -> "tieline-history-write";
           case HISTORY_MERGE -> "tieline-history-merge";
+          case HISTORY_EXPORT -> "tieline-history-export";
+          case HISTORY_EXTRACT -> "tieline-history-extract";
         };
     // Each producer of jobs bounds its own: one commit, one spare, one write per file.
     return new Worker(

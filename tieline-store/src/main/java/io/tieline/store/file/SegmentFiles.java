@@ -26,6 +26,7 @@ public final class SegmentFiles {
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int VERIFY_CHUNK_BYTES = 256 << 10;
   private static final int HEAP_PER_INDEX_CACHE_BYTE = 128;
+  private static final int HEAP_PER_EXPORT_CACHE_BYTE = 1_024;
 
   private final EventLoop loop;
   private final Disk disk;
@@ -34,6 +35,9 @@ public final class SegmentFiles {
   /** Belongs to the queue {@link Disk.JobQueue#HISTORY_READ}. */
   private final IndexCache indexCache;
 
+  /** Belongs to the queue {@link Disk.JobQueue#HISTORY_EXPORT}. */
+  private final IndexCache exportIndexCache;
+
   private long repeatedMergeCount;
 
   public SegmentFiles(EventLoop loop, Disk disk) {
@@ -41,6 +45,7 @@ public final class SegmentFiles {
     this.disk = disk;
     inventory = new SegmentInventory(loop, disk);
     indexCache = new IndexCache(loop.getMaxHeapBytes() / HEAP_PER_INDEX_CACHE_BYTE);
+    exportIndexCache = new IndexCache(loop.getMaxHeapBytes() / HEAP_PER_EXPORT_CACHE_BYTE);
     FileOperations files = disk.getBlockingOperations();
     for (String fileName : files.listFiles()) {
       SegmentName name = SegmentName.parse(fileName);
@@ -97,11 +102,27 @@ public final class SegmentFiles {
       Segment.Origin origin,
       Function<SegmentOpener, RowSource> job,
       Consumer<@Nullable Segment> callback) {
+    buildSegment(Disk.JobQueue.HISTORY_MERGE, origin, job, callback);
+  }
+
+  /** Like {@link #buildSegment}, but waits for no merge. */
+  public void extractSegment(
+      Segment.Origin origin,
+      Function<SegmentOpener, RowSource> job,
+      Consumer<@Nullable Segment> callback) {
+    buildSegment(Disk.JobQueue.HISTORY_EXTRACT, origin, job, callback);
+  }
+
+  private void buildSegment(
+      Disk.JobQueue queue,
+      Segment.Origin origin,
+      Function<SegmentOpener, RowSource> job,
+      Consumer<@Nullable Segment> callback) {
     long id = loop.getRandom().nextLong();
     String temporaryName = createTemporaryName();
     Segment[] built = new Segment[1];
     runJob(
-        Disk.JobQueue.HISTORY_MERGE,
+        queue,
         files -> built[0] = writeSegment(files, temporaryName, origin, id, job),
         succeeded -> {
           if (succeeded) {
@@ -172,6 +193,14 @@ public final class SegmentFiles {
     runJob(
         Disk.JobQueue.HISTORY_READ,
         files -> job.accept(segment -> indexCache.openSegment(files, segment)),
+        callback);
+  }
+
+  /** Like {@link #runSearch}, but waits only for other exports. */
+  public void runExport(Consumer<SegmentOpener> job, Consumer<Boolean> callback) {
+    runJob(
+        Disk.JobQueue.HISTORY_EXPORT,
+        files -> job.accept(segment -> exportIndexCache.openSegment(files, segment)),
         callback);
   }
 
