@@ -17,9 +17,9 @@ public interface TopologyChanges {
   record Grouping(String type, List<String> namedIds) {}
 
   /**
-   * Returns null, or a grouping that lets {@link #applyTo} first get a sample: the named views, their
-   * groups and the named ones, another member of each from each site, and the views above all those.
-   * If the result adds or removes a view, or relinks such a member, the call is repeated.
+   * Returns null, or a grouping that lets {@link #applyTo} first get a sample: the named views,
+   * their groups and the named ones, another member of each from each site, and the views above all
+   * those. If the result adds or removes a view, or relinks such a member, the call is repeated.
    */
   default @Nullable Grouping getGrouping() {
     return null;

@@ -1,14 +1,14 @@
 package io.tieline.engine.history;
 
-import java.util.List;
-import io.tieline.store.RowBatch;
 import io.tieline.store.BatchIndex;
+import io.tieline.store.RowBatch;
 import io.tieline.store.RowSource;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
 import io.tieline.store.file.SegmentOpener;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Caches the recent sealed readings of all sources that one change takes from a partition. Each
- * segment is read once, and most before the sources are frozen. Only the jobs of {@code SegmentFiles.runExport} read rows.
+ * segment is read once, and most before the sources are frozen. Only the jobs of {@code
+ * SegmentFiles.runExport} read rows.
  */
 public final class DepartingReadings {
   /** Further segments are read for each source. */

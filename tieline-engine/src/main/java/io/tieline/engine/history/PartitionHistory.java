@@ -1,9 +1,9 @@
 package io.tieline.engine.history;
 
-import io.tieline.store.RowBatch;
 import io.tieline.engine.recording.Recording;
 import io.tieline.raft.Replica;
 import io.tieline.store.CatalogEdit;
+import io.tieline.store.RowBatch;
 import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
 import io.tieline.store.SegmentName;
@@ -152,8 +152,7 @@ public final class PartitionHistory {
    */
   public CompletableFuture<List<HistoryReference>> includeRecentReadings(
       List<HistoryReference> references, ExportTiming timing, DepartingReadings departing) {
-    return new RecentReadingExport(service, this, timing, departing)
-        .readReadings(references);
+    return new RecentReadingExport(service, this, timing, departing).readReadings(references);
   }
 
   /**
@@ -178,7 +177,9 @@ public final class PartitionHistory {
         originCount);
   }
 
-  /** Reads one segment at a time, so that other exports pass. The export meets any problem again. */
+  /**
+   * Reads one segment at a time, so that other exports pass. The export meets any problem again.
+   */
   public CompletableFuture<Boolean> prefetchReadings(DepartingReadings departing) {
     return departing.joinPrefetch(() -> {
       if (departing.getSourceCount() > 0) {

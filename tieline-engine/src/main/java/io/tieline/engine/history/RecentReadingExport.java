@@ -118,8 +118,7 @@ final class RecentReadingExport {
   }
 
   /** Implements {@link PartitionHistory#includeRecentReadings}. */
-  CompletableFuture<List<HistoryReference>> readReadings(
-      List<HistoryReference> references) {
+  CompletableFuture<List<HistoryReference>> readReadings(List<HistoryReference> references) {
     long readableAfterMs = 0;
     for (Segment segment : segments) {
       if (segment.kind() == Segment.Kind.ROWS && !isReadable(segment)) {

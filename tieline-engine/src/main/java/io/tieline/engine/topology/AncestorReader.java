@@ -1,9 +1,9 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.partition.change.ViewEntry;
-import io.tieline.engine.partition.change.AncestorQuery;
-import io.tieline.api.TopologyChanges;
 import io.tieline.api.ActorAddress;
+import io.tieline.api.TopologyChanges;
+import io.tieline.engine.partition.change.AncestorQuery;
+import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.engine.topology.client.SiteProbe;
 import io.tieline.engine.topology.client.TopologyMethods;
@@ -13,11 +13,9 @@ import io.tieline.engine.topology.planning.ClusterTopology.Part;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -81,9 +79,9 @@ final class AncestorReader {
   }
 
   /**
-   * The result is empty if the change needs the whole topology: it is too large, or a site is unreachable or cut from
-   * another, has other partitions than the map, or has links to repair. Fails with {@link
-   * AdminException} while another change is in progress.
+   * The result is empty if the change needs the whole topology: it is too large, or a site is
+   * unreachable or cut from another, has other partitions than the map, or has links to repair.
+   * Fails with {@link AdminException} while another change is in progress.
    */
   CompletableFuture<Optional<ClusterTopology>> readAncestors() {
     if (isTooLarge) {
@@ -104,7 +102,7 @@ final class AncestorReader {
                                     .thenApply(site -> map = map.withSite(site))))))
         .thenApply(reachable -> {
           if (!reachable
-|| isTooLarge
+              || isTooLarge
               || !partitionIds.equals(listPartitionIds())
               || map.getSites().stream()
                   .anyMatch(site -> !site.isLoaded() || !site.summary().skippedSites().isEmpty())) {
@@ -150,7 +148,8 @@ final class AncestorReader {
   }
 
   private CompletableFuture<?> readRound() {
-    WireWriter request = new AncestorQuery(actors, completeViews, groupType).write(new WireWriter());
+    WireWriter request =
+        new AncestorQuery(actors, completeViews, groupType).write(new WireWriter());
     return AdminClient.runForEach(
         partitionIds,
         id ->
@@ -169,9 +168,9 @@ final class AncestorReader {
                       part.status().isInProgress()
                           || (previous != null && !previous.status().equals(part.status()));
                   for (ViewEntry view : part.topology().views()) {
-actors.add(view.address());
-view.listSources().forEach(missingSources::remove);
-}
+                    actors.add(view.address());
+                    view.listSources().forEach(missingSources::remove);
+                  }
                   return true;
                 }));
   }

@@ -1,8 +1,8 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.partition.change.AncestorQuery;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
+import io.tieline.engine.partition.change.AncestorQuery;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
@@ -302,7 +302,8 @@ final class Reconciliation {
     CompletableFuture<?> result = CompletableFuture.completedFuture(true);
     for (List<ActorAddress> batch :
         actors.stream().gather(Gatherers.windowFixed(QUERY_ACTOR_COUNT)).toList()) {
-      WireWriter request = AncestorQuery.forActors(new LinkedHashSet<>(batch)).write(new WireWriter());
+      WireWriter request =
+          AncestorQuery.forActors(new LinkedHashSet<>(batch)).write(new WireWriter());
       result =
           result.thenCompose(ignored ->
               AdminClient.runForEach(

@@ -162,7 +162,8 @@ public final class TopologyEditor {
         namedViews.size() > AncestorReader.MAX_ADDRESS_COUNT
             ? CompletableFuture.completedFuture(Optional.empty())
             : queryTopology(_ -> new TopologyQuery(1, namedViews))
-                .thenApply(current -> TopologyPlanner.planNamedViews(current, changes, namedViews, false));
+                .thenApply(
+                    current -> TopologyPlanner.planNamedViews(current, changes, namedViews, false));
     return plan.thenCompose(result ->
         result
             .map(CompletableFuture::completedFuture)

@@ -1,11 +1,9 @@
 package io.tieline.engine.topology;
 
-import io.tieline.engine.partition.state.AncestorSelector;
-import io.tieline.engine.partition.change.AncestorQuery;
-import java.util.List;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.AncestorQuery;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeStatus;
@@ -13,6 +11,7 @@ import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.replica.ExportedStates;
 import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.AncestorSelector;
 import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.engine.topology.client.SiteProbe;
 import io.tieline.engine.topology.client.TopologyMethods;
@@ -39,6 +38,7 @@ import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;

@@ -6,7 +6,6 @@ import static io.tieline.grid.topology.TopologyReader.REGION;
 import static io.tieline.grid.topology.TopologyReader.SITE;
 import static io.tieline.grid.topology.TopologyReader.SUBSTATION;
 
-import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.TopologyChanges;
@@ -28,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of changed meters, with the columns of a topology file. An empty {@code transformer_id}

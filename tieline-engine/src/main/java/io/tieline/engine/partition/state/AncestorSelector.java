@@ -38,7 +38,10 @@ public final class AncestorSelector {
         if (sourceCount > MAX_SOURCE_COUNT) {
           return null;
         }
-        views.getNode(view).sources().forEachInt(handle -> actors.add(graph.getSourceAddress(handle)));
+        views
+            .getNode(view)
+            .sources()
+            .forEachInt(handle -> actors.add(graph.getSourceAddress(handle)));
       }
     }
     return List.copyOf(actors);
@@ -47,13 +50,17 @@ public final class AncestorSelector {
   private static void addSampleInputs(
       ViewTable views, int group, int partitionId, AncestorQuery query, Set<ActorAddress> actors) {
     BitSet sampledSites = new BitSet();
-    views.getNode(group).inputs().forEachInt(input -> {
-      ViewNode node = views.getNode(input);
-      int siteIndex = PartitionInfo.getSiteIndex(node.isRemote() ? node.remotePartitionId() : partitionId);
-      if (!sampledSites.get(siteIndex) && !query.completeViews().contains(node.address())) {
-        sampledSites.set(siteIndex);
-        actors.add(node.address());
-      }
-    });
+    views
+        .getNode(group)
+        .inputs()
+        .forEachInt(input -> {
+          ViewNode node = views.getNode(input);
+          int siteIndex =
+              PartitionInfo.getSiteIndex(node.isRemote() ? node.remotePartitionId() : partitionId);
+          if (!sampledSites.get(siteIndex) && !query.completeViews().contains(node.address())) {
+            sampledSites.set(siteIndex);
+            actors.add(node.address());
+          }
+        });
   }
 }

@@ -1,15 +1,15 @@
 package io.tieline.engine.partition.state;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.partition.change.ViewEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Describes the views of a partition to the planner of a topology change. */

@@ -109,7 +109,9 @@ public final class PlanAssembler {
         : Math.max(appliedVersion, publishedVersion);
   }
 
-  /** For a plan that moves no pinned view, and may not list them all. Call it before any is added. */
+  /**
+   * For a plan that moves no pinned view, and may not list them all. Call it before any is added.
+   */
   void keepPinnedViews() {
     keepsPinnedViews = true;
     current.listReachableSites().forEach(site -> pinnedViews.addAll(site.pinnedViews()));

@@ -34,15 +34,18 @@ final class SampledGraphs {
     Map<ActorAddress, ViewDefinition> presentViews = indexViews(sample);
     // A view that seems to be added may exist, and one that seems to be removed have other inputs.
     if (!presentViews.keySet().equals(indexViews(target).keySet())
-        || !collectUnnamedParents(sample, namedViews).equals(collectUnnamedParents(target, namedViews))) {
+        || !collectUnnamedParents(sample, namedViews)
+            .equals(collectUnnamedParents(target, namedViews))) {
       return null;
     }
-    return new Graph(target.views().stream().map(view -> keepUnsampledSite(view, presentViews)).toList());
+    return new Graph(
+        target.views().stream().map(view -> keepUnsampledSite(view, presentViews)).toList());
   }
 
   private static Map<ActorAddress, ViewDefinition> indexViews(Graph graph) {
     return graph.views().stream()
-        .collect(Collectors.toMap(ViewDefinition::address, Function.identity(), (first, _) -> first));
+        .collect(
+            Collectors.toMap(ViewDefinition::address, Function.identity(), (first, _) -> first));
   }
 
   /** Returns the parents of each view that has sources and is not one of {@code namedViews}. */

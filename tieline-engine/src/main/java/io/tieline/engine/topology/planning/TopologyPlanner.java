@@ -205,7 +205,10 @@ public final class TopologyPlanner {
    * @param isSample whether {@code current} has only the views of {@link SampledGraphs}
    */
   public static Optional<TopologyPlan> planNamedViews(
-      ClusterTopology current, TopologyChanges changes, Set<ActorAddress> namedViews, boolean isSample) {
+      ClusterTopology current,
+      TopologyChanges changes,
+      Set<ActorAddress> namedViews,
+      boolean isSample) {
     Set<ActorAddress> namedSources =
         current.partitions().values().stream()
             .flatMap(part -> part.topology().views().stream())
@@ -222,7 +225,9 @@ public final class TopologyPlanner {
     Graph graph = current.toGraph();
     Graph target =
         isSample ? SampledGraphs.applyChanges(graph, changes, namedViews) : changes.applyTo(graph);
-    if (target == null || !collectUnnamedLeaves(graph, namedViews).equals(collectUnnamedLeaves(target, namedViews))) {
+    if (target == null
+        || !collectUnnamedLeaves(graph, namedViews)
+            .equals(collectUnnamedLeaves(target, namedViews))) {
       return Optional.empty();
     }
     GraphValidator.validateGraph(
@@ -234,7 +239,7 @@ public final class TopologyPlanner {
         || planner.partitionIds.entrySet().stream()
             .anyMatch(entry ->
                 (!namedViews.contains(entry.getKey())
-                    || (isSample && current.map().findPinnedView(entry.getKey()) != null))
+                        || (isSample && current.map().findPinnedView(entry.getKey()) != null))
                     && !entry.getValue().equals(planner.oldPartitionIds.get(entry.getKey())))) {
       return Optional.empty();
     }
@@ -516,9 +521,14 @@ public final class TopologyPlanner {
     return getSiteName(partitionId) + " (partition " + partitionId + ")";
   }
 
-  private static String describeInputChange(Set<ActorAddress> oldInputs, List<ActorAddress> inputs) {
+  private static String describeInputChange(
+      Set<ActorAddress> oldInputs, List<ActorAddress> inputs) {
     long keptCount = inputs.stream().filter(oldInputs::contains).count();
-    return "gains " + (inputs.size() - keptCount) + " and loses " + (oldInputs.size() - keptCount) + " inputs";
+    return "gains "
+        + (inputs.size() - keptCount)
+        + " and loses "
+        + (oldInputs.size() - keptCount)
+        + " inputs";
   }
 
   private static String describeParameterChange(List<Long> oldValues, List<Long> newValues) {
