@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The owner guesses and look-ups of clients and nodes. A subclass obtains the map.
  *
  * <p>Look-ups of one loop cycle share batches. Those that start before the first map wait briefly
- * for it.
+ * for it. Those that {@linkplain LocationListener#expectsHomeSite expect the home site} also share
+ * a batch while that site works on an earlier one, so a busy site gets fewer and larger requests.
  */
 public abstract class AbstractDirectory implements Directory {
   private static final long FIRST_MAP_TIMEOUT_NS = 900_000_000;
@@ -35,6 +36,14 @@ public abstract class AbstractDirectory implements Directory {
   private final List<Consumer<List<SiteChannel>>> pendingLookups = new ArrayList<>();
   private final Timer lookupTimer;
   private @Nullable LocateBatch openBatch;
+  private @Nullable LocateBatch openHomeBatch;
+
+  /** The batches that wait for the home site's answer. */
+  private int awaitedHomeCount;
+
+  /** The index of the nearest site, or -1. */
+  private int homeIndex = -1;
+
   private volatile @Nullable ClusterMap map;
 
   protected AbstractDirectory(EventLoop loop, ControlClient control) {
@@ -58,15 +67,45 @@ public abstract class AbstractDirectory implements Directory {
   public final void locate(int typeIndex, List<String> ids, LocationListener listener) {
     int offset = 0;
     while (offset < ids.size()) {
-      LocateBatch batch = openBatch;
-      if (batch == null || batch.getTypeIndex() != typeIndex || batch.getFreeCount() == 0) {
-        batch = new LocateBatch(loop, typeIndex);
-        openBatch = batch;
-        addLookup(batch::start);
-      }
+      LocateBatch batch =
+          homeIndex >= 0 && listener.expectsHomeSite()
+              ? getHomeBatch(typeIndex)
+              : getBatch(typeIndex);
       int count = Math.min(batch.getFreeCount(), ids.size() - offset);
       batch.addIds(ids.subList(offset, offset + count), offset, listener);
       offset += count;
+    }
+  }
+
+  private LocateBatch getBatch(int typeIndex) {
+    if (openBatch == null || !openBatch.acceptsIds(typeIndex)) {
+      openBatch = new LocateBatch(loop, typeIndex);
+      addLookup(openBatch::start);
+    }
+    return Objects.requireNonNull(openBatch);
+  }
+
+  private LocateBatch getHomeBatch(int typeIndex) {
+    if (openHomeBatch == null || !openHomeBatch.acceptsIds(typeIndex)) {
+      startHomeBatch();
+      openHomeBatch = new LocateBatch(loop, typeIndex);
+    }
+    lookupTimer.scheduleBy(loop.getNowNs());
+    return openHomeBatch;
+  }
+
+  private void startHomeBatch() {
+    LocateBatch batch = openHomeBatch;
+    openHomeBatch = null;
+    if (batch != null) {
+      awaitedHomeCount++;
+      batch.startAtHome(
+          List.copyOf(siteChannels),
+          homeIndex,
+          () -> {
+            awaitedHomeCount--;
+            lookupTimer.scheduleBy(loop.getNowNs());
+          });
     }
   }
 
@@ -170,6 +209,7 @@ public abstract class AbstractDirectory implements Directory {
     if (previous == null) {
       for (SiteMap site : newMap.getSites()) {
         int siteIndex = site.getIndex();
+        homeIndex = site.name().equals(homeSite) ? siteIndex : homeIndex;
         siteChannels.add(
             new SiteChannel(
                 loop,
@@ -202,5 +242,8 @@ public abstract class AbstractDirectory implements Directory {
     openBatch = null;
     List<SiteChannel> channels = List.copyOf(siteChannels);
     lookups.forEach(lookup -> lookup.accept(channels));
+    if (openHomeBatch != null && (awaitedHomeCount == 0 || !openHomeBatch.isSmall())) {
+      startHomeBatch();
+    }
   }
 }

@@ -102,6 +102,14 @@ public interface Directory {
       onLocation(idIndex, UNKNOWN);
     }
 
+    /**
+     * Returns whether these are sources that the caller writes to for the first time. They are
+     * probably in its own site, which is then asked before the others.
+     */
+    default boolean expectsHomeSite() {
+      return false;
+    }
+
     /** Returns whether the remaining answers may be omitted. Once true, it must stay true. */
     default boolean isCancelled() {
       return false;

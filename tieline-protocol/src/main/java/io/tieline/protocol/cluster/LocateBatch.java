@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If a site is silent or a round incomplete, the owners of the sites that did answer are asked
  * too, so that a feed can be confirmed there. A follower's denial would not do: it may have missed
  * the source's arrival.
+ *
+ * <p>After {@link #startAtHome}, the first round asks the other sites only for what one site lacks.
  */
 final class LocateBatch {
   /** Batches up to this size pass a bulk look-up in the queue. */
@@ -30,6 +32,9 @@ final class LocateBatch {
 
   /** Longer than a round trip between sites, so that an ordinary look-up needs no owner. */
   private static final long OWNER_CHECK_DELAY_NS = 100_000_000;
+
+  /** How long a slow home site delays the requests to the other sites. */
+  private static final long HOME_TIMEOUT_NS = 300_000_000;
 
   /** The ids from {@code offset} on belong to {@code listener}, starting at {@code idIndex}. */
   private record Segment(int offset, int idIndex, LocationListener listener) {
@@ -57,19 +62,29 @@ final class LocateBatch {
   private int openRequestCount;
   private final BitSet uncheckedSiteIndexes = new BitSet();
   private final Timer ownerCheckTimer;
-  private final long ownerCheckNs;
+  private long ownerCheckNs;
+
+  /** Sends the first round to the other sites; null unless that is still to be done. */
+  private @Nullable Runnable deferredStart;
+
+  private final Timer homeTimer;
   private boolean confirming;
   private boolean incomplete;
 
   LocateBatch(EventLoop loop, int typeIndex) {
     ownerCheckTimer = loop.createTimer(this::checkSilence);
     ownerCheckNs = loop.getNowNs() + OWNER_CHECK_DELAY_NS;
+    homeTimer = loop.createTimer(this::startOtherSites);
     this.loop = loop;
     this.typeIndex = typeIndex;
   }
 
-  int getTypeIndex() {
-    return typeIndex;
+  boolean acceptsIds(int newTypeIndex) {
+    return newTypeIndex == typeIndex && getFreeCount() > 0;
+  }
+
+  boolean isSmall() {
+    return idCount <= MAX_URGENT_ID_COUNT;
   }
 
   int getFreeCount() {
@@ -97,6 +112,35 @@ final class LocateBatch {
     }
   }
 
+  /** Starts in one site. {@code homeCallback} runs when that has answered, failed or timed out. */
+  void startAtHome(List<SiteChannel> siteChannels, int homeIndex, Runnable homeCallback) {
+    sites = siteChannels;
+    topologyVersions = new long[sites.size()];
+    deferredStart =
+        () -> {
+          ownerCheckNs = loop.getNowNs() + OWNER_CHECK_DELAY_NS;
+          ownerCheckTimer.cancel();
+          for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
+            if (siteIndex != homeIndex && !openPositions.isEmpty()) {
+              sendRequest(siteIndex, LookupScope.ANY_REPLICA);
+              ownerCheckTimer.scheduleBy(ownerCheckNs);
+            }
+          }
+          homeCallback.run();
+        };
+    homeTimer.scheduleBy(loop.getNowNs() + HOME_TIMEOUT_NS);
+    sendRequest(homeIndex, LookupScope.ANY_REPLICA);
+  }
+
+  private void startOtherSites() {
+    Runnable start = deferredStart;
+    deferredStart = null;
+    homeTimer.cancel();
+    if (start != null) {
+      start.run();
+    }
+  }
+
   private void startRound() {
     topologyVersions = new long[sites.size()];
     for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
@@ -106,7 +150,7 @@ final class LocateBatch {
 
   private void sendRequest(int siteIndex, LookupScope scope) {
     openRequestCount++;
-    sites.get(siteIndex).send(new SiteRequest(siteIndex, scope), idCount <= MAX_URGENT_ID_COUNT);
+    sites.get(siteIndex).send(new SiteRequest(siteIndex, scope), isSmall());
   }
 
   /** Sites that are merely busy with look-ups must not get further requests. */
@@ -134,6 +178,7 @@ final class LocateBatch {
   }
 
   private void finishRequest(boolean complete) {
+    startOtherSites();
     incomplete |= !complete;
     if (incomplete) {
       startOwnerChecks();

@@ -567,6 +567,7 @@ final class SourceLocator {
   private final class LocateCall implements Directory.LocationListener {
     private final long startNs;
     private final int startEpoch;
+    private final boolean hasOnlyNewIds;
     private List<Lookup> startedLookups;
     private List<String> ids;
     private int answerCount;
@@ -578,6 +579,12 @@ final class SourceLocator {
       this.startNs = startNs;
       this.startEpoch = startEpoch;
       ids = startedLookups.stream().map(lookup -> lookup.id).toList();
+      hasOnlyNewIds = startedLookups.stream().noneMatch(this::hasHistory);
+    }
+
+    private boolean hasHistory(Lookup lookup) {
+      byte[] id = lookup.id.getBytes(StandardCharsets.UTF_8);
+      return lookup.unreachable || stream.sources.findSource(id, 0, id.length) >= 0;
     }
 
     void abandonLookups() {
@@ -595,6 +602,11 @@ final class SourceLocator {
         hasAnswer = true;
         router.overdueLookups.remove(this);
       }
+    }
+
+    @Override
+    public boolean expectsHomeSite() {
+      return hasOnlyNewIds;
     }
 
     @Override

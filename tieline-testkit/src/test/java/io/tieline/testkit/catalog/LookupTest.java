@@ -7,8 +7,10 @@ import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.testkit.catalog.GridFixture.Lookup;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,6 +46,65 @@ final class LookupTest {
       listed.addAll(grid.cluster.waitForResult(result));
     }
     assertThat(listed).isEqualTo(ids.stream().sorted().toList());
+  }
+
+  @Test
+  void newMetersOfTheHomeSiteShareRequestsAndCostOtherSitesNothing() {
+    GridFixture grid = new GridFixture(1, 2, 3, 400).initialize();
+    SimulatedClient client = grid.cluster.addClient(HOME);
+    grid.world.runFor(SECOND);
+    int[] remoteRequestCount = {0};
+    for (SimulatedNode node : grid.cluster.listNodes("site-b")) {
+      node.getNode()
+          .getControlServer()
+          .register(LookupCodec.LOCATE_METHOD, (request, reply) -> remoteRequestCount[0]++);
+    }
+    grid.cluster.listNodes(HOME).forEach(node -> node.getLoop().setControlCost(20 * MS, 0));
+
+    long startFrameCount = client.getLoop().getSentFrameCount();
+    List<String> ids = grid.listMeters(HOME).subList(0, 100);
+    List<Long> locations = new ArrayList<>();
+    for (String id : ids) {
+      locateNewMeter(client.getDirectory(), id, locations);
+      grid.world.runFor(MS);
+    }
+    grid.cluster.waitUntil("all have an answer", SECOND, () -> locations.size() == ids.size());
+    assertThat(locations).allMatch(location -> location > 0);
+    assertThat(remoteRequestCount[0]).isZero();
+    assertThat(client.getLoop().getSentFrameCount() - startFrameCount).isLessThan(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewMeterIsFoundInAnotherSite(boolean isHomeSilent) {
+    GridFixture grid = new GridFixture(1, 2, 3, 400).initialize();
+    Directory directory = grid.cluster.addClient(HOME).getDirectory();
+    List<String> ids = grid.listMeters("site-b").subList(0, 1);
+    long expectedLocation = grid.locateMeters(directory, ids).locations()[0];
+    if (isHomeSilent) {
+      grid.cluster.listNodes(HOME).forEach(node -> node.getLoop().pause());
+    }
+    List<Long> locations = new ArrayList<>();
+    locateNewMeter(directory, ids.getFirst(), locations);
+    grid.world.runFor((isHomeSilent ? 400 : 100) * MS);
+    assertThat(locations).containsExactly(expectedLocation);
+  }
+
+  private static void locateNewMeter(Directory directory, String id, List<Long> locations) {
+    directory.locate(
+        METER_TYPE,
+        List.of(id),
+        new Directory.LocationListener() {
+          @Override
+          public boolean expectsHomeSite() {
+            return true;
+          }
+
+          @Override
+          public void onLocation(int idIndex, long location) {
+            locations.add(location);
+          }
+        });
   }
 
   @Test
