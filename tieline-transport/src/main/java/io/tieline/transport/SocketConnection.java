@@ -31,6 +31,9 @@ final class SocketConnection extends AbstractConnection {
   /** Null if the connection is inbound. */
   private final @Nullable Endpoint target;
 
+  /** Null unless the connection is outbound, and its handshake has not ended. */
+  private PendingHandshakes.@Nullable Key dialKey;
+
   private final Timer handshakeTimer;
   private final FrameEncoder encoder = new FrameEncoder(this::updateBufferedBytes);
   private FrameDecoder decoder;
@@ -66,6 +69,7 @@ final class SocketConnection extends AbstractConnection {
       NettyLoop loop, Endpoint target, Service service, ConnectionListener listener) {
     SocketConnection connection = new SocketConnection(loop, target);
     connection.listener = listener;
+    connection.dialKey = new PendingHandshakes.Key(target, service);
     connection.send(loop.getHandshakePolicy().encodeHandshake(service));
     return connection;
   }
@@ -88,11 +92,16 @@ final class SocketConnection extends AbstractConnection {
     SslContext tls = loop.getOptions().credentials().getDialContext();
     if (tls == null || target == null) {
       flush();
+    }
+    if (target == null) {
       return;
     }
     loop.execute(() -> {
-      if (!isClosed() && socket.isActive()) {
-        loop.getSocketFactory().tlsDialer.secureConnection(tls, target, this, socket);
+      if (dialKey != null && socket.isActive()) {
+        loop.getSocketFactory().pendingHandshakes.recordAccept(dialKey, this);
+        if (tls != null) {
+          loop.getSocketFactory().tlsDialer.secureConnection(tls, target, this, socket);
+        }
       }
     });
   }
@@ -347,6 +356,10 @@ final class SocketConnection extends AbstractConnection {
   private void endHandshake() {
     handshakeTimer.cancel();
     loop.getClientConnections().removeHandshake(this);
+    if (dialKey != null) {
+      loop.getSocketFactory().pendingHandshakes.recordEnd(dialKey, this, !isClosed());
+      dialKey = null;
+    }
   }
 
   private void refusePeer(String cause) {

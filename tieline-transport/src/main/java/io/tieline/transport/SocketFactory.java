@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 /** Opens the sockets of one event loop, by dialling and by accepting. */
 final class SocketFactory {
   final DialThrottle dialThrottle;
+  final PendingHandshakes pendingHandshakes;
   final TlsDialer tlsDialer;
 
   private final NettyLoop loop;
@@ -27,6 +28,7 @@ final class SocketFactory {
     this.loop = loop;
     this.group = group;
     dialThrottle = new DialThrottle(loop::getNowNs, timers);
+    pendingHandshakes = new PendingHandshakes(loop::getNowNs, timers);
     tlsDialer = new TlsDialer(loop, dialThrottle);
     resolver = new HostResolver(loop);
   }
@@ -56,24 +58,33 @@ final class SocketFactory {
     SocketConnection.createInbound(loop).attachSocket(socket);
   }
 
-  /** Attaches a socket to {@code connection} or fails it, once the throttle allows the dial. */
+  /** Attaches a socket to {@code connection} or fails it, once both limits allow the dial. */
   void dialTarget(Endpoint target, Service service, SocketConnection connection) {
-    dialThrottle.submitDial(
-        target,
-        service,
-        new DialThrottle.Dial() {
-          @Override
-          public boolean isAbandoned() {
-            return connection.isClosed();
-          }
-
-          @Override
-          public void openSocket() {
+    Runnable opener =
+        () ->
             resolver.resolve(
                 loop.getOptions().dialAddresses().getOrDefault(target, target),
                 address -> dialAddress(address, connection));
-          }
-        });
+    dialThrottle.submitDial(
+        target,
+        service,
+        new DialStep(
+            connection,
+            () ->
+                pendingHandshakes.submitDial(
+                    new PendingHandshakes.Key(target, service), new DialStep(connection, opener))));
+  }
+
+  private record DialStep(SocketConnection connection, Runnable task) implements DialThrottle.Dial {
+    @Override
+    public boolean isAbandoned() {
+      return connection.isClosed();
+    }
+
+    @Override
+    public void openSocket() {
+      task.run();
+    }
   }
 
   private void dialAddress(InetSocketAddress address, SocketConnection connection) {

@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Runs one TLS handshake at a time with each target, and finishes it even if its connection is
  * closed meanwhile.
  *
- * <p>The protocols abandon a slow attempt and dial again, several times a second. That is cheap for
- * TCP, but each TLS handshake costs both ends milliseconds of CPU, so a busy node would fall behind
- * for ever on handshakes that nobody waits for. Here a connection whose TCP handshake is complete
- * waits for its turn, and takes over the socket of an abandoned attempt.
+ * <p>The protocols abandon a slow attempt and dial again, and {@link PendingHandshakes} only limits
+ * the rate. Each TLS handshake costs both ends milliseconds of CPU, so a busy node would fall
+ * behind for ever on handshakes that nobody waits for. Here a connection whose TCP handshake is
+ * complete waits for its turn, and takes over the socket of an abandoned attempt.
  */
 final class TlsDialer {
   /** Runs the key exchanges and signatures, which would delay a loop's heartbeats. */

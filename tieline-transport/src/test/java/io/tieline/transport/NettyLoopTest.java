@@ -130,6 +130,49 @@ class NettyLoopTest {
   }
 
   @Test
+  void redialsOfASlowNodeOpenNoSocketsUntilItAnswers() throws Exception {
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    AtomicInteger acceptCount = new AtomicInteger();
+    node.submit(
+            () -> {
+              node.listen(
+                  Service.CONTROL,
+                  accepted -> {
+                    acceptCount.incrementAndGet();
+                    return new ConnectionListener() {
+                      @Override
+                      public void onFrame(Connection connection, WireReader frame) {}
+
+                      @Override
+                      public void onClose(Connection connection, String reason) {}
+                    };
+                  });
+              return true;
+            })
+        .get();
+    node.execute(resumption::join);
+    try {
+      Connection first =
+          client.submit(() -> client.connect(endpoint, Service.CONTROL, recorder)).get();
+      do {
+        LockSupport.parkNanos(10_000_000);
+      } while (!client.submit(first::toString).get().endsWith(":" + endpoint.port()));
+      for (int count = 0; count < 10; count++) {
+        Connection redial =
+            client.submit(() -> client.connect(endpoint, Service.CONTROL, recorder)).get();
+        LockSupport.parkNanos(10_000_000);
+        client.execute(redial::close);
+      }
+      client.submit(() -> client.connect(endpoint, Service.CONTROL, recorder)).get();
+    } finally {
+      resumption.complete(true);
+    }
+    assertThat(events.poll(10, SECONDS)).isEqualTo("open node-1");
+    assertThat(events.poll(10, SECONDS)).isEqualTo("open node-1");
+    assertThat(acceptCount.get()).isBetween(2, 4);
+  }
+
+  @Test
   void busyTimeIncludesATaskWithoutACoreButNoWaitForWork() throws Exception {
     long durationNs = 200_000_000;
     long startNs = NettyLoop.readClockNs();
