@@ -1,5 +1,6 @@
 package io.tieline.engine.ingest;
 
+import io.tieline.protocol.ingest.Departures;
 import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventResult;
@@ -46,7 +47,8 @@ final class IngestSession implements ConnectionListener {
   private final WireWriter replies = new WireWriter();
   private final long[] eventCounts;
   private final Int2ObjectHashMap<EditVersions> announcedVersions = new Int2ObjectHashMap<>();
-  private final BatchPacer pacer;
+  private final Int2ObjectHashMap<Departures> announcedDepartures = new Int2ObjectHashMap<>();
+ private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
   private final HandleVerifier handles;
   private final OwnerAnnouncer announcer;
@@ -201,6 +203,10 @@ final class IngestSession implements ConnectionListener {
       EditVersions versions = target.getEditVersions();
       if (!versions.equals(announcedVersions.put(partitionId, versions))) {
         versions.write(startReply(IngestMessage.EDIT_VERSIONS, partitionId));
+      }
+      Departures departures = target.findDepartures();
+      if (departures != null && !departures.equals(announcedDepartures.put(partitionId, departures))) {
+        departures.write(startReply(IngestMessage.DEPARTURES, partitionId));
       }
       List<Integer> destinationIds = feed.isEmpty() ? null : target.findFeedMove(feed);
       if (destinationIds != null) {

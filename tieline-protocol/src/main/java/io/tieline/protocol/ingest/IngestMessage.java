@@ -64,7 +64,12 @@ public enum IngestMessage {
    * arrive in it, and the partitions to which they leave. The client asks those for tokens, and
    * confirms the transit feed once none of its events waits.
    */
-  FEED_MOVES;
+  FEED_MOVES,
+  /**
+   * To a client, before an {@link #OWNER}: the {@link Departures} of the partition's latest edit,
+   * once on each connection and from that edit's freeze on.
+   */
+  DEPARTURES;
 
   private static final IngestMessage[] VALUES = values();
 

@@ -275,7 +275,7 @@ public final class IngestStream {
   boolean hasUnroutedEvents(PartitionQueue queue, long token, long barrierNs) {
     int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
     if ((token & FeedToken.IMPORT_MASK) != 0) {
-      verifier.onImport(queue.partitionId, token);
+      verifier.onImport(queue, token);
     }
     locator.restartOutdatedLookups();
     if (locator.findOldestNs(siteIndex) <= barrierNs) {

@@ -85,4 +85,9 @@ public interface IngestTarget {
   default EditVersions getEditVersions() {
     return EditVersions.INITIAL;
   }
+
+  /** Returns the sources that the latest committed edit takes away; null if they are unknown. */
+  default @Nullable Departures findDepartures() {
+    return null;
+  }
 }

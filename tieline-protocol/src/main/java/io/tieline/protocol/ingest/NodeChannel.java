@@ -189,6 +189,7 @@ final class NodeChannel implements ConnectionListener {
     if (router.rollbackDetector.hasLostEdit(partitionId, versions, router.directory.getMap())) {
       router.routeCache.invalidateRoutes(router);
     }
-    router.rollbackDetector.onVersions(partitionId, versions, loop.getNowNs());
+    router.getRepliedQueue(partitionId).edits.onEditVersion(versions.editVersion());
+ router.rollbackDetector.onVersions(partitionId, versions, loop.getNowNs());
   }
 }

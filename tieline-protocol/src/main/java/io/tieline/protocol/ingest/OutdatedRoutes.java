@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The sources whose route no owner has confirmed since the latest topology change. Such a source
+ * The sources that a topology change may have moved, or that a replica has located, and whose route no owner has confirmed since. Such a source
  * may be in any partition, even if a replica has just named one, so its events hold back their feed
  * everywhere: until its partition applies one, a complete search finds no other partition, or a
  * site's owners deny having it.
@@ -18,6 +18,9 @@ final class OutdatedRoutes {
   /** The sources that a look-up has located in this epoch. */
   private final BitSet locatedSources = new BitSet();
 
+  /** The sources that are outdated only while the map lacks a change that an owner has reported. */
+  private final BitSet provisionalSources = new BitSet();
+
   private final Map<Integer, BitSet> absentSourcesBySite = new HashMap<>();
 
   /** The number of topology changes. Within an epoch, only a new route becomes outdated. */
@@ -25,13 +28,30 @@ final class OutdatedRoutes {
 
   private long epochStartNs;
 
-  /** Marks the routes of all {@code sourceCount} sources as outdated. */
-  void onTopologyChanged(int sourceCount, long nowNs) {
-    sources.set(0, sourceCount);
+  /** Marks the routes of {@code movedSources} as outdated. */
+  void onTopologyChanged(BitSet movedSources, long nowNs) {
+    sources.or(movedSources);
+    provisionalSources.andNot(movedSources);
     locatedSources.clear();
     absentSourcesBySite.clear();
     epoch++;
     epochStartNs = nowNs;
+  }
+
+  /**
+   * Marks the other routes of the {@code sourceCount} sources too, until {@link
+   * #clearProvisionalMarks}. Call it directly after {@link #onTopologyChanged}.
+   */
+  void addProvisionalMarks(int sourceCount) {
+    BitSet otherSources = (BitSet) sources.clone();
+    otherSources.flip(0, sourceCount);
+    provisionalSources.or(otherSources);
+    sources.or(otherSources);
+  }
+
+  void clearProvisionalMarks() {
+    sources.andNot(provisionalSources);
+    provisionalSources.clear();
   }
 
   int getEpoch() {
@@ -66,8 +86,7 @@ final class OutdatedRoutes {
 
   /** Marks a route that a lagging replica has just returned, before any event takes it. */
   void markOutdated(int source) {
-    sources.set(source);
-    locatedSources.clear(source);
+    sources.set(source); provisionalSources.clear(source); locatedSources.clear(source);
     absentSourcesBySite.values().forEach(absentSources -> absentSources.clear(source));
   }
 

@@ -46,6 +46,10 @@ final class RouteVerifier {
   private final BitSet pendingSources = new BitSet();
   private final Map<Integer, Long> newLocations = new LinkedHashMap<>();
   private final Map<Integer, Long> importTokens = new HashMap<>();
+  /** By partition id: the edit that has given it sources, while {@link #map} lacks that edit. */
+  private final Map<Integer, Long> unpublishedImports = new HashMap<>();
+
+  private @Nullable MovedSources movedSources;
   private @Nullable ClusterMap map;
   private List<Long> topologyVersions = List.of();
   private long topologySum;
@@ -116,24 +120,58 @@ final class RouteVerifier {
       if (!versions.equals(topologyVersions) || current.sumTopologyVersions() != topologySum) {
         topologySum = current.sumTopologyVersions();
         topologyVersions = versions;
-        invalidateRoutes();
+        onTopologyChanged(current);
       }
     }
   }
 
-  /** Handles a token whose {@link FeedToken#IMPORT_MASK} says that its owner has new sources. */
-  void onImport(int partitionId, long token) {
-    Long previous = importTokens.put(partitionId, token);
-    if (previous == null
-        || ((previous ^ token) & FeedToken.IMPORT_MASK) != 0
-        || Math.abs(token - previous) > FeedToken.IMPORT_MASK * FeedToken.IMPORT_PERIOD_NS) {
+  private void onTopologyChanged(ClusterMap current) {
+    if (movedSources == null) {
+      movedSources = new MovedSources(router, sources, current);
       invalidateRoutes();
+      return;
+    }
+    MovedSources moved = movedSources;
+    moved.updateMap(current);
+    unpublishedImports.entrySet().removeIf(entry -> moved.isPublished(entry.getKey(), entry.getValue()));
+    if (unpublishedImports.isEmpty()) {
+      outdatedRoutes.clearProvisionalMarks();
+    }
+    startEpoch(moved.selectSources());
+  }
+
+  /** Handles a token whose {@link FeedToken#IMPORT_MASK} says that its owner has new sources. */
+  void onImport(PartitionQueue queue, long token) {
+    Long previous = importTokens.put(queue.partitionId, token);
+    if (previous != null
+        && ((previous ^ token) & FeedToken.IMPORT_MASK) == 0
+        && Math.abs(token - previous) <= FeedToken.IMPORT_MASK * FeedToken.IMPORT_PERIOD_NS) {
+      return;
+    }
+    detectTopologyChange();
+    long editVersion = queue.edits.findEditVersion(token);
+    if (movedSources == null || editVersion == Long.MAX_VALUE) {
+      invalidateRoutes();
+      return;
+    }
+    startEpoch(movedSources.selectSources());
+    if (!movedSources.isPublished(queue.partitionId, editVersion)) {
+      // Only the map says which partitions the change has edited.
+      unpublishedImports.put(queue.partitionId, editVersion);
+      outdatedRoutes.addProvisionalMarks(sources.getCount());
     }
   }
 
+  /** Marks every route as outdated. */
   void invalidateRoutes() {
+    BitSet allSources = new BitSet();
+    allSources.set(0, sources.getCount());
+    startEpoch(allSources);
+  }
+
+  private void startEpoch(BitSet outdatedSources) {
     verifiedSources.clear();
-    outdatedRoutes.onTopologyChanged(sources.getCount(), router.loop.getNowNs());
+    outdatedRoutes.onTopologyChanged(outdatedSources, router.loop.getNowNs());
   }
 
   private void runStep() {

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.protocol.ingest.Departures;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.entry.EntryType;
@@ -320,6 +321,11 @@ public final class PartitionOwner implements IngestTarget {
   @Override
   public EditVersions getEditVersions() {
     return change.getAnnouncedVersions();
+  }
+
+  @Override
+  public @Nullable Departures findDepartures() {
+    return change.findAnnouncedDepartures();
   }
 
   @Override

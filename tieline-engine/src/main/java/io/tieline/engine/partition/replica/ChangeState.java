@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.replica;
 
+import io.tieline.protocol.ingest.Departures;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ChangeCommands;
@@ -67,6 +68,9 @@ public final class ChangeState {
   /** A cache, which a replica can lack. */
   private @Nullable EditPreparation preparation;
 
+  /** Those of the last edit that has frozen its sources. No snapshot has them. */
+  private @Nullable Departures announcedDepartures;
+
   private List<SiteLink> siteLinks = List.of();
 
   ChangeState() {}
@@ -115,6 +119,24 @@ public final class ChangeState {
     }
     return versions.withTransferVersion(
         (edit.recovery() == null ? edit.versions() : edit.baseVersions()).transferVersion());
+  }
+
+  /** Returns null after a snapshot and for a reconciliation, which can also replace sources. */
+  public @Nullable Departures findAnnouncedDepartures() {
+    return announcedDepartures;
+  }
+
+  private void announceDepartures(ActorGraph graph) {
+    announcedDepartures =
+        isRecovering()
+            ? null
+            : Departures.create(
+                versions.editVersion(),
+                getEdit().versions().editVersion(),
+                getEdit().departures().stream()
+                    .map(Move::address)
+                    .filter(graph::isSource)
+                    .mapToInt(graph::findHandle));
   }
 
   public ChangeProgress getProgress() {
@@ -402,6 +424,7 @@ public final class ChangeState {
         SourceEditor.freezeSources(
             graph, getEdit().selectActors(getEdit().departures(), true), startsTransit);
         RecoverySteps.freezeAndHoldSources(graph, getEdit());
+ announceDepartures(graph);
       }
       case DELEGATED -> {
         requirePhase(Phase.FROZEN, Phase.FROZEN);
@@ -532,8 +555,7 @@ public final class ChangeState {
   }
 
   void restoreSnapshot(WireReader input, int formatVersion) {
-    discardEdit();
-    status = ChangeStatus.read(input);
+    discardEdit(); announcedDepartures = null; status = ChangeStatus.read(input);
     editBytes = input.readBytes();
     edit = input.readBoolean() ? PartitionEdit.read(new WireReader(editBytes)) : null;
     imports.restoreSnapshot(input, formatVersion);

@@ -1,0 +1,101 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the sources of a table that the latest topology changes may have moved.
+ *
+ * <p>A source leaves a partition only in an edit of that partition, and every site that publishes
+ * the change lists that edit's version. So a route is unaffected if the map shows no new edit of its
+ * partition, or if the partition has listed the {@link Departures} of all those edits without the
+ * route's handle.
+ */
+final class MovedSources {
+  private final IngestRouter router;
+  private final SourceTable sources;
+
+  /** The last map with only stable sites from before the latest change; null if there is none, or a site has since lost a change. */
+  private @Nullable ClusterMap baseMap;
+
+  private ClusterMap map;
+
+  MovedSources(IngestRouter router, SourceTable sources, ClusterMap map) {
+    this.router = router;
+    this.sources = sources;
+    this.map = map;
+    baseMap = isStable(map) ? map : null;
+  }
+
+  private static boolean isStable(ClusterMap map) {
+    return map.getSites().stream().allMatch(SiteMap::topologyStable);
+  }
+
+  /** Follows a change of the topology versions. */
+  void updateMap(ClusterMap next) {
+    List<SiteMap> sites = map.getSites();
+    boolean continuous =
+        next.sumEpochs() == map.sumEpochs()
+            && next.getSites().size() == sites.size()
+            && IntStream.range(0, sites.size())
+                .allMatch(index ->
+                    next.getSites().get(index).topologyVersion() >= sites.get(index).topologyVersion());
+    if (!continuous) {
+      baseMap = null;
+    } else if (isStable(map)) {
+      baseMap = map;
+    }
+    map = next;
+  }
+
+  /** Returns whether the map lists the edit {@code editVersion} of a partition, or a later one. */
+  boolean isPublished(int partitionId, long editVersion) {
+    return findEditVersion(map, partitionId) >= editVersion;
+  }
+
+  /** The result includes the sources without a route. */
+  BitSet selectSources() {
+    List<@Nullable List<Departures>> departuresByQueue = new ArrayList<>();
+    for (int index = 0; index < router.getQueueCount(); index++) {
+      departuresByQueue.add(listDepartures(router.getQueueByIndex(index)));
+    }
+    BitSet selected = new BitSet();
+    for (int source = 0; source < sources.getCount(); source++) {
+      long route = sources.getRoute(source);
+      if (route == SourceTable.NO_ROUTE
+          || mayInclude(departuresByQueue.get((int) (route >>> 32)), (int) route)) {
+        selected.set(source);
+      }
+    }
+    return selected;
+  }
+
+  /** Returns null if any source may have left the partition since {@link #baseMap}. */
+  private @Nullable List<Departures> listDepartures(PartitionQueue queue) {
+    if (baseMap == null) { return null; }
+ long baseVersion = findEditVersion(baseMap, queue.partitionId);
+    long version = findEditVersion(map, queue.partitionId);
+    return version < baseVersion || map.findPartition(queue.partitionId) == null
+        ? null
+        : queue.edits.listDepartures(baseVersion, version, router.loop.getNowNs());
+  }
+
+  private static boolean mayInclude(@Nullable List<Departures> edits, int handle) {
+    for (int index = 0; edits != null && index < edits.size(); index++) {
+      if (edits.get(index).containsHandle(handle)) {
+        return true;
+      }
+    }
+    return edits == null;
+  }
+
+  private static long findEditVersion(ClusterMap map, int partitionId) {
+    return EditVersions.findPublished(map, partitionId).editVersion();
+  }
+}
