@@ -1,8 +1,8 @@
 package io.tieline.engine.ingest;
 
-import io.tieline.protocol.ingest.Departures;
 import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.ingest.Departures;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedPresence;
@@ -48,7 +48,7 @@ final class IngestSession implements ConnectionListener {
   private final long[] eventCounts;
   private final Int2ObjectHashMap<EditVersions> announcedVersions = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<Departures> announcedDepartures = new Int2ObjectHashMap<>();
- private final BatchPacer pacer;
+  private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
   private final HandleVerifier handles;
   private final OwnerAnnouncer announcer;
@@ -205,7 +205,8 @@ final class IngestSession implements ConnectionListener {
         versions.write(startReply(IngestMessage.EDIT_VERSIONS, partitionId));
       }
       Departures departures = target.findDepartures();
-      if (departures != null && !departures.equals(announcedDepartures.put(partitionId, departures))) {
+      if (departures != null
+          && !departures.equals(announcedDepartures.put(partitionId, departures))) {
         departures.write(startReply(IngestMessage.DEPARTURES, partitionId));
       }
       List<Integer> destinationIds = feed.isEmpty() ? null : target.findFeedMove(feed);

@@ -4,7 +4,6 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The handles of all sources that one edit takes from a partition. It is immutable. */
@@ -28,18 +27,19 @@ public final class Departures {
 
   /** Returns null if the distinct {@code handles} form too many ranges. */
   public static @Nullable Departures create(long baseVersion, long editVersion, IntStream handles) {
-    IntArrayList bounds = new IntArrayList();
-    for (int handle : handles.sorted().toArray()) {
-      if (!bounds.isEmpty() && bounds.getInt(bounds.size() - 1) == handle) {
-        bounds.setInt(bounds.size() - 1, handle + 1);
-      } else {
-        bounds.addInt(handle);
-        bounds.addInt(handle + 1);
+    int[] sorted = handles.sorted().toArray();
+    int[] bounds = new int[2 * sorted.length];
+    int count = 0;
+    for (int handle : sorted) {
+      if (count == 0 || bounds[count - 1] != handle) {
+        bounds[count] = handle;
+        count += 2;
       }
+      bounds[count - 1] = handle + 1;
     }
-    return bounds.size() > 2 * MAX_RANGE_COUNT
+    return count > 2 * MAX_RANGE_COUNT
         ? null
-        : new Departures(baseVersion, editVersion, bounds.toIntArray());
+        : new Departures(baseVersion, editVersion, Arrays.copyOf(bounds, count));
   }
 
   boolean isEmpty() {

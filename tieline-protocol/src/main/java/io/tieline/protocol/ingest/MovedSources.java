@@ -13,15 +13,18 @@ import org.jspecify.annotations.Nullable;
  * Selects the sources of a table that the latest topology changes may have moved.
  *
  * <p>A source leaves a partition only in an edit of that partition, and every site that publishes
- * the change lists that edit's version. So a route is unaffected if the map shows no new edit of its
- * partition, or if the partition has listed the {@link Departures} of all those edits without the
- * route's handle.
+ * the change lists that edit's version. So a route is unaffected if the map shows no new edit of
+ * its partition, or if the partition has listed the {@link Departures} of all those edits without
+ * the route's handle.
  */
 final class MovedSources {
   private final IngestRouter router;
   private final SourceTable sources;
 
-  /** The last map with only stable sites from before the latest change; null if there is none, or a site has since lost a change. */
+  /**
+   * The last map with only stable sites from before the latest change; null if there is none, or a
+   * later one has an unexplained version.
+   */
   private @Nullable ClusterMap baseMap;
 
   private ClusterMap map;
@@ -44,14 +47,24 @@ final class MovedSources {
         next.sumEpochs() == map.sumEpochs()
             && next.getSites().size() == sites.size()
             && IntStream.range(0, sites.size())
-                .allMatch(index ->
-                    next.getSites().get(index).topologyVersion() >= sites.get(index).topologyVersion());
+                .allMatch(index -> isSuccessor(next.getSites().get(index), sites.get(index)));
     if (!continuous) {
       baseMap = null;
     } else if (isStable(map)) {
       baseMap = map;
     }
     map = next;
+  }
+
+  /** A site that has finished a change lists the edits with which it took part. */
+  private static boolean isSuccessor(SiteMap site, SiteMap former) {
+    long version = site.topologyVersion();
+    return version == former.topologyVersion()
+        || (version > former.topologyVersion()
+            && (!site.topologyStable()
+                || site.partitions().stream()
+                    .anyMatch(
+                        info -> site.summary().editVersions().getVersion(info.id()) == version)));
   }
 
   /** Returns whether the map lists the edit {@code editVersion} of a partition, or a later one. */
@@ -78,8 +91,10 @@ final class MovedSources {
 
   /** Returns null if any source may have left the partition since {@link #baseMap}. */
   private @Nullable List<Departures> listDepartures(PartitionQueue queue) {
-    if (baseMap == null) { return null; }
- long baseVersion = findEditVersion(baseMap, queue.partitionId);
+    if (baseMap == null) {
+      return null;
+    }
+    long baseVersion = findEditVersion(baseMap, queue.partitionId);
     long version = findEditVersion(map, queue.partitionId);
     return version < baseVersion || map.findPartition(queue.partitionId) == null
         ? null

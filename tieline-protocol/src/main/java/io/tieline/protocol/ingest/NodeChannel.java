@@ -190,6 +190,6 @@ final class NodeChannel implements ConnectionListener {
       router.routeCache.invalidateRoutes(router);
     }
     router.getRepliedQueue(partitionId).edits.onEditVersion(versions.editVersion());
- router.rollbackDetector.onVersions(partitionId, versions, loop.getNowNs());
+    router.rollbackDetector.onVersions(partitionId, versions, loop.getNowNs());
   }
 }

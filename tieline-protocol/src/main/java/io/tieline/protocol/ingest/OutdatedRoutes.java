@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The sources that a topology change may have moved, or that a replica has located, and whose route no owner has confirmed since. Such a source
- * may be in any partition, even if a replica has just named one, so its events hold back their feed
- * everywhere: until its partition applies one, a complete search finds no other partition, or a
- * site's owners deny having it.
+ * The sources that a topology change may have moved, or that a replica has located, and whose route
+ * no owner has confirmed since. Such a source may be in any partition, even if a replica has just
+ * named one, so its events hold back their feed everywhere: until its partition applies one, a
+ * complete search finds no other partition, or a site's owners deny having it.
  */
 final class OutdatedRoutes {
   static final int CACHED_SITE_COUNT = 8;
@@ -86,7 +86,9 @@ final class OutdatedRoutes {
 
   /** Marks a route that a lagging replica has just returned, before any event takes it. */
   void markOutdated(int source) {
-    sources.set(source); provisionalSources.clear(source); locatedSources.clear(source);
+    sources.set(source);
+    provisionalSources.clear(source);
+    locatedSources.clear(source);
     absentSourcesBySite.values().forEach(absentSources -> absentSources.clear(source));
   }
 

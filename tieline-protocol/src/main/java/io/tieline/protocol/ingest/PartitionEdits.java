@@ -9,8 +9,8 @@ final class PartitionEdits {
   private static final int MAX_EDIT_COUNT = 4;
 
   /**
-   * A rollback can lose an edit before any map names it, and another edit can take its version. That
-   * takes longer than this, so until then the last answer still describes the pending edit.
+   * A rollback can lose an edit before any map names it, and another edit can take its version.
+   * That takes longer than this, so until then the last answer still describes the pending edit.
    */
   private static final long PENDING_EDIT_TIMEOUT_NS = 3_000_000_000L;
 
@@ -37,7 +37,7 @@ final class PartitionEdits {
     edits.removeIf(edit -> edit.editVersion > departures.baseVersion);
     edits.add(departures);
     if (edits.size() > MAX_EDIT_COUNT) {
-      edits.removeFirst();
+      edits.remove(0);
     }
   }
 
@@ -59,8 +59,8 @@ final class PartitionEdits {
   }
 
   /**
-   * Returns the known edits after {@code baseVersion} that have departures; null unless they include
-   * every edit up to {@code requiredVersion}.
+   * Returns the known edits after {@code baseVersion} that have departures; null unless they
+   * include every edit up to {@code requiredVersion}.
    */
   @Nullable List<Departures> listDepartures(long baseVersion, long requiredVersion, long nowNs) {
     List<Departures> result = new ArrayList<>(0);

@@ -63,7 +63,7 @@ final class PartitionQueue {
   final int queueIndex;
   final OwnerRoute route;
   final SendWindow window;
- final PartitionEdits edits = new PartitionEdits();
+  final PartitionEdits edits = new PartitionEdits();
   private final IngestRouter router;
   private final List<Lane> openLanes = new ArrayList<>();
   private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
@@ -402,7 +402,7 @@ final class PartitionQueue {
       case APPLIED -> onApplied(source, input);
       case REFUSED -> onRefused(source, input.readVarLong(), input.readEnum(RESULTS));
       case DEPARTURES -> edits.onDepartures(Departures.read(input));
- case HANDLES_DIFFER -> onHandlesDiffer(source, input);
+      case HANDLES_DIFFER -> onHandlesDiffer(source, input);
       case FEED_CLOSED -> {
         String feed = input.readString();
         router.feedClosers.forEach(closer -> closer.onFeedClosed(this, feed));
@@ -525,7 +525,7 @@ final class PartitionQueue {
 
   private void onOwner(NodeChannel source, String feed, FeedPresence presence, long token) {
     edits.onToken(token, router.loop.getNowNs());
- boolean repeatsQueries =
+    boolean repeatsQueries =
         feed.isEmpty()
             || route.findOpenChannel() != source
             || (route.isSearching() && feed.equals(searchFeed));

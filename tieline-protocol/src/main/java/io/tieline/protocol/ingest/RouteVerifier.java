@@ -46,6 +46,7 @@ final class RouteVerifier {
   private final BitSet pendingSources = new BitSet();
   private final Map<Integer, Long> newLocations = new LinkedHashMap<>();
   private final Map<Integer, Long> importTokens = new HashMap<>();
+
   /** By partition id: the edit that has given it sources, while {@link #map} lacks that edit. */
   private final Map<Integer, Long> unpublishedImports = new HashMap<>();
 
@@ -133,7 +134,9 @@ final class RouteVerifier {
     }
     MovedSources moved = movedSources;
     moved.updateMap(current);
-    unpublishedImports.entrySet().removeIf(entry -> moved.isPublished(entry.getKey(), entry.getValue()));
+    unpublishedImports
+        .entrySet()
+        .removeIf(entry -> moved.isPublished(entry.getKey(), entry.getValue()));
     if (unpublishedImports.isEmpty()) {
       outdatedRoutes.clearProvisionalMarks();
     }

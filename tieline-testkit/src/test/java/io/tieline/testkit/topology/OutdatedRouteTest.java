@@ -4,8 +4,6 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
-import java.util.List;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.topology.TopologyEditor;
@@ -19,6 +17,8 @@ import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -76,7 +76,14 @@ final class OutdatedRouteTest {
 
   @Test
   void everyRouteToAnOriginIsOutdatedIfItsListOfDeparturesWasMissed() {
-    cluster.listNodes("b").forEach(node -> cluster.getNetwork().block(SimulatedNetwork.selectPaths(List.of(node.getName()), List.of(client.getName()))));
+    cluster
+        .listNodes("b")
+        .forEach(node ->
+            cluster
+                .getNetwork()
+                .block(
+                    SimulatedNetwork.selectPaths(
+                        List.of(node.getName()), List.of(client.getName()))));
     moveMeter(12, 0);
     isolateOrigin();
 
@@ -115,7 +122,8 @@ final class OutdatedRouteTest {
     EventBuffer events = new EventBuffer(3);
     long timestampMs = SimulatedWorld.convertToWallClockMs(world.getTimeNs());
     for (String id : ids) {
-      events.addEvent(id, 0, sequence, timestampMs, new long[] {1, ActorSchema.NULL, ActorSchema.NULL}, 0);
+      events.addEvent(
+          id, 0, sequence, timestampMs, new long[] {1, ActorSchema.NULL, ActorSchema.NULL}, 0);
     }
     assertThat(stream.offer(events, 0)).isEqualTo(ids.length);
   }

@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.protocol.ingest.Departures;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.partition.entry.EntryType;
@@ -13,6 +12,7 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.engine.partition.state.StatusSweep;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.ingest.Departures;
 import io.tieline.protocol.ingest.FeedKey;
 import io.tieline.protocol.ingest.FeedPresence;
 import io.tieline.protocol.ingest.FeedToken;

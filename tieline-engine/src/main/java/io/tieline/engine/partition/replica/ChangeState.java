@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.replica;
 
-import io.tieline.protocol.ingest.Departures;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ChangeCommands;
@@ -26,6 +25,7 @@ import io.tieline.engine.partition.state.StagedImports;
 import io.tieline.engine.rule.book.RuleBook;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionVersions;
+import io.tieline.protocol.ingest.Departures;
 import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
@@ -424,7 +424,7 @@ public final class ChangeState {
         SourceEditor.freezeSources(
             graph, getEdit().selectActors(getEdit().departures(), true), startsTransit);
         RecoverySteps.freezeAndHoldSources(graph, getEdit());
- announceDepartures(graph);
+        announceDepartures(graph);
       }
       case DELEGATED -> {
         requirePhase(Phase.FROZEN, Phase.FROZEN);
@@ -555,7 +555,9 @@ public final class ChangeState {
   }
 
   void restoreSnapshot(WireReader input, int formatVersion) {
-    discardEdit(); announcedDepartures = null; status = ChangeStatus.read(input);
+    discardEdit();
+    announcedDepartures = null;
+    status = ChangeStatus.read(input);
     editBytes = input.readBytes();
     edit = input.readBoolean() ? PartitionEdit.read(new WireReader(editBytes)) : null;
     imports.restoreSnapshot(input, formatVersion);
